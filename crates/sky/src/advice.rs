@@ -1,0 +1,62 @@
+//! The question that a source asks about placement, and the answer it gets.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A satellite, numbered from zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u32);
+
+/// A place on the ground, numbered from zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub u32);
+
+/// Real time since the sky's schedule began. A sped-up sky has shorter windows, not faster seconds.
+pub type SkyTime = Duration;
+
+/// What a source knows about one of its sessions.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Situation {
+    pub site: SiteId,
+    /// Differs between sessions, so that they spread over equally good hosts and instants.
+    pub salt: u64,
+    /// The host that leads now. After an election it may be out of range.
+    pub source: HostId,
+    /// How long it has led.
+    pub tenure: Duration,
+    /// The other members, learners included. Keeping one costs nothing; a new one costs a base.
+    pub members: Vec<HostId>,
+    /// The successor advised last time. It stays the choice while it is still a good one.
+    pub successor: Option<HostId>,
+    /// Hosts that are down, too slow, draining or full. If the source is one, it must leave now.
+    pub avoid: Vec<HostId>,
+    /// An operator wants the session on this host as soon as it can be.
+    pub pinned: Option<HostId>,
+}
+
+/// Where a session should be. Durations count from the moment of asking.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Advice {
+    /// The next planned handover, if the sky offers one. It may bridge a gap in coverage.
+    pub next: Option<Move>,
+    /// The two hosts that should vote beside the source now, most needed first; fewer only if no
+    /// more can be reached. The successor appears here once it is time to start seeding it.
+    pub crew: Vec<HostId>,
+    /// The member of `crew` that should take over after abrupt loss.
+    pub standby: Option<HostId>,
+    /// Every host in range of the site, with the time until it sets.
+    pub in_range: Vec<(HostId, Duration)>,
+    /// For each host in `crew`, the time within which it needs its base.
+    pub seed_within: Vec<(HostId, Duration)>,
+}
+
+/// A planned handover.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Move {
+    pub to: HostId,
+    /// The time until the fence should fall; zero once it is due.
+    pub after: Duration,
+    /// The time until it must have fallen, whether or not the successor is quite ready.
+    pub latest: Duration,
+}
