@@ -1,0 +1,206 @@
+//! A disk in memory that is as treacherous as the [`Disk`] contract permits, for tests.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Disk, File};
+
+const SECTOR: usize = 512;
+
+/// Clones share one disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    names: BTreeMap<PathBuf, usize>,
+    synced_names: BTreeMap<PathBuf, usize>,
+    files: Vec<Contents>,
+    changes_until_failure: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    synced: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+impl Contents {
+    fn settle(&mut self, mut survives: impl FnMut() -> bool) {
+        for (offset, bytes) in self.unsynced.drain(..) {
+            for (n, sector) in bytes.chunks(SECTOR).enumerate().filter(|_| survives()) {
+                let at = offset + n * SECTOR;
+                self.synced.resize(self.synced.len().max(at + SECTOR), 0);
+                self.synced[at..at + SECTOR].copy_from_slice(sector);
+            }
+        }
+    }
+}
+
+impl MemoryDisk {
+    /// Lets so many more changes through, then fails every one until [`heal`](Self::heal).
+    pub fn fail_after(&self, changes: u64) {
+        self.0.lock().changes_until_failure = Some(changes);
+    }
+
+    pub fn heal(&self) {
+        self.0.lock().changes_until_failure = None;
+    }
+
+    /// What this disk would hold if power were lost now. `seed` picks which unsynced sectors and
+    /// names survive.
+    pub fn after_power_loss(&self, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let luck = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+        let state = self.0.lock();
+        let mut files = state.files.clone();
+        for file in &mut files {
+            file.settle(|| random.random_bool(luck));
+        }
+        let names = match random.random_bool(luck) {
+            true => &state.names,
+            false => &state.synced_names,
+        };
+        Self(Arc::new(Mutex::new(State {
+            names: names.clone(),
+            synced_names: names.clone(),
+            files,
+            changes_until_failure: None,
+        })))
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        let state = self.0.lock();
+        let sizes = state.names.values().map(|&n| state.files[n].synced.len());
+        sizes.sum()
+    }
+
+    /// Flips a bit in the byte at `offset` of all files laid end to end, wrapping around.
+    pub fn corrupt(&self, offset: usize) {
+        let mut offset = offset % self.used_bytes().max(1);
+        let state = &mut *self.0.lock();
+        for &number in state.names.values() {
+            let bytes = &mut state.files[number].synced;
+            match bytes.get_mut(offset) {
+                Some(byte) => return *byte ^= 1,
+                None => offset -= bytes.len(),
+            }
+        }
+    }
+
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        match &mut state.changes_until_failure {
+            Some(0) => return Err(ErrorKind::StorageFull.into()),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(state)
+    }
+
+    fn file(&self, number: usize) -> Box<dyn File> {
+        let disk = self.clone();
+        Box::new(MemoryFile { disk, number })
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn create_directory(&self, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
+        let state = self.0.lock();
+        let inside = |path: &&PathBuf| path.parent() == Some(directory);
+        Ok(state.names.keys().filter(inside).cloned().collect())
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        let mut state = self.change()?;
+        let number = state.files.len();
+        state.files.push(Contents::default());
+        state.names.insert(path.to_owned(), number);
+        Ok(self.file(number))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        let number = self.0.lock().names.get(path).copied();
+        Ok(self.file(number.ok_or(ErrorKind::NotFound)?))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.change()?;
+        let number = state.names.remove(from).ok_or(ErrorKind::NotFound)?;
+        state.names.insert(to.to_owned(), number);
+        Ok(())
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.names.remove(path).ok_or(ErrorKind::NotFound)?;
+        Ok(())
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        let state = &mut *self.change()?;
+        let inside = |path: &Path| path.parent() == Some(directory);
+        state.synced_names.retain(|path, _| !inside(path));
+        let names = state.names.iter().filter(|(path, _)| inside(path));
+        let names = names.map(|(path, &number)| (path.clone(), number));
+        state.synced_names.extend(names);
+        Ok(())
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    number: usize,
+}
+
+impl File for MemoryFile {
+    fn sector(&self) -> usize {
+        SECTOR
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.0.lock().files[self.number].synced.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let state = self.disk.0.lock();
+        let rest = state.files[self.number].synced.get(offset as usize..);
+        io::Read::read(&mut rest.unwrap_or_default(), buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let offset = offset as usize;
+        assert!((offset | bytes.len()).is_multiple_of(SECTOR));
+        let file = &mut self.disk.change()?.files[self.number];
+        file.unsynced.push((offset, bytes.to_vec()));
+        Ok(())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let file = &mut self.disk.change()?.files[self.number];
+        file.synced.truncate(size as usize);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let outcome = self.disk.change().map(drop);
+        let file = &mut self.disk.0.lock().files[self.number];
+        // As on Linux, a failed sync keeps some of the writes and forgets about the others.
+        let mut toss = false;
+        file.settle(|| {
+            toss = !toss;
+            toss || outcome.is_ok()
+        });
+        outcome
+    }
+}

@@ -1,0 +1,47 @@
+//! Everything that the store asks of a disk. It is small so that a slow, full or forgetful disk
+//! can be put in the place of the real one.
+
+mod aligned;
+mod memory;
+mod real;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub(crate) use aligned::Aligned;
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
+
+/// Files and their names. Creating, renaming and removing become durable at the next
+/// [`sync_directory`](Disk::sync_directory).
+pub trait Disk: Send + Sync {
+    /// Makes a directory and its parents, durably, unless they exist.
+    fn create_directory(&self, directory: &Path) -> io::Result<()>;
+    /// The files in a directory, in no particular order.
+    fn list(&self, directory: &Path) -> io::Result<Vec<PathBuf>>;
+    /// Makes an empty file, replacing any of that name.
+    fn create(&self, path: &Path) -> io::Result<Box<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
+    /// Renames atomically, replacing any file at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+}
+
+/// An open file. A write is durable only once a later [`sync`](File::sync) has succeeded; until
+/// then power loss may keep any of its sectors, or none. The store never reads what it has not
+/// synced.
+pub trait File: Send + Sync {
+    /// The unit of writing: a power of two from 512 to 4096 that divides every write's offset and
+    /// length. A write never disturbs a sector that it does not cover.
+    fn sector(&self) -> usize;
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer` unless the file ends first, and returns how many bytes were read.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// After a failure, nothing written since the last success may be assumed to be on the disk,
+    /// even if a later sync succeeds. It has to be written again.
+    fn sync(&self) -> io::Result<()>;
+}
