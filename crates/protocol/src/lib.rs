@@ -1,1 +1,23 @@
-//! The protocol.
+//! Statite's protocol, free of I/O, clocks and threads. The real host and the simulator drive the
+//! very same state machines: `handle` feeds them, `poll` drains them, and time is an argument.
+
+mod app;
+mod crew;
+mod disk;
+mod ids;
+mod io;
+mod ledger;
+mod machine;
+mod settings;
+pub mod wire;
+
+pub use statite_sky::{HostId, SiteId};
+
+pub use app::*;
+pub use crew::*;
+pub use disk::*;
+pub use ids::*;
+pub use io::*;
+pub use ledger::*;
+pub use machine::*;
+pub use settings::*;

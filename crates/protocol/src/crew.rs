@@ -1,0 +1,101 @@
+//! What a session is, and who votes on its log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_sky::{HostId, SiteId};
+
+use crate::{MemberId, Position, SessionId, Term, wire};
+
+/// Everything about a session that never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub name: String,
+    pub site: SiteId,
+    /// The BLAKE3 hash of the app's bundle.
+    pub bundle: [u8; 32],
+    /// Given to the app's first turn.
+    pub args: Bytes,
+    /// The first crew. The first of them is the first source.
+    pub founders: [MemberId; 3],
+}
+
+impl Charter {
+    /// The identity covers the founders, so a creation that is retried with others makes another
+    /// session, never a second crew for this one.
+    pub fn id(&self) -> SessionId {
+        let mut id = [0; 16];
+        id.copy_from_slice(&blake3::hash(&wire::encode(self)).as_bytes()[..16]);
+        SessionId(id)
+    }
+}
+
+/// What a copy of a session takes from its host, as last measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    pub state_bytes: u64,
+    pub cores: f32,
+}
+
+/// A session's members from one log position on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crew {
+    /// The entry that made this the crew. A later position means a newer crew.
+    pub since: Position,
+    pub voters: Vec<MemberId>,
+    /// The former voters, while the crew is joint. Every decision then needs a majority of both.
+    pub outgoing: Vec<MemberId>,
+    pub learners: Vec<MemberId>,
+    /// The term in which the session was last recovered from disks; zero if it never was.
+    pub refounded: Term,
+}
+
+impl Crew {
+    pub(crate) fn founding(charter: &Charter) -> Self {
+        Self {
+            since: Position::GENESIS,
+            voters: charter.founders.to_vec(),
+            outgoing: Vec::new(),
+            learners: Vec::new(),
+            refounded: Term(0),
+        }
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// The voters of both halves, each once.
+    pub fn electors(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.voters.iter().chain(self.outgoing.iter().filter(|m| !self.voters.contains(m))).copied()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.electors().chain(self.learners.iter().copied())
+    }
+
+    pub fn contains(&self, member: MemberId) -> bool {
+        self.members().any(|m| m == member)
+    }
+
+    pub fn hosts(&self) -> Vec<HostId> {
+        let mut hosts: Vec<_> = self.members().map(MemberId::host).collect();
+        hosts.sort();
+        hosts.dedup();
+        hosts
+    }
+
+    /// Whether `holds` is true of a majority of each half.
+    pub(crate) fn majority(&self, holds: impl Fn(MemberId) -> bool) -> bool {
+        let most = |half: &[MemberId]| half.iter().filter(|&&m| holds(m)).count() > half.len() / 2;
+        most(&self.voters) && (!self.is_joint() || most(&self.outgoing))
+    }
+
+    /// Whether Raft would accept this crew. One from the network or a disk is checked before use.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let distinct = |half: &[MemberId]| (0..half.len()).all(|i| !half[..i].contains(&half[i]));
+        !self.voters.is_empty()
+            && self.members().all(|m| m.0 != 0)
+            && [&self.voters, &self.outgoing, &self.learners].into_iter().all(|half| distinct(half))
+            && self.electors().all(|m| !self.learners.contains(&m))
+    }
+}

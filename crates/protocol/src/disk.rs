@@ -1,0 +1,59 @@
+//! What a host keeps on disk for a session, apart from its bases.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Index, Position, SessionId};
+
+/// One entry of a session's log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub kind: EntryKind,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// Recorded turns; empty for the entry that opens a term.
+    Turns,
+    /// A change of crew.
+    Crew,
+}
+
+/// A change to a session's stored state. Writes must become durable in the order given.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    /// Replaces the session's papers, which are opaque to the store. Always a session's first write.
+    Papers(Bytes),
+    /// Consecutive entries. They replace whatever the log holds from the first one's index on.
+    Append(Vec<Entry>),
+    /// Drops the whole log. The next entry follows this position.
+    Restart(Position),
+    /// Drops the entries up to and including this position.
+    Trim(Position),
+    /// Drops papers and log, and keeps this tombstone until the session has papers again.
+    Retire(Bytes),
+}
+
+/// Names a batch of writes. Tickets rise, and a synced ticket implies all earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// What a starting host finds of one session. It may be current, old or cut short.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stored {
+    Member { session: SessionId, papers: Bytes, log: StoredLog, bases: Vec<Position> },
+    Retired { session: SessionId, tombstone: Bytes },
+}
+
+/// The outline of a log without a hole.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StoredLog {
+    /// The position just before the first entry.
+    pub start: Position,
+    /// The first entry, and each later one whose term differs from the one before.
+    pub term_starts: Vec<Position>,
+    /// The last entry's index, or `start`'s if there is none.
+    pub last: Index,
+}

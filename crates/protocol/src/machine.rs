@@ -1,0 +1,205 @@
+//! A live copy of a session: an app, its ledger, and the log position that both have reached.
+//!
+//! On the source it turns events into log entries. Everywhere else it turns log entries back into
+//! the same state, and checks that it got there.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    App, ClientId, Digest, Emission, Ending, Entry, EntryKind, Event, Ledger, Position, Seq, Step, Term, wire,
+};
+
+/// One slice of the app's state is digested after each this many turns.
+const TURNS_PER_SLICE: u64 = 256;
+/// An app that keeps setting timers which are already due must still let inputs in.
+const TIMERS_PER_BATCH: usize = 64;
+/// A batch stops early once it has recorded and emitted this much, so that entries stay small.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// What the source wants in its next log entry.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Batch {
+    pub position: Position,
+    pub events: Vec<Event>,
+    pub notes: Notes,
+}
+
+/// What an entry tells the ledger without involving the app.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Notes {
+    pub confirmed: Vec<(ClientId, Seq)>,
+    pub vouched: Option<Term>,
+    pub ending: Option<Ending>,
+}
+
+/// The data of an entry of kind [`EntryKind::Turns`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recording {
+    /// Each turn's event, and the length of its part of `tape`.
+    pub turns: Vec<(Event, u32)>,
+    pub tape: Bytes,
+    pub notes: Notes,
+    /// Chained over every emission and state slice since the session began.
+    pub digest: Digest,
+}
+
+/// What one entry did to the ledger.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    pub position: Position,
+    pub turns: u32,
+    pub steps: Vec<Step>,
+}
+
+/// A batch that has been run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ran {
+    /// The encoded [`Recording`].
+    pub data: Bytes,
+    pub outcome: Outcome,
+    /// Events that did not fit, to be run first next time.
+    pub left_over: Vec<Event>,
+    pub next_timer: Option<Duration>,
+}
+
+/// A copy that disagrees with the log. It must be thrown away.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("diverged at {position}: {why}")]
+pub struct Divergence {
+    pub position: Position,
+    pub why: String,
+}
+
+/// Everything in a base besides the app's own state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub position: Position,
+    pub ledger: Ledger,
+    turns: u64,
+    digest: Digest,
+}
+
+pub struct Machine<A> {
+    pub app: A,
+    /// Must be replaced whenever the app's state is, and never otherwise.
+    pub bookmark: Bookmark,
+    emitted: Vec<Emission>,
+}
+
+impl<A: App> Machine<A> {
+    /// A fresh instance goes with the default bookmark.
+    pub fn new(app: A, bookmark: Bookmark) -> Self {
+        Self { app, bookmark, emitted: Vec::new() }
+    }
+
+    /// Runs the timers that are due and then the batch's events.
+    ///
+    /// A turn that traps is left out of the recording, which ends the session in its place. No
+    /// other host ever runs that turn, so it cannot bring them down one after another.
+    pub fn run(&mut self, batch: Batch) -> Ran {
+        let Batch { position, events, mut notes } = batch;
+        let mut events = events.into_iter();
+        let mut outcome = Outcome { position, turns: 0, steps: Vec::with_capacity(2 * events.len() + 2) };
+        let (mut turns, mut tape) = (Vec::with_capacity(events.len()), Vec::new());
+        let (mut timers, mut emitted_bytes) = (0, 0);
+
+        while notes.ending.is_none() && tape.len() + emitted_bytes < BATCH_BYTES {
+            let event = match self.app.next_timer() {
+                Some((id, Duration::ZERO)) if timers < TIMERS_PER_BATCH => {
+                    timers += 1;
+                    Event::Timer { id }
+                }
+                _ => match events.next() {
+                    Some(event) => event,
+                    None => break,
+                },
+            };
+            let tape_start = tape.len();
+            if let Err(trap) = self.app.record(&event, &mut tape, &mut self.emitted) {
+                tape.truncate(tape_start);
+                self.emitted.clear();
+                notes.ending = Some(Ending::Trapped(trap.0));
+                break;
+            }
+            emitted_bytes += self.finish_turn(&event, &mut outcome);
+            turns.push((event, (tape.len() - tape_start) as u32));
+        }
+
+        self.finish_entry(&notes, &mut outcome);
+        let recording = Recording { turns, tape: tape.into(), notes, digest: self.bookmark.digest };
+        let next_timer = self.app.next_timer().map(|(_, wait)| wait);
+        Ran { data: wire::encode(&recording), outcome, left_over: events.collect(), next_timer }
+    }
+
+    /// Replays the entry that follows this copy's position.
+    pub fn replay(&mut self, entry: &Entry) -> Result<Outcome, Divergence> {
+        let diverged = |why: String| Divergence { position: entry.position, why };
+        if entry.position.index != self.bookmark.position.index.next() {
+            return Err(diverged(format!("the entry does not follow {}", self.bookmark.position)));
+        }
+        let mut outcome = Outcome { position: entry.position, turns: 0, steps: Vec::new() };
+        if entry.kind == EntryKind::Crew || entry.data.is_empty() {
+            self.bookmark.position = entry.position;
+            return Ok(outcome);
+        }
+
+        let recording: Recording = wire::decode(&entry.data).map_err(|e| diverged(e.to_string()))?;
+        outcome.steps.reserve(2 * recording.turns.len() + 2);
+        let mut tape = &recording.tape[..];
+        for (number, (event, length)) in recording.turns.iter().enumerate() {
+            let own =
+                tape.split_off(..*length as usize).ok_or_else(|| diverged("the tape is short".into()))?;
+            let turn = self.app.replay(event, own, &mut self.emitted);
+            turn.map_err(|trap| diverged(format!("turn {} of the entry: {trap}", number + 1)))?;
+            self.finish_turn(event, &mut outcome);
+        }
+        self.finish_entry(&recording.notes, &mut outcome);
+
+        if self.bookmark.digest != recording.digest {
+            let (ours, theirs) = (self.bookmark.digest, recording.digest);
+            return Err(diverged(format!("the digest is {ours}, but the source recorded {theirs}")));
+        }
+        Ok(outcome)
+    }
+
+    /// Digests the turn and notes what it did. Returns the bytes it emitted.
+    fn finish_turn(&mut self, event: &Event, outcome: &mut Outcome) -> usize {
+        outcome.turns += 1;
+        outcome.steps.extend(match event {
+            Event::Start { .. } => Some(Step::Started),
+            Event::Joined { client } => Some(Step::Joined(*client)),
+            Event::Input { client, .. } => Some(Step::Took(*client)),
+            Event::Answer { .. } => Some(Step::Answered),
+            Event::Timer { .. } => None,
+        });
+
+        let Bookmark { digest, turns, .. } = &mut self.bookmark;
+        let mut bytes = 0;
+        for emission in self.emitted.drain(..) {
+            let (addressed, payload) = match &emission {
+                Emission::Output { to: None, payload } => (*digest, payload),
+                Emission::Output { to: Some(to), payload } => (digest.chain(&to.0.to_le_bytes()), payload),
+                Emission::Effect(effect) => (digest.chain(effect.path.as_bytes()), &effect.body),
+            };
+            *digest = addressed.chain(payload);
+            bytes += payload.len();
+            outcome.steps.push(Step::Emitted(emission));
+        }
+        *turns += 1;
+        if *turns % TURNS_PER_SLICE == 0 {
+            *digest = digest.chain(&self.app.digest_slice(*turns / TURNS_PER_SLICE).to_le_bytes());
+        }
+        bytes
+    }
+
+    fn finish_entry(&mut self, notes: &Notes, outcome: &mut Outcome) {
+        outcome.steps.extend(notes.confirmed.iter().map(|&(client, seq)| Step::Confirmed(client, seq)));
+        outcome.steps.extend(notes.vouched.map(Step::Vouched));
+        outcome.steps.extend(notes.ending.clone().map(Step::Ended));
+        outcome.steps.iter().for_each(|step| self.bookmark.ledger.apply(step));
+        self.bookmark.position = outcome.position;
+    }
+}

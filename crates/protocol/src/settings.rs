@@ -1,0 +1,73 @@
+//! What an operator may tune, and the times that safety rests on, which they may not.
+
+use std::time::Duration;
+
+/// Raft's clock. A tick that is missed is never made up.
+pub(crate) const TICK: Duration = Duration::from_millis(25);
+pub(crate) const HEARTBEAT_TICKS: usize = 2;
+/// The least election timeout.
+pub(crate) const ELECTION_TICKS: usize = 16;
+/// How long a source may emit after sending a message that a quorum went on to answer.
+pub const LEASE: Duration = Duration::from_millis(350);
+/// How long a follower's answer binds it. The excess covers clocks that run up to 5% apart.
+pub(crate) const PROMISE: Duration = Duration::from_millis(375);
+/// A projection within this of the source is hot.
+pub const HOT: Duration = Duration::from_millis(50);
+
+const _: () = assert!(PROMISE.as_millis() < TICK.as_millis() * ELECTION_TICKS as u128);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    pub limits: Limits,
+    /// Messages to clients are cut to about this size, so that each is one datagram.
+    pub datagram_bytes: usize,
+    /// The least time between two log entries of one session.
+    pub batch_interval: Duration,
+    /// How long entries gather before a projection replays them, unless a fence is near.
+    pub replay_interval: Duration,
+    /// Whether a voter that is neither successor nor standby keeps a live copy.
+    pub witness_replays: bool,
+    pub catch_up: CatchUp,
+    /// How much of the log's end is kept in memory. The rest is read from disk when needed.
+    pub log_cache_bytes: usize,
+    /// A new base is taken once the log has outgrown both the state and this.
+    pub least_log_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            limits: Limits::default(),
+            datagram_bytes: 1380,
+            batch_interval: Duration::ZERO,
+            replay_interval: Duration::from_millis(10),
+            witness_replays: true,
+            catch_up: CatchUp::Either,
+            log_cache_bytes: 2 << 20,
+            least_log_bytes: 16 << 20,
+        }
+    }
+}
+
+/// What a host may spend on sessions. It declines any that would take it past one of these.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Limits {
+    pub cores: f32,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { cores: f32::INFINITY, memory_bytes: u64::MAX, disk_bytes: u64::MAX }
+    }
+}
+
+/// How a projection that is behind gets hot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CatchUp {
+    Replay,
+    Pages,
+    /// Replay, unless its measured speed says that changed pages would be sooner.
+    Either,
+}

@@ -1,0 +1,127 @@
+//! Between a client and a host. Any of these may be lost, repeated or reordered. The session and
+//! the client are named by the token that opened the connection.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_sky::HostId;
+
+use crate::{Digest, Ending, Seq, Term};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// Sent regularly to each crew member in range, or to every host in range when the source is
+    /// unknown. A host serves a client only after one of these.
+    Hello(Hello),
+    Inputs(Inputs),
+}
+
+/// All that a client has seen, so that a session can prove that it still holds it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub term: Term,
+    pub acknowledged: Seq,
+    pub outputs: Seq,
+    /// Chained over outputs `1..=outputs`; `None` if the client did not keep it.
+    pub digest: Option<Digest>,
+    /// The source of `term` has stopped serving this client.
+    pub unserved: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inputs {
+    /// The number of the first payload. With no payloads, the next one that will be sent.
+    pub first: Seq,
+    pub payloads: Vec<Bytes>,
+    pub outputs: Received,
+    /// The session may forget outputs up to here.
+    pub confirmed: Seq,
+}
+
+/// Which items of a numbered stream have arrived.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Received {
+    pub through: Seq,
+    /// The first few runs that are missing though later items are known to have been sent.
+    pub holes: Vec<Range<Seq>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostMessage {
+    Emit(Emit),
+    /// A member's answer to a hello: whom to keep in touch with.
+    Crew {
+        term: Term,
+        hosts: Vec<HostId>,
+    },
+    Refused {
+        term: Term,
+        refusal: Refusal,
+    },
+}
+
+/// Acknowledgements and outputs. Only the source of `term` sends these, and only under its lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Emit {
+    pub term: Term,
+    /// Inputs up to here are on two disks.
+    pub acknowledged: Seq,
+    /// What this source holds in memory. That is no promise, and counts for this term only.
+    pub inputs: Received,
+    /// The source wants no more inputs for now.
+    pub congested: bool,
+    /// The number of the first output. With no outputs, the next one that will be sent.
+    pub first: Seq,
+    pub outputs: Vec<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub reason: Reason,
+    /// This client's inputs are saved at least this far, unless the reason is that data was lost.
+    pub saved_through: Seq,
+}
+
+impl Refusal {
+    /// Whether the session can serve this client again. If so, the client library keeps trying.
+    pub fn can_reopen(&self) -> bool {
+        matches!(self.reason, Reason::NoHostInRange | Reason::Unreachable | Reason::Recovering)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reason {
+    NoHostInRange,
+    /// No host that is in range serves the session.
+    Unreachable,
+    /// The crew has lost its majority, and waits for its hosts to come back.
+    Recovering,
+    Ended(Ending),
+    /// The client left so much output unconfirmed that it was dropped.
+    FellBehind,
+    /// The client's numbers do not fit the session's, which has sent it `outputs` outputs.
+    OutOfStep {
+        outputs: Seq,
+    },
+    TooManyClients,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoHostInRange => f.write_str("no host is in range"),
+            Self::Unreachable => f.write_str("no host in range is serving the session"),
+            Self::Recovering => f.write_str("the session is waiting for its hosts to come back"),
+            Self::Ended(Ending::Closed) => f.write_str("the session was closed"),
+            Self::Ended(Ending::Trapped(why)) => write!(f, "the app failed: {why}"),
+            Self::Ended(Ending::Lost) => f.write_str("too many disks lost the session's data"),
+            Self::FellBehind => f.write_str("this client left too much output unconfirmed"),
+            Self::OutOfStep { outputs } => {
+                write!(f, "this client's numbers are not the session's, which is at output {outputs}")
+            }
+            Self::TooManyClients => f.write_str("the session has as many clients as it can take"),
+        }
+    }
+}

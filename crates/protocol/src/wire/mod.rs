@@ -1,0 +1,43 @@
+//! The messages, and their encoding: one version byte, then [postcard](https://postcard.jamesmunns.com).
+
+mod client;
+mod operator;
+mod peer;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use client::*;
+pub use operator::*;
+pub use peer::*;
+
+pub const VERSION: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    #[error("the format's version is {0:?}, and this build reads only version {VERSION}")]
+    Version(Option<u8>),
+    #[error("malformed data: {0}")]
+    Body(#[from] postcard::Error),
+    #[error("{0} bytes follow the end of the data")]
+    Trailing(usize),
+}
+
+pub fn encode<T: Serialize>(value: &T) -> Bytes {
+    const INFALLIBLE: &str = "every sequence in these types knows its length";
+    let size = postcard::experimental::serialized_size(value).expect(INFALLIBLE);
+    let mut bytes = vec![VERSION; 1 + size];
+    postcard::to_slice(value, &mut bytes[1..]).expect(INFALLIBLE);
+    bytes.into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    let Some((&VERSION, body)) = bytes.split_first() else {
+        return Err(Malformed::Version(bytes.first().copied()));
+    };
+    match postcard::take_from_bytes(body)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Malformed::Trailing(rest.len())),
+    }
+}

@@ -1,0 +1,187 @@
+//! Between hosts. Any of these may be lost, repeated, delayed or reordered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_sky::HostId;
+
+use super::Inputs;
+use crate::{
+    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Position, SessionId, Term, Time,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub session: SessionId,
+    pub body: PeerBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerBody {
+    /// From one member to another. A host drops it unless it still is `to`.
+    Member {
+        from: MemberId,
+        to: MemberId,
+        message: MemberMessage,
+    },
+    /// From a source: would this host join the crew?
+    Invite(Needs),
+    Accept(MemberId),
+    Decline,
+    /// The invited host is now a member, by a source's decision or by a recovery.
+    Welcome(Box<Welcome>),
+    /// From a member without a leader, or from a host that restarted: what has become of the session?
+    Enquire(Enquiry),
+    Standing(Box<Standing>),
+    /// From a source: others hold everything that this former member holds, so it may delete it.
+    Release {
+        member: MemberId,
+        tombstone: Box<Tombstone>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MemberMessage {
+    Raft(RaftMessage),
+    Fence(Fence),
+    Brief(Brief),
+    Report(Report),
+    /// Inputs that reached a host which is no longer the source.
+    Forward {
+        client: ClientId,
+        inputs: Inputs,
+    },
+}
+
+/// The fields of Raft's message that are in use, and the two that leases add.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: u8,
+    pub term: Term,
+    pub log: Position,
+    pub commit: Position,
+    pub entries: Vec<Entry>,
+    /// Present in a rejection, with Raft's hint.
+    pub rejected: Option<Index>,
+    /// Present in a snapshot, which is nothing more than this and `log`.
+    pub crew: Option<Box<Crew>>,
+    /// From a leader, its clock. From a follower, the latest such reading that it has had.
+    pub stamp: Option<Time>,
+    /// In a vote: how much longer the voter's promise to an earlier leader runs.
+    pub promised: Option<Duration>,
+}
+
+/// Moves authority in one trip. Its sender has stopped for good and voted for its receiver.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The end of the sender's log, all of it synced or committed. Its term is the one that ends.
+    pub at: Position,
+    /// The append that brings the successor's log up to `at`, since Raft will not resend it.
+    pub tail: RaftMessage,
+    /// The successor's latest clock reading, from which its first lease runs.
+    pub echo: Time,
+    /// What is left of the sender's own wait for earlier leases.
+    pub wait: Duration,
+}
+
+/// What the source wants of a follower.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Brief {
+    pub term: Term,
+    pub duty: Duty,
+    /// Nobody needs the entries up to here any more.
+    pub trim_through: Index,
+    /// Hosts with a hot copy to cut a base from, the best first.
+    pub donors: Vec<HostId>,
+    pub seed_within: Duration,
+    pub needs: Needs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// Keeps the log and a base.
+    Witness,
+    /// Keeps a hot copy too, and stands first in an election.
+    Standby,
+    /// Keeps a hot copy for the next fence. Once that is `near` it replays each entry at once.
+    Successor { standby: bool, near: bool },
+}
+
+/// A follower's answer to a brief.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The follower's clock.
+    pub stamp: Time,
+    /// The crew that it has applied.
+    pub crew: Position,
+    /// Its newest committed base. It holds all the log after that.
+    pub base: Option<Index>,
+    /// How far its copy is behind its log; `None` without a copy.
+    pub lag: Option<Duration>,
+    /// The share of a core that its copy needs to keep up, once that has been measured.
+    pub load: Option<f32>,
+    /// The clients that are in touch with it.
+    pub clients: Vec<ClientId>,
+    /// One of them says that the source has stopped serving it.
+    pub unserved: bool,
+    pub draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub member: MemberId,
+    pub charter: Arc<Charter>,
+    pub crew: Crew,
+    /// Where a member with nothing to reuse starts its log. It is committed.
+    pub start: Position,
+    /// A log that reaches this far can be continued from the sender's.
+    pub continues_from: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enquiry {
+    /// Echoed in the answer, so that an old answer is not taken for a new one.
+    pub round: u64,
+    /// The identity under which the asker holds its data.
+    pub member: MemberId,
+    /// Whether it can still act under that identity.
+    pub alive: bool,
+    /// The newest crew that it knows to be committed.
+    pub crew: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub round: u64,
+    pub holding: Holding,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Holding {
+    /// A live member, with the newest crew in its log and the leader that it hears from.
+    Seat {
+        member: MemberId,
+        crew: Crew,
+        leader: Option<HostId>,
+    },
+    /// Data under an identity that will never vote again. `spare` is a new one, for a recovery.
+    Remnant {
+        crew: Crew,
+        log: Position,
+        has_base: bool,
+        spare: MemberId,
+    },
+    Retired(Tombstone),
+    Nothing {
+        spare: MemberId,
+    },
+}
+
+/// What is left of a member that was released: proof that the session went on without it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The crew that released it.
+    pub crew: Crew,
+    pub ending: Option<Ending>,
+}
