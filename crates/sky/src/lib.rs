@@ -1,5 +1,25 @@
 //! Orbits, windows, link paths and placement.
+//!
+//! A [`SkyConfig`] builds a [`Sky`], which answers two kinds of question: what the geometry is at
+//! some instant, and where a session should be ([`Sky::advise`]). Every answer is a pure function
+//! of the configuration and the arguments. Nothing here reads a clock, and safety never rests on it.
+//!
+//! The interface counts in real time ([`SkyTime`]). Inside, and in the configuration, time is
+//! seconds of orbit time as `f64`, which runs `speedup` times faster.
 
 mod advice;
+mod config;
+mod geometry;
+mod hosts;
+mod placement;
+mod routing;
+mod salt;
+mod sky;
+mod written;
 
 pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
+pub use config::{ConfigError, SkyConfig};
+pub use hosts::{Engine, HostClass, HostTraits};
+pub use routing::{Link, Route};
+pub use sky::{Sky, Window};
+pub use written::{Topology, Train, WrittenLink, WrittenPass};

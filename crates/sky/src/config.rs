@@ -1,0 +1,137 @@
+//! The `[sky]` table of a scenario or of a host's configuration.
+
+use std::ops::RangeInclusive;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::geometry::Geometry;
+use crate::hosts::{HostClass, Roster};
+use crate::sky::Sky;
+use crate::written::{Topology, Train, Written, WrittenLink, WrittenPass};
+
+/// Bounds every per-host table, so that a mistyped number is an error and not an allocation.
+pub(crate) const MAX_HOSTS: u32 = 100_000;
+
+/// Which hosts fly over which sites, and how they are linked. Times ending in `_s` are seconds of
+/// orbit time; delays are real.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SkyConfig {
+    /// How many times faster than real time the orbits run.
+    pub speedup: f64,
+    /// The orbit time at which the schedule begins.
+    pub start_s: f64,
+    /// The names of the sites, numbered from zero in this order.
+    pub sites: Vec<String>,
+    /// The capacity of a link between hosts, each way.
+    pub link_mbit: f64,
+    /// The capacity between one host and one site, each way.
+    pub ground_mbit: f64,
+    /// The speeds and engines of hosts.
+    pub classes: Vec<HostClass>,
+
+    /// Passes written out one by one.
+    pub passes: Vec<WrittenPass>,
+    /// Passes generated from a few numbers, instead of `passes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub train: Option<Train>,
+    /// `passes` repeat with this period, so that hosts come round again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub period_s: Option<f64>,
+    /// Which written hosts have a direct link.
+    pub topology: Topology,
+    /// Links that add to the topology, or replace one of its links.
+    pub links: Vec<WrittenLink>,
+    /// The one-way delay of a written link.
+    pub hop_ms: f64,
+    /// The one-way delay between a site and a written host in range.
+    pub ground_ms: f64,
+    /// How long before it rises a written host can be reached by other hosts.
+    pub reach_before_s: f64,
+    /// How long after it sets a written host can be reached by other hosts.
+    pub reach_after_s: f64,
+}
+
+impl Default for SkyConfig {
+    fn default() -> Self {
+        Self {
+            speedup: 1.0,
+            start_s: 0.0,
+            sites: Vec::new(),
+            link_mbit: 2500.0,
+            ground_mbit: 2500.0,
+            classes: Vec::new(),
+            passes: Vec::new(),
+            train: None,
+            period_s: None,
+            topology: Topology::Mesh,
+            links: Vec::new(),
+            hop_ms: 3.6,
+            ground_ms: 2.8,
+            reach_before_s: 300.0,
+            reach_after_s: 300.0,
+        }
+    }
+}
+
+impl SkyConfig {
+    /// Checks the configuration and builds the sky. Windows and routes are worked out on demand.
+    pub fn build(&self) -> Result<Sky, ConfigError> {
+        within("speedup", self.speedup, 0.01..=1000.0)?;
+        within("start_s", self.start_s, 0.0..=1e8)?;
+        within("link_mbit", self.link_mbit, CAPACITY_MBIT)?;
+        within("ground_mbit", self.ground_mbit, CAPACITY_MBIT)?;
+        let sites = self.site_names()?;
+        let geometry: Box<dyn Geometry> = match (!self.passes.is_empty(), self.train.is_some()) {
+            (true, false) | (false, true) => Box::new(Written::new(self, &sites)?),
+            _ => return Err(ConfigError::new("passes", "give exactly one of `passes` and `train`")),
+        };
+        let roster = Roster::new(geometry.host_count(), &self.classes, &self.passes)?;
+        Ok(Sky::new(self, sites, roster, geometry))
+    }
+
+    fn site_names(&self) -> Result<Vec<String>, ConfigError> {
+        let names = self.sites.clone();
+        if names.is_empty() {
+            return Err(ConfigError::new(
+                "sites",
+                "there is no site; name at least one, as in sites = [\"north\"]",
+            ));
+        }
+        match (1..names.len()).find(|&i| names[..i].contains(&names[i])) {
+            Some(i) => Err(ConfigError::new("sites", format!("\"{}\" is named twice; remove one", names[i]))),
+            None => Ok(names),
+        }
+    }
+}
+
+/// A wrong value in a [`SkyConfig`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("sky.{key}: {problem}")]
+pub struct ConfigError {
+    /// The path of the key inside the sky's table, such as `passes[2].set_s`.
+    pub key: String,
+    /// What is wrong with it, and what to do.
+    pub problem: String,
+}
+
+impl ConfigError {
+    pub(crate) fn new(key: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self { key: key.into(), problem: problem.into() }
+    }
+}
+
+pub(crate) const CAPACITY_MBIT: RangeInclusive<f64> = 0.001..=1e7;
+
+/// Returns `value` if it lies in `range`, which a NaN never does.
+pub(crate) fn within<T>(key: impl Into<String>, value: T, range: RangeInclusive<T>) -> Result<T, ConfigError>
+where
+    T: PartialOrd + std::fmt::Display,
+{
+    if range.contains(&value) {
+        return Ok(value);
+    }
+    let (least, most) = range.into_inner();
+    Err(ConfigError::new(key, format!("{value} is out of range; give a value from {least} to {most}")))
+}

@@ -1,0 +1,85 @@
+//! What placement needs from a sky, whether its passes are written or follow from orbits.
+
+use crate::advice::{HostId, SiteId};
+use crate::routing::Route;
+
+/// A stretch of orbit time that includes its start and not its end.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Span {
+    pub start: f64,
+    pub end: f64,
+}
+
+impl Span {
+    pub const ALWAYS: Self = Self { start: f64::NEG_INFINITY, end: f64::INFINITY };
+
+    pub fn new(start: f64, end: f64) -> Self {
+        Self { start, end }
+    }
+
+    pub fn contains(self, t: f64) -> bool {
+        self.start <= t && t < self.end
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    pub fn shifted(self, by: f64) -> Self {
+        Self::new(self.start + by, self.end + by)
+    }
+}
+
+/// One window of one host over a site.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Pass {
+    pub host: HostId,
+    pub rise: f64,
+    pub set: f64,
+}
+
+impl Pass {
+    pub fn span(self) -> Span {
+        Span::new(self.rise, self.set)
+    }
+}
+
+/// Callers pass only hosts and sites that exist. Times are orbit time.
+pub(crate) trait Geometry: Send + Sync {
+    fn host_count(&self) -> u32;
+
+    /// The failure domain of a host.
+    fn plane(&self, host: HostId) -> u32;
+
+    /// The whole of every window of `host` over `site` that overlaps `during`.
+    fn windows(&self, host: HostId, site: SiteId, during: Span) -> Vec<Span>;
+
+    /// The one-way delay in milliseconds, if the host is in range.
+    fn ground_ms(&self, host: HostId, site: SiteId, t: f64) -> Option<f64>;
+
+    /// The stretch in which other hosts can reach `host` that includes `t`, or else the next one.
+    fn reach(&self, host: HostId, t: f64) -> Option<Span>;
+
+    /// The quickest path over the links, whether or not its ends can be reached at `t`.
+    fn route(&self, from: HostId, to: HostId, t: f64) -> Option<Route>;
+
+    /// Every other host within `limit_ms` of `from` over the links, with its delay.
+    fn near(&self, from: HostId, t: f64, limit_ms: f64) -> Vec<(HostId, f64)>;
+
+    /// Whether any path joins two hosts.
+    fn connected(&self, a: HostId, b: HostId) -> bool;
+
+    /// Every pass over `site` that overlaps `during`, in order of setting.
+    fn passes(&self, site: SiteId, during: Span) -> Vec<Pass> {
+        let mut passes = Vec::new();
+        for host in (0..self.host_count()).map(HostId) {
+            passes.extend(self.windows(host, site, during).iter().map(|w| Pass {
+                host,
+                rise: w.start,
+                set: w.end,
+            }));
+        }
+        passes.sort_by(|a, b| a.set.total_cmp(&b.set).then(a.host.cmp(&b.host)));
+        passes
+    }
+}

@@ -1,0 +1,103 @@
+//! How hosts differ. Placement never looks at this: speed is measured, not believed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::advice::HostId;
+use crate::config::{ConfigError, within};
+use crate::written::WrittenPass;
+
+/// The code generator with which a host runs apps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Engine {
+    #[default]
+    Cranelift,
+    Winch,
+    Pulley,
+}
+
+impl fmt::Display for Engine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Cranelift => "cranelift",
+            Self::Winch => "winch",
+            Self::Pulley => "pulley",
+        })
+    }
+}
+
+/// A kind of host. Classes that list no `hosts` are dealt out in turn to the hosts no class lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostClass {
+    /// The numbers of the hosts in this class.
+    pub hosts: Vec<u32>,
+    /// How fast it runs an app; 1 is the reference.
+    pub speed: f64,
+    pub engine: Engine,
+}
+
+impl Default for HostClass {
+    fn default() -> Self {
+        Self { hosts: Vec::new(), speed: 1.0, engine: Engine::default() }
+    }
+}
+
+/// What one host is like.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HostTraits {
+    pub speed: f64,
+    pub engine: Engine,
+}
+
+/// The traits of every host, stored as a pattern and its exceptions.
+#[derive(Debug)]
+pub(crate) struct Roster {
+    dealt: Vec<HostTraits>,
+    listed: BTreeMap<HostId, HostTraits>,
+}
+
+impl Roster {
+    pub fn new(host_count: u32, classes: &[HostClass], passes: &[WrittenPass]) -> Result<Self, ConfigError> {
+        const SPEEDS: std::ops::RangeInclusive<f64> = 0.001..=100.0;
+        let mut roster = Self { dealt: Vec::new(), listed: BTreeMap::new() };
+        for (i, class) in classes.iter().enumerate() {
+            let speed = within(format!("classes[{i}].speed"), class.speed, SPEEDS)?;
+            let traits = HostTraits { speed, engine: class.engine };
+            if class.hosts.is_empty() {
+                roster.dealt.push(traits);
+            }
+            for &host in &class.hosts {
+                within(format!("classes[{i}].hosts"), host, 0..=host_count - 1)?;
+                roster.listed.insert(HostId(host), traits);
+            }
+        }
+        if roster.dealt.is_empty() {
+            roster.dealt.push(HostTraits { speed: 1.0, engine: Engine::default() });
+        }
+
+        let mut written = BTreeMap::new();
+        for (i, pass) in
+            passes.iter().enumerate().filter(|(_, pass)| pass.speed.is_some() || pass.engine.is_some())
+        {
+            let host = HostId(pass.host);
+            let inherited = roster.traits(host);
+            let speed = within(format!("passes[{i}].speed"), pass.speed.unwrap_or(inherited.speed), SPEEDS)?;
+            let traits = HostTraits { speed, engine: pass.engine.unwrap_or(inherited.engine) };
+            if written.insert(host, traits).is_some_and(|earlier| earlier != traits) {
+                let problem = format!("an earlier pass gives {host} another speed or engine; give them once");
+                return Err(ConfigError::new(format!("passes[{i}]"), problem));
+            }
+            roster.listed.insert(host, traits);
+        }
+        Ok(roster)
+    }
+
+    pub fn traits(&self, host: HostId) -> HostTraits {
+        self.listed.get(&host).copied().unwrap_or(self.dealt[host.0 as usize % self.dealt.len()])
+    }
+}

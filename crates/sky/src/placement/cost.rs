@@ -1,0 +1,52 @@
+//! The prices by which placement compares its options. One unit is about a millisecond of hop.
+
+use super::timing::Timing;
+use crate::geometry::Pass;
+
+/// Seeding one more member.
+pub const BASE: f64 = 4.0;
+/// The most by which a session's salt changes the price of a host. It is what spreads sessions.
+pub const SALT: f64 = 4.0;
+/// The discount for the successor advised last time. It exceeds [`SALT`], so advice holds still.
+pub const LOYALTY: f64 = 8.0;
+/// Two members in one plane: losing it stops the session until they are back.
+pub const SHARED_PLANE: f64 = 1.5;
+/// All three in one plane: losing it can lose the session.
+pub const SINGLE_PLANE: f64 = 12.0;
+/// No standby in range at present.
+pub const NO_STANDBY: f64 = 60.0;
+/// No standby in range at some time before another could be seeded.
+pub const STANDBY_ENDING: f64 = 30.0;
+/// A member that will soon be out of reach.
+pub const LEAVING: f64 = 100.0;
+/// Clients going unserved, for however short a time.
+pub const OUTAGE: f64 = 300.0;
+
+/// A pause is a little longer than its hop, so from here on it would break the 10 ms promise.
+pub const FAR_MS: f64 = 7.5;
+
+pub fn hop(delay_ms: f64) -> f64 {
+    if delay_ms < FAR_MS { delay_ms } else { FAR_MS + 40.0 + (delay_ms - FAR_MS) / 2.0 }
+}
+
+/// Handing over from one pass to another that sets later.
+pub fn handover(timing: &Timing, from: Pass, to: Pass, hop_ms: f64, same_plane: bool) -> f64 {
+    let plane = if same_plane { SHARED_PLANE } else { 0.0 };
+    BASE + hop(hop_ms) + plane + short_stay(timing, to.set - from.set) + overlap(timing, from.set - to.rise)
+}
+
+pub fn short_stay(timing: &Timing, stay: f64) -> f64 {
+    if stay >= timing.least_stay { 0.0 } else { 6.0 + 20.0 * (1.0 - stay / timing.least_stay) }
+}
+
+/// An overlap too short for a fence and a retry is a risk; a negative one is a gap in coverage.
+pub fn overlap(timing: &Timing, overlap: f64) -> f64 {
+    if overlap <= 0.0 {
+        return OUTAGE - overlap;
+    }
+    let shortfall = (1.0 - overlap / (timing.connect + timing.retry)).max(0.0);
+    OUTAGE / 2.0 * shortfall * shortfall
+}
+
+/// What a second of service costs on a good chain. It credits passes that outlast a timetable.
+pub const PER_SECOND: f64 = 0.07;

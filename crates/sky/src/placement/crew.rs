@@ -1,0 +1,205 @@
+//! Choosing the two hosts that vote beside the source.
+//!
+//! Two seats have to fill four roles: the successor, a near voter, a standby in range, and a disk
+//! in another plane. Every pair of candidates is priced, and a member is free, so the crew changes
+//! only when a role would otherwise go unfilled.
+
+use super::successor::{Handover, cheapest, taste};
+use super::{Planner, View, cost};
+use crate::advice::{HostId, Situation};
+use crate::geometry::Span;
+
+/// Of the hosts that merely could vote, only the cheapest few are paired up.
+const SPARES: usize = 6;
+
+pub(super) struct Crew {
+    /// Most needed first.
+    pub seats: Vec<Seat>,
+    pub standby: Option<HostId>,
+}
+
+pub(super) struct Seat {
+    pub host: HostId,
+    pub base_due: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    host: HostId,
+    plane: u32,
+    hop_ms: f64,
+    /// Its present window over the site, or else its next.
+    window: Option<Span>,
+    reach_end: f64,
+    /// What it costs whoever it is paired with.
+    price: f64,
+}
+
+impl Planner<'_> {
+    pub(super) fn crew(&self, situation: &Situation, view: &View, handover: Option<&Handover>) -> Crew {
+        let candidates = self.candidates(situation, view, handover);
+        let successor = handover.filter(|h| h.fence - self.now <= self.timing.seed).map(|h| h.to.host);
+        let successor = successor.filter(|&host| candidates.iter().any(|candidate| candidate.host == host));
+
+        let pairs =
+            candidates.iter().enumerate().flat_map(|(i, &a)| candidates[..i].iter().map(move |&b| [a, b]));
+        let pairs =
+            pairs.filter(|pair| successor.is_none_or(|host| pair.iter().any(|member| member.host == host)));
+        let best = cheapest(pairs.map(|pair| (self.price_of_pair(situation, view, handover, pair), pair)));
+        let mut chosen = best.map_or(candidates.clone(), Vec::from);
+
+        let standby = self.standby(situation, &chosen);
+        let seats_filled = self.seats_filled_until(situation, &candidates);
+        let standby_ends =
+            self.standby_until(candidates.iter().filter(|c| situation.members.contains(&c.host)));
+        let base_due = |candidate: &Candidate| {
+            let mut hot_by = seats_filled;
+            if let Some(window) = candidate.window.filter(|window| window.end > standby_ends) {
+                hot_by = hot_by.min(window.start.max(standby_ends));
+            }
+            match handover.filter(|h| h.to.host == candidate.host) {
+                Some(handover) => {
+                    let source_sets = view.pass.map_or(self.now, |pass| pass.set);
+                    hot_by = hot_by.min(handover.fence).min(source_sets - self.timing.hot_before_set);
+                }
+                None => hot_by = hot_by.min(self.now + self.timing.replace),
+            }
+            hot_by - self.timing.catch_up
+        };
+        chosen.sort_by_key(|candidate| {
+            (Some(candidate.host) != successor, Some(candidate.host) != standby, candidate.host)
+        });
+        Crew { seats: chosen.iter().map(|c| Seat { host: c.host, base_due: base_due(c) }).collect(), standby }
+    }
+
+    /// The members, the successor, the hosts in range now or soon, and a few spares near the source.
+    fn candidates(&self, situation: &Situation, view: &View, handover: Option<&Handover>) -> Vec<Candidate> {
+        let successor = handover.map(|handover| handover.to.host);
+        let soon = Span::new(self.now, self.now + self.timing.seed);
+        let overhead =
+            self.timetable.entries.iter().map(|entry| entry.pass).filter(|pass| pass.span().overlaps(soon));
+        let mut hosts: Vec<_> = overhead.map(|pass| pass.host).chain(successor).collect();
+        hosts.extend(situation.members.iter().filter(|member| member.0 < self.geometry.host_count()));
+        hosts.sort_unstable();
+        hosts.dedup();
+
+        let candidate = |host| self.candidate(situation, view, successor, host);
+        let mut candidates: Vec<_> = hosts.iter().copied().filter_map(candidate).collect();
+        let lasting = || candidates.iter().filter(|c| c.reach_end > self.now + self.timing.replace);
+        let too_few = lasting().count() < 2;
+        if too_few || lasting().all(|c| c.hop_ms >= cost::FAR_MS) {
+            let unseen = |host: &HostId| hosts.binary_search(host).is_err();
+            let mut spares: Vec<_> = view.near.hosts().filter(unseen).filter_map(candidate).collect();
+            if too_few && spares.len() < 2 {
+                spares = (0..self.geometry.host_count())
+                    .map(HostId)
+                    .filter(unseen)
+                    .filter_map(candidate)
+                    .collect();
+            }
+            spares.sort_by(|a, b| (a.price + a.hop_ms).total_cmp(&(b.price + b.hop_ms)));
+            candidates.extend(spares.into_iter().take(SPARES));
+        }
+        candidates
+    }
+
+    fn candidate(
+        &self,
+        situation: &Situation,
+        view: &View,
+        successor: Option<HostId>,
+        host: HostId,
+    ) -> Option<Candidate> {
+        if host == situation.source
+            || situation.avoid.contains(&host)
+            || !self.geometry.connected(situation.source, host)
+        {
+            return None;
+        }
+        let reach_end = self.reach_now(host)?.end;
+        let window = self.timetable.entry_of(host, self.now).map(|entry| entry.pass.span());
+        let hop_ms = view.near.hop_ms(host);
+
+        let base = if situation.members.contains(&host) {
+            0.0
+        } else if successor == Some(host) {
+            // It will be seeded anyway, so taking it early only costs the replay.
+            cost::BASE / 2.0
+        } else {
+            // A member that is of use for longer puts off the next base.
+            let useful = window.map_or(0.0, |window| window.end - self.now).min(4.0 * self.timing.seed);
+            2.0 * cost::BASE - cost::BASE * useful / (4.0 * self.timing.seed)
+                + taste(situation.salt, host) / 2.0
+        };
+        let leaving = cost::LEAVING * (1.0 - (reach_end - self.now) / self.timing.replace).max(0.0).ceil();
+        // The log crosses every link to a member, and the far one sets the latency once another is lost.
+        let distance = hop_ms / 20.0;
+        // Of two members that are otherwise alike, the one that has set is the one to let go.
+        let spent =
+            if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
+        let price = base + leaving + distance + spent;
+        Some(Candidate { host, plane: self.geometry.plane(host), hop_ms, window, reach_end, price })
+    }
+
+    fn price_of_pair(
+        &self,
+        situation: &Situation,
+        view: &View,
+        handover: Option<&Handover>,
+        pair: [Candidate; 2],
+    ) -> f64 {
+        let [a, b] = pair;
+        let commit = cost::hop(a.hop_ms.min(b.hop_ms)) / 2.0;
+
+        let own = self.geometry.plane(situation.source);
+        let planes = match [a.plane == own, b.plane == own, a.plane == b.plane] {
+            [true, true, _] => cost::SINGLE_PLANE,
+            [false, false, false] => 0.0,
+            _ => cost::SHARED_PLANE,
+        };
+
+        // From the fence on, the old source is the standby and its successor plans for itself.
+        let fence = handover.map_or(f64::INFINITY, |handover| handover.fence);
+        let needed_until =
+            (self.now + self.timing.replace).min(fence).min(view.pass.map_or(self.now, |pass| pass.set));
+        let covered_until = self.standby_until(pair.iter());
+        let mut standby = 0.0;
+        if covered_until <= self.now {
+            standby += cost::NO_STANDBY;
+        }
+        let covers_the_end =
+            pair.iter().any(|c| c.window.is_some_and(|window| window.contains(needed_until)));
+        if covered_until < needed_until {
+            standby += if covers_the_end { cost::STANDBY_ENDING / 2.0 } else { cost::STANDBY_ENDING };
+        }
+        a.price + b.price + commit + planes + standby
+    }
+
+    /// Until when, without a break from now, one of `hosts` is in range.
+    fn standby_until<'c>(&self, hosts: impl Iterator<Item = &'c Candidate> + Clone) -> f64 {
+        let mut until = self.now;
+        while let Some(window) = hosts.clone().filter_map(|c| c.window).find(|window| window.contains(until))
+        {
+            until = window.end;
+        }
+        until
+    }
+
+    /// Until when two of the present members can still be reached.
+    fn seats_filled_until(&self, situation: &Situation, candidates: &[Candidate]) -> f64 {
+        let members = candidates.iter().filter(|candidate| situation.members.contains(&candidate.host));
+        let mut ends: Vec<f64> = members.map(|member| member.reach_end).collect();
+        ends.sort_by(|a, b| b.total_cmp(a));
+        ends.get(1).map_or(self.now, |end| end - self.timing.retry)
+    }
+
+    /// The member in range that stays longest, preferring one that already has its base.
+    fn standby(&self, situation: &Situation, chosen: &[Candidate]) -> Option<HostId> {
+        let in_range = chosen
+            .iter()
+            .filter_map(|c| Some((c.host, c.window.filter(|window| window.contains(self.now))?)));
+        let rank =
+            |&(host, window): &(HostId, Span)| (situation.members.contains(&host), self.until(window.end));
+        in_range.max_by_key(rank).map(|(host, _)| host)
+    }
+}

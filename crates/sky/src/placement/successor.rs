@@ -1,0 +1,156 @@
+//! Choosing one session's next host, and the instant of its fence.
+
+use super::timetable::Entry;
+use super::{Planner, View, cost};
+use crate::advice::{HostId, Situation};
+use crate::geometry::Pass;
+use crate::salt::scatter;
+
+/// Keeps the instant of a session's fence independent of its taste in hosts.
+const FENCE_SUBJECT: u64 = u64::MAX;
+
+/// A planned handover, in orbit time.
+pub(super) struct Handover {
+    pub to: Pass,
+    pub fence: f64,
+    pub latest: f64,
+}
+
+impl Planner<'_> {
+    pub(super) fn next_handover(&self, situation: &Situation, view: &View) -> Option<Handover> {
+        let serving = view.pass.filter(|pass| pass.rise <= self.now);
+        if let Some(handover) = self.to_pinned(situation, serving) {
+            return Some(handover);
+        }
+        let unfit = situation.avoid.contains(&situation.source);
+        if (serving.is_none() || unfit)
+            && let Some(handover) = self.escape(situation, view, serving)
+        {
+            return Some(handover);
+        }
+        self.along_chain(situation, view)
+    }
+
+    /// The hosts in range that a new session could start on, best first.
+    pub(super) fn first_sources(&self, salt: u64, avoid: &[HostId]) -> Vec<HostId> {
+        let mut sources: Vec<(f64, HostId)> = (self.timetable.entries.iter())
+            .filter(|entry| entry.pass.span().contains(self.now) && !avoid.contains(&entry.pass.host))
+            .map(|entry| {
+                // No base is at stake yet, so salt may outweigh more than it does later.
+                let taste = 4.0 * taste(salt, entry.pass.host);
+                (entry.onward + taste + self.brevity(entry.pass), entry.pass.host)
+            })
+            .collect();
+        sources.sort_by(|a, b| a.0.total_cmp(&b.0));
+        sources.into_iter().map(|(_, host)| host).collect()
+    }
+
+    /// The ordinary case: leave near the end of the window, for the start of the best chain.
+    fn along_chain(&self, situation: &Situation, view: &View) -> Option<Handover> {
+        let from = view.pass?;
+        let priced = self.options(situation).filter_map(|entry| {
+            let chain = entry.chain_from(self.geometry, self.timing, from, &view.near)?;
+            Some((chain + bias(situation, entry.pass.host), entry.pass))
+        });
+        let to = cheapest(priced).filter(|to| to.host != situation.source)?;
+        Some(if to.rise < from.set {
+            self.within_overlap(situation, from, to)
+        } else {
+            self.across_gap(from, to)
+        })
+    }
+
+    fn within_overlap(&self, situation: &Situation, from: Pass, to: Pass) -> Handover {
+        let timing = self.timing;
+        let since = self.now - timing.orbit(situation.tenure);
+        // In a short overlap the margins shrink together and leave a fifth of it for spreading.
+        let squeeze = (0.8 * (from.set - to.rise) / (timing.connect + timing.retry)).min(1.0);
+        let last = from.set - timing.retry * squeeze;
+        let first = (to.rise + timing.connect * squeeze).max(last - timing.spread);
+        // A source that has only just taken over stays longer, but never so that all fences coincide.
+        let rested = since + timing.least_stay.max(timing.seed);
+        let first = first.max(rested.min(last - (last - first) / 3.0));
+        let fence = first + (last - first) * scatter(situation.salt, FENCE_SUBJECT);
+        Handover { to, fence, latest: last + (from.set - last) / 2.0 }
+    }
+
+    /// The source serves to the end of its window, then leaves while both hosts can be reached.
+    fn across_gap(&self, from: Pass, to: Pass) -> Handover {
+        let reach = |host, t| self.geometry.reach(host, t);
+        let fence = reach(to.host, from.set).map_or(from.set, |reach| reach.start.max(from.set));
+        let cut_off = reach(from.host, from.rise).map_or(from.set, |reach| reach.end) - self.timing.retry;
+        Handover { to, fence: fence.min(cut_off), latest: to.rise.min(cut_off) }
+    }
+
+    /// The source is out of range or unfit. Returns nothing if no other host can serve sooner than it.
+    fn escape(&self, situation: &Situation, view: &View, serving: Option<Pass>) -> Option<Handover> {
+        // While the source still serves there is time to seed a near host. Otherwise clients are waiting.
+        let unseeded = if serving.is_some() { 2.0 * cost::BASE } else { cost::OUTAGE };
+        let others = self.options(situation).filter(|entry| entry.pass.host != situation.source);
+        let to = cheapest(others.map(|Entry { pass, onward, .. }| {
+            let wait = if pass.rise > self.now { 10.0 * (cost::OUTAGE + pass.rise - self.now) } else { 0.0 };
+            let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
+            let hop = cost::hop(view.near.hop_ms(pass.host));
+            let future = onward.min(cost::OUTAGE) + self.brevity(*pass);
+            (wait + seeding + hop + future + bias(situation, pass.host), *pass)
+        }))?;
+        match serving {
+            Some(from) => (to.rise < from.set).then(|| self.at_short_notice(from, to)),
+            None => {
+                let fit = !situation.avoid.contains(&situation.source);
+                let rises_first = view.pass.is_some_and(|own| own.rise <= to.rise);
+                (!(fit && rises_first)).then_some(Handover { to, fence: self.now, latest: to.rise })
+            }
+        }
+    }
+
+    fn to_pinned(&self, situation: &Situation, serving: Option<Pass>) -> Option<Handover> {
+        let pinned = situation.pinned.filter(|&host| host != situation.source)?;
+        let to = self.options(situation).map(|entry| entry.pass).find(|pass| pass.host == pinned)?;
+        // A host about to set would have to hand the session straight back.
+        if to.set - self.now < self.timing.connect + self.timing.retry {
+            return None;
+        }
+        match serving {
+            Some(from) => (to.rise + self.timing.connect < from.set).then(|| self.at_short_notice(from, to)),
+            None => (to.rise <= self.now).then_some(Handover { to, fence: self.now, latest: self.now }),
+        }
+    }
+
+    fn at_short_notice(&self, from: Pass, to: Pass) -> Handover {
+        let last = from.set - (self.timing.retry / 2.0).min((from.set - to.rise) / 2.0);
+        let fence = (to.rise + self.timing.connect).min(last).max(self.now);
+        Handover { to, fence, latest: (fence + self.timing.short_notice).min(last).max(fence) }
+    }
+
+    /// The passes that have not ended, of hosts that the session may use.
+    fn options(&self, situation: &Situation) -> impl Iterator<Item = &Entry> {
+        self.timetable.entries.iter().filter(|Entry { pass, .. }| {
+            pass.set > self.now
+                && !situation.avoid.contains(&pass.host)
+                && self.geometry.connected(situation.source, pass.host)
+        })
+    }
+
+    /// The price of arriving now on a pass that leaves little time to prepare the next handover.
+    fn brevity(&self, pass: Pass) -> f64 {
+        let left = pass.set - self.now.max(pass.rise);
+        let needed = self.timing.short_notice + self.timing.retry;
+        cost::short_stay(self.timing, left) + cost::OUTAGE / 2.0 * (1.0 - left / needed).max(0.0)
+    }
+}
+
+/// How one session's price for a host differs from every other session's.
+fn bias(situation: &Situation, host: HostId) -> f64 {
+    let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
+    let advised = if situation.successor == Some(host) { cost::LOYALTY } else { 0.0 };
+    taste(situation.salt, host) - seeded - advised
+}
+
+pub(super) fn taste(salt: u64, host: HostId) -> f64 {
+    cost::SALT * scatter(salt, u64::from(host.0))
+}
+
+pub(super) fn cheapest<T>(priced: impl Iterator<Item = (f64, T)>) -> Option<T> {
+    priced.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, option)| option)
+}

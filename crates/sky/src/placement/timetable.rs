@@ -1,0 +1,142 @@
+//! The passes over one site for the next while, each priced by the best chain that starts from it.
+//!
+//! Taking the nearest successor every time walks into dead ends, from which the only way on is far.
+//! Passes ordered by setting form an acyclic graph, so one backward sweep prices every chain.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use super::cost;
+use super::timing::Timing;
+use crate::advice::{HostId, SiteId};
+use crate::geometry::{Geometry, Pass, Span};
+
+/// One timetable serves this much orbit time. Its edges are fixed, so all hosts compute the same one.
+const EPOCH: f64 = 300.0;
+/// How far past its epoch a timetable looks: about seven handovers.
+const LOOKAHEAD: f64 = 900.0;
+/// How far it looks when it has to find the end of a gap in coverage.
+const LONGEST_GAP: f64 = 86_400.0;
+/// Hosts further apart than this are all equally bad choices, so the search for paths stops here.
+const SEARCH_MS: f64 = 20.0;
+/// What a host beyond the search is taken to be away.
+const BEYOND_MS: f64 = 50.0;
+
+pub(crate) struct Timetable {
+    epoch: i64,
+    /// In order of setting.
+    pub(super) entries: Vec<Entry>,
+}
+
+pub(super) struct Entry {
+    pub pass: Pass,
+    /// As it is when the pass ends, which is when it matters most.
+    pub near: Neighbourhood,
+    /// The price of the best chain from this pass to the end of the timetable.
+    pub onward: f64,
+}
+
+/// The delays from one host to those around it, sorted by host.
+#[derive(Clone)]
+pub(super) struct Neighbourhood(Arc<[(HostId, f32)]>);
+
+impl Neighbourhood {
+    pub fn of(geometry: &dyn Geometry, host: HostId, t: f64) -> Self {
+        let mut near: Vec<_> =
+            geometry.near(host, t, SEARCH_MS).into_iter().map(|(to, ms)| (to, ms as f32)).collect();
+        near.sort_unstable_by_key(|&(to, _)| to);
+        Self(near.into())
+    }
+
+    pub fn hop_ms(&self, to: HostId) -> f64 {
+        self.0.binary_search_by_key(&to, |&(host, _)| host).map_or(BEYOND_MS, |i| f64::from(self.0[i].1))
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.0.iter().map(|&(host, _)| host)
+    }
+}
+
+impl Timetable {
+    fn new(geometry: &dyn Geometry, timing: &Timing, site: SiteId, epoch: i64) -> Self {
+        let start = epoch as f64 * EPOCH;
+        let horizon = start + EPOCH + LOOKAHEAD;
+        let mut passes = geometry.passes(site, Span::new(start, horizon));
+        let mut beyond = LOOKAHEAD;
+        while passes.last().is_none_or(|last| last.set < horizon) && beyond < LONGEST_GAP {
+            let later = geometry.passes(site, Span::new(horizon, horizon + beyond));
+            passes.extend(later.into_iter().min_by(|a, b| a.rise.total_cmp(&b.rise)));
+            beyond *= 3.0;
+        }
+
+        let entry = |pass: Pass| {
+            let near = Neighbourhood::of(geometry, pass.host, pass.set - timing.retry);
+            Entry { pass, near, onward: 0.0 }
+        };
+        let mut entries: Vec<Entry> = passes.into_iter().map(entry).collect();
+        for i in (0..entries.len()).rev() {
+            let Entry { pass, near, .. } = &entries[i];
+            entries[i].onward = if pass.set >= horizon {
+                -cost::PER_SECOND * (pass.set - horizon).min(EPOCH)
+            } else {
+                let stranded = cost::overlap(timing, pass.set - horizon) + cost::OUTAGE;
+                let later = entries[i + 1..].iter();
+                later
+                    .filter_map(|next| next.chain_from(geometry, timing, *pass, near))
+                    .fold(stranded, f64::min)
+            };
+        }
+        Self { epoch, entries }
+    }
+
+    /// The pass of `host` that is under way at `t`, or else its next one.
+    pub(super) fn entry_of(&self, host: HostId, t: f64) -> Option<&Entry> {
+        self.entries.iter().find(|entry| entry.pass.host == host && entry.pass.set > t)
+    }
+}
+
+impl Entry {
+    /// The price of the best chain that goes from `from` straight to this pass, if one can.
+    pub fn chain_from(
+        &self,
+        geometry: &dyn Geometry,
+        timing: &Timing,
+        from: Pass,
+        near: &Neighbourhood,
+    ) -> Option<f64> {
+        let to = self.pass;
+        if to.set <= from.set || !geometry.connected(from.host, to.host) {
+            return None;
+        }
+        let hop_ms = if to.host == from.host { 0.0 } else { near.hop_ms(to.host) };
+        let same_plane = geometry.plane(from.host) == geometry.plane(to.host);
+        Some(cost::handover(timing, from, to, hop_ms, same_plane) + self.onward)
+    }
+}
+
+/// The two timetables last used for each site, so that callers on both sides of an edge are served.
+pub(crate) struct Timetables(Vec<Mutex<Vec<Arc<Timetable>>>>);
+
+impl Timetables {
+    pub fn new(sites: usize) -> Self {
+        Self((0..sites).map(|_| Mutex::default()).collect())
+    }
+
+    /// Returns nothing only for a site that does not exist.
+    pub fn get(
+        &self,
+        geometry: &dyn Geometry,
+        timing: &Timing,
+        site: SiteId,
+        t: f64,
+    ) -> Option<Arc<Timetable>> {
+        let epoch = (t / EPOCH).floor() as i64;
+        let mut kept = self.0.get(site.0 as usize)?.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(timetable) = kept.iter().find(|timetable| timetable.epoch == epoch) {
+            return Some(timetable.clone());
+        }
+        let timetable = Arc::new(Timetable::new(geometry, timing, site, epoch));
+        kept.insert(0, timetable.clone());
+        kept.truncate(2);
+        Some(timetable)
+    }
+}

@@ -1,0 +1,182 @@
+//! The sky as everything else sees it: in real time, and tolerant of hosts and sites that do not exist.
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
+use crate::config::SkyConfig;
+use crate::geometry::{Geometry, Pass, Span};
+use crate::hosts::{HostTraits, Roster};
+use crate::placement::{Planner, Timetables, Timing};
+use crate::routing::Route;
+
+/// The time for which a host is in range of a site: from `rise` up to but not including `set`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    pub host: HostId,
+    /// Zero if it rose before the schedule began.
+    pub rise: SkyTime,
+    pub set: SkyTime,
+}
+
+/// The shared ephemeris. A host or site that does not exist is never in range and never reachable.
+pub struct Sky {
+    sites: Vec<String>,
+    roster: Roster,
+    ground_bits_per_second: u64,
+    pub(crate) geometry: Box<dyn Geometry>,
+    pub(crate) timing: Timing,
+    timetables: Timetables,
+}
+
+impl fmt::Debug for Sky {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Sky")
+            .field("hosts", &self.host_count())
+            .field("sites", &self.sites)
+            .finish_non_exhaustive()
+    }
+}
+
+impl Sky {
+    pub(crate) fn new(
+        config: &SkyConfig,
+        sites: Vec<String>,
+        roster: Roster,
+        geometry: Box<dyn Geometry>,
+    ) -> Self {
+        Self {
+            timetables: Timetables::new(sites.len()),
+            sites,
+            roster,
+            ground_bits_per_second: (config.ground_mbit * 1e6) as u64,
+            geometry,
+            timing: Timing::new(config.speedup, config.start_s),
+        }
+    }
+
+    /// How many times faster than real time the orbits run.
+    pub fn speedup(&self) -> f64 {
+        self.timing.speedup
+    }
+
+    pub fn host_count(&self) -> u32 {
+        self.geometry.host_count()
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.host_count()).map(HostId)
+    }
+
+    pub fn site_count(&self) -> u32 {
+        self.sites.len() as u32
+    }
+
+    pub fn sites(&self) -> impl Iterator<Item = SiteId> + use<> {
+        (0..self.site_count()).map(SiteId)
+    }
+
+    pub fn site_name(&self, site: SiteId) -> Option<&str> {
+        self.sites.get(site.0 as usize).map(String::as_str)
+    }
+
+    pub fn site_named(&self, name: &str) -> Option<SiteId> {
+        self.sites().find(|&site| self.site_name(site) == Some(name))
+    }
+
+    /// The speed and engine that the scenario gives a host.
+    pub fn traits(&self, host: HostId) -> HostTraits {
+        self.roster.traits(host)
+    }
+
+    /// The failure domain of a host.
+    pub fn plane(&self, host: HostId) -> Option<u32> {
+        self.has_host(host).then(|| self.geometry.plane(host))
+    }
+
+    /// The windows over `site` that are open at `t`, in order of setting.
+    pub fn in_range(&self, site: SiteId, t: SkyTime) -> Vec<Window> {
+        self.planner(site, t)
+            .map_or_else(Vec::new, |planner| planner.in_range().map(|p| self.window_of(p)).collect())
+    }
+
+    /// Every window over `site` that is open at some time from `from` to `until`, in order of setting.
+    pub fn windows(&self, site: SiteId, from: SkyTime, until: SkyTime) -> Vec<Window> {
+        if !self.has_site(site) {
+            return Vec::new();
+        }
+        let during = Span::new(self.timing.orbit_time(from), self.timing.orbit_time(until));
+        self.geometry.passes(site, during).into_iter().map(|pass| self.window_of(pass)).collect()
+    }
+
+    /// The window of `host` over `site` that is open at `t`.
+    pub fn window(&self, host: HostId, site: SiteId, t: SkyTime) -> Option<Window> {
+        self.in_range(site, t).into_iter().find(|window| window.host == host)
+    }
+
+    /// The light time between a site and a host, one way, if the host is in range.
+    pub fn ground_delay(&self, host: HostId, site: SiteId, t: SkyTime) -> Option<Duration> {
+        if !self.has_host(host) || !self.has_site(site) {
+            return None;
+        }
+        let delay_ms = self.geometry.ground_ms(host, site, self.timing.orbit_time(t))?;
+        Some(Duration::from_nanos((delay_ms * 1e6).round() as u64))
+    }
+
+    /// The capacity between one host and one site, each way.
+    pub fn ground_bits_per_second(&self) -> u64 {
+        self.ground_bits_per_second
+    }
+
+    /// Whether other hosts can reach `host` at `t`. Only written hosts are ever out of reach.
+    pub fn reachable(&self, host: HostId, t: SkyTime) -> bool {
+        let t = self.timing.orbit_time(t);
+        self.has_host(host) && self.geometry.reach(host, t).is_some_and(|reach| reach.contains(t))
+    }
+
+    /// The quickest path between two hosts, if there is one at `t`. It searches the links, so a
+    /// caller that asks for every packet should keep the answer for a while.
+    pub fn route(&self, from: HostId, to: HostId, t: SkyTime) -> Option<Route> {
+        if !self.reachable(from, t) || !self.reachable(to, t) {
+            return None;
+        }
+        if from == to {
+            Some(Route::default())
+        } else {
+            self.geometry.route(from, to, self.timing.orbit_time(t))
+        }
+    }
+
+    /// The first three members of a new session, its source first. There are none if no host is in
+    /// range, or if fewer than three can reach each other.
+    pub fn first_crew(&self, site: SiteId, salt: u64, avoid: &[HostId], now: SkyTime) -> Option<[HostId; 3]> {
+        self.planner(site, now)?.first_crew(salt, avoid)
+    }
+
+    /// Where a session should be. It costs microseconds, except that the first question about a
+    /// site in each few minutes of orbit time works out that site's timetable.
+    pub fn advise(&self, situation: &Situation, now: SkyTime) -> Advice {
+        match self.planner(situation.site, now) {
+            Some(planner) if self.has_host(situation.source) => planner.advise(situation),
+            _ => Advice::default(),
+        }
+    }
+
+    fn planner(&self, site: SiteId, now: SkyTime) -> Option<Planner<'_>> {
+        let (geometry, now) = (&*self.geometry, self.timing.orbit_time(now));
+        let timetable = self.timetables.get(geometry, &self.timing, site, now)?;
+        Some(Planner { geometry, timing: &self.timing, timetable, site, now })
+    }
+
+    fn window_of(&self, pass: Pass) -> Window {
+        Window { host: pass.host, rise: self.timing.sky_time(pass.rise), set: self.timing.sky_time(pass.set) }
+    }
+
+    fn has_host(&self, host: HostId) -> bool {
+        host.0 < self.host_count()
+    }
+
+    fn has_site(&self, site: SiteId) -> bool {
+        site.0 < self.site_count()
+    }
+}

@@ -1,0 +1,119 @@
+//! The links of a written sky. They never change, and a host forwards even while it cannot be reached.
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::DELAYS_MS;
+use crate::advice::HostId;
+use crate::config::{CAPACITY_MBIT, ConfigError, SkyConfig, within};
+use crate::routing::{Graph, Link, Route, islands, millis};
+
+/// Which written hosts have a direct link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Topology {
+    /// Every pair has its own link and uses no other.
+    #[default]
+    Mesh,
+    /// Each host is linked to the next number, and the last to the first. Traffic takes the quickest path.
+    Ring,
+    /// There are only the links in `links`. Traffic takes the quickest path.
+    Listed,
+}
+
+/// A link between two written hosts, alike in both directions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WrittenLink {
+    pub between: [u32; 2],
+    /// The sky's `hop_ms` if left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<f64>,
+    /// The sky's `link_mbit` if left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mbit: Option<f64>,
+}
+
+#[derive(Debug)]
+pub(super) struct Links {
+    listed: Listed,
+    /// In a mesh, the delay and capacity of each link that is not listed.
+    mesh: Option<(f64, f64)>,
+    islands: Vec<u32>,
+}
+
+#[derive(Debug)]
+struct Listed {
+    host_count: u32,
+    links: BTreeMap<(HostId, HostId), Link>,
+}
+
+impl Listed {
+    fn join(&mut self, a: u32, b: u32, delay_ms: f64, mbit: f64) {
+        for (from, to) in [(HostId(a), HostId(b)), (HostId(b), HostId(a))] {
+            self.links.insert((from, to), Link::new(from, to, delay_ms, mbit));
+        }
+    }
+}
+
+impl Graph for Listed {
+    fn host_count(&self) -> u32 {
+        self.host_count
+    }
+
+    fn links_from(&self, host: HostId) -> impl Iterator<Item = Link> {
+        self.links.range((host, HostId(0))..=(host, HostId(u32::MAX))).map(|(_, &link)| link)
+    }
+}
+
+impl Links {
+    pub fn new(config: &SkyConfig, host_count: u32) -> Result<Self, ConfigError> {
+        let hop_ms = within("hop_ms", config.hop_ms, DELAYS_MS)?;
+        let mut listed = Listed { host_count, links: BTreeMap::new() };
+        if config.topology == Topology::Ring {
+            (0..host_count)
+                .for_each(|host| listed.join(host, (host + 1) % host_count, hop_ms, config.link_mbit));
+        }
+        for (i, link) in config.links.iter().enumerate() {
+            let key = |name| format!("links[{i}].{name}");
+            let [a, b] = link.between;
+            within(key("between"), a.max(b), 0..=host_count - 1)?;
+            if a == b {
+                return Err(ConfigError::new(
+                    key("between"),
+                    format!("both ends are host {a}; name two hosts"),
+                ));
+            }
+            let delay_ms = within(key("delay_ms"), link.delay_ms.unwrap_or(hop_ms), DELAYS_MS)?;
+            let mbit = within(key("mbit"), link.mbit.unwrap_or(config.link_mbit), CAPACITY_MBIT)?;
+            listed.join(a, b, delay_ms, mbit);
+        }
+        let mesh = (config.topology == Topology::Mesh).then_some((hop_ms, config.link_mbit));
+        Ok(Self { islands: islands(host_count, listed.links.keys().copied()), listed, mesh })
+    }
+
+    fn direct(&self, from: HostId, to: HostId, (delay_ms, mbit): (f64, f64)) -> Link {
+        self.listed.links.get(&(from, to)).copied().unwrap_or_else(|| Link::new(from, to, delay_ms, mbit))
+    }
+
+    pub fn route(&self, from: HostId, to: HostId) -> Option<Route> {
+        match self.mesh {
+            Some(usual) => Some(Route::over(vec![self.direct(from, to, usual)])),
+            None => self.listed.route(from, to),
+        }
+    }
+
+    pub fn near(&self, from: HostId, limit_ms: f64) -> Vec<(HostId, f64)> {
+        let Some(usual) = self.mesh else { return self.listed.near(from, limit_ms) };
+        (0..self.listed.host_count)
+            .map(|to| (HostId(to), millis(self.direct(from, HostId(to), usual).delay)))
+            .filter(|&(to, delay_ms)| to != from && delay_ms <= limit_ms)
+            .collect()
+    }
+
+    pub fn connected(&self, a: HostId, b: HostId) -> bool {
+        self.mesh.is_some() || self.islands[a.0 as usize] == self.islands[b.0 as usize]
+    }
+}
