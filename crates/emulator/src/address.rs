@@ -1,0 +1,133 @@
+//! Who has which loopback address.
+//!
+//! A relay claims one block, 127.L.0.0/16, so that several can share a machine. The low sixteen
+//! bits name a party. A party *binds* its own address, and others *reach* it at the same address
+//! but at the relay's port, where only the relay listens.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+
+use serde::{Deserialize, Serialize};
+use statite_sky::HostId;
+
+use crate::Error;
+
+/// The block is cut in four: one quarter for hosts, and three for the addresses that terminals move between.
+const QUARTER: u16 = 1 << 14;
+pub(crate) const ALIASES: u8 = 3;
+/// The most hosts, and the most terminals, that a block has room for.
+pub(crate) const MAX_PARTIES: usize = QUARTER as usize - 2;
+/// Below the ephemeral range, so that no relay is ever given the same port.
+const HOST_PORTS: [u16; 2] = [7400, 7401];
+
+/// One client's socket on the ground, numbered from zero across all machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TerminalId(pub u32);
+
+/// Something that sends and receives packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Party {
+    Host(HostId),
+    Terminal(TerminalId),
+}
+
+/// Which of a host's two ports a packet uses. Lanes share links, but never the relay's threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Live,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 2] = [Lane::Live, Lane::Bulk];
+}
+
+/// The low half of an address. It means the same on every machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Endpoint(u16);
+
+impl Endpoint {
+    pub fn host(host: HostId) -> Self {
+        Self(host.0 as u16 + 1)
+    }
+
+    pub fn terminal(terminal: TerminalId, alias: u8) -> Self {
+        Self(QUARTER * (u16::from(alias) + 1) + terminal.0 as u16 + 1)
+    }
+
+    /// The party may not exist: anyone can send to any address.
+    pub fn party(self) -> Party {
+        let index = u32::from(self.0 % QUARTER).wrapping_sub(1);
+        if self.0 < QUARTER { Party::Host(HostId(index)) } else { Party::Terminal(TerminalId(index)) }
+    }
+}
+
+/// The addresses that one relay serves. They mean nothing on another machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    block: u8,
+    relay_ports: [u16; 2],
+}
+
+impl Addresses {
+    /// Where others reach a host. Host `h` has the address of host 0 plus `h`, and the same ports.
+    pub fn reach(&self, host: HostId, lane: Lane) -> SocketAddr {
+        (self.ip(Endpoint::host(host)), self.relay_port(lane)).into()
+    }
+
+    /// What a host binds.
+    pub fn bind_host(&self, host: HostId, lane: Lane) -> SocketAddr {
+        (self.ip(Endpoint::host(host)), HOST_PORTS[lane as usize]).into()
+    }
+
+    /// What a terminal binds. Its port is its own choice: answers go to the one it last sent from.
+    pub fn bind_terminal(&self, terminal: TerminalId) -> SocketAddr {
+        (self.ip(Endpoint::terminal(terminal, 0)), 0).into()
+    }
+
+    pub(crate) fn new(claim: &Claim, relay_ports: [u16; 2]) -> Self {
+        Self { block: claim.block, relay_ports }
+    }
+
+    pub(crate) fn relay_port(&self, lane: Lane) -> u16 {
+        self.relay_ports[lane as usize]
+    }
+
+    pub(crate) fn ip(&self, endpoint: Endpoint) -> IpAddr {
+        ip_in(self.block, endpoint)
+    }
+
+    pub(crate) fn endpoint(&self, ip: IpAddr) -> Option<Endpoint> {
+        let IpAddr::V4(ip) = ip else { return None };
+        let [network, block, high, low] = ip.octets();
+        (network == 127 && block == self.block).then(|| Endpoint(u16::from_be_bytes([high, low])))
+    }
+}
+
+fn ip_in(block: u8, endpoint: Endpoint) -> IpAddr {
+    let [high, low] = endpoint.0.to_be_bytes();
+    Ipv4Addr::new(127, block, high, low).into()
+}
+
+/// The right to use a block. It is a bound socket, so the kernel frees it however the process ends.
+pub(crate) struct Claim {
+    block: u8,
+    _socket: UdpSocket,
+}
+
+impl Claim {
+    pub fn any() -> Result<Self, Error> {
+        const FIRST: u8 = 16;
+        const COUNT: u8 = 232;
+        // A random start keeps a new run away from what an earlier one has not finished closing.
+        let start = rand::random_range(0..COUNT);
+        let mut last_error = io::Error::from(io::ErrorKind::AddrInUse);
+        for block in (start..COUNT).chain(0..start).map(|index| FIRST + index) {
+            match UdpSocket::bind((ip_in(block, Endpoint(QUARTER - 1)), HOST_PORTS[0])) {
+                Ok(socket) => return Ok(Self { block, _socket: socket }),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(Error::NoAddresses(last_error))
+    }
+}

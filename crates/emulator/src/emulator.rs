@@ -1,0 +1,206 @@
+//! Starting, steering and stopping one machine's relay.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use quinn_udp::RecvMeta;
+use statite_sky::Sky;
+
+use crate::address::{ALIASES, Claim, Endpoint};
+use crate::clock::{Clock, Nanos};
+use crate::link::Links;
+use crate::port::{self, Port};
+use crate::rule::Rules;
+use crate::sampler::{self, Watches};
+use crate::trunk::{self, Trunks};
+use crate::worker::Worker;
+use crate::{Addresses, Error, Lane, Party, Record, Rule, RuleId, Settings, TerminalId};
+
+/// This machine's relay. Dropping it stops its threads and frees its addresses.
+pub struct Emulator {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+    ports: Vec<u16>,
+    _claim: Claim,
+}
+
+/// What the relay's threads have in common.
+pub(crate) struct Shared {
+    pub sky: Arc<Sky>,
+    pub settings: Settings,
+    pub addresses: Addresses,
+    pub clock: Clock,
+    pub links: Links,
+    pub rules: Rules,
+    pub trunks: Option<Trunks>,
+    pub record: Mutex<Record>,
+    pub watches: Mutex<Watches>,
+    pub stopping: AtomicBool,
+    terminals: Vec<Whereabouts>,
+}
+
+/// The relay stands before each terminal as an address translator would.
+#[derive(Default)]
+struct Whereabouts {
+    /// The port it last sent from, or zero.
+    port: AtomicU16,
+    moves: AtomicU32,
+}
+
+impl Emulator {
+    pub fn start(sky: Arc<Sky>, settings: Settings) -> Result<Self, Error> {
+        settings.validate(sky.host_count() as usize)?;
+        let claim = Claim::any()?;
+        let local = [Port::on_loopback(settings.live_threads)?, Port::on_loopback(settings.bulk_threads)?];
+        let relay_ports = [local[0][0].number()?, local[1][0].number()?];
+        let shared = Arc::new(Shared {
+            sky,
+            addresses: Addresses::new(&claim, relay_ports),
+            clock: Clock::new(settings.epoch),
+            links: Links::default(),
+            rules: Rules::default(),
+            trunks: settings.fleet.clone().map(|fleet| Trunks::new(settings.seed, fleet)).transpose()?,
+            record: Mutex::default(),
+            watches: Mutex::default(),
+            stopping: AtomicBool::new(false),
+            terminals: settings.terminals.iter().map(|_| Whereabouts::default()).collect(),
+            settings,
+        });
+        let mut emulator = Self { shared, threads: Vec::new(), ports: relay_ports.to_vec(), _claim: claim };
+        for (lane, local) in Lane::ALL.into_iter().zip(local) {
+            emulator.start_lane(lane, local)?;
+        }
+        let shared = emulator.shared.clone();
+        emulator
+            .threads
+            .push(thread::Builder::new().name("relay-links".into()).spawn(move || sampler::run(&shared))?);
+        Ok(emulator)
+    }
+
+    fn start_lane(&mut self, lane: Lane, local: Vec<Port>) -> Result<(), Error> {
+        let mut trunk = Vec::new();
+        if let Some(fleet) = &self.shared.settings.fleet {
+            let address = trunk::listening_address(fleet, lane);
+            trunk = Port::on(address, local.len()).map_err(|source| Error::Trunk { address, source })?;
+            self.ports.push(address.port());
+        }
+        for (index, local) in local.into_iter().enumerate() {
+            let worker = Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
+            let name = format!("relay-{lane:?}-{index}").to_lowercase();
+            self.threads.push(thread::Builder::new().name(name).spawn(move || worker.run())?);
+        }
+        Ok(())
+    }
+
+    pub fn addresses(&self) -> Addresses {
+        self.shared.addresses
+    }
+
+    /// The rule applies to packets sent from now on. Those in flight arrive.
+    pub fn impose(&self, rule: Rule) -> RuleId {
+        self.shared.rules.impose(rule)
+    }
+
+    /// Returns how many packets the rule harmed on this machine. None at all means that it never fired.
+    pub fn lift(&self, rule: RuleId) -> u64 {
+        self.shared.rules.lift(rule)
+    }
+
+    /// Hosts see the terminal at a new address from now on, and what they send to the old one is lost.
+    /// The terminal is not told. This acts only on the machine where it lives.
+    pub fn readdress(&self, terminal: TerminalId) {
+        if let Some(whereabouts) = self.shared.terminals.get(terminal.0 as usize) {
+            whereabouts.moves.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// The machines of the fleet with which this one has had no exchange in the last second.
+    pub fn silent_machines(&self) -> Vec<usize> {
+        self.shared.trunks.as_ref().map_or_else(Vec::new, |trunks| trunks.silent(self.shared.clock.now()))
+    }
+
+    /// The record so far, which may lack the last 50 ms.
+    pub fn record(&self) -> Record {
+        let mut record = self.shared.record.lock().clone();
+        let second = self.shared.second(self.shared.clock.now());
+        let mut watches = self.shared.watches.lock();
+        let links = self.shared.links.all();
+        record.links =
+            links.iter().map(|link| watches.entry(link.id).or_default().record(link, second)).collect();
+        record.links.sort_by_key(|link| link.link);
+        record.trunk = self.shared.trunks.as_ref().map(Trunks::record).unwrap_or_default();
+        record.drops.overload += port::overflows(&self.ports);
+        record
+    }
+
+    /// Stops relaying, and returns the whole record.
+    pub fn finish(mut self) -> Record {
+        // The kernel's counts go with the sockets.
+        let overflows = port::overflows(&std::mem::take(&mut self.ports));
+        self.stop();
+        let mut record = self.record();
+        record.drops.overload += overflows;
+        record
+    }
+
+    fn stop(&mut self) {
+        self.shared.stopping.store(true, Relaxed);
+        for thread in self.threads.drain(..) {
+            _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Shared {
+    pub fn second(&self, at: Nanos) -> u32 {
+        self.clock.sky_time(at).as_secs() as u32
+    }
+
+    pub fn machine_of(&self, party: Party) -> Option<usize> {
+        self.settings.machine_of(party, self.sky.host_count() as usize)
+    }
+
+    /// Returns a local datagram's sender, as others see it, and its destination.
+    pub fn identify(&self, meta: &RecvMeta) -> Option<(Endpoint, Endpoint)> {
+        let from = self.addresses.endpoint(meta.addr.ip())?;
+        let to = self.addresses.endpoint(meta.dst_ip?)?;
+        self.machine_of(to.party())?;
+        self.machine_of(from.party()).filter(|&machine| machine == self.settings.this_machine())?;
+        match from.party() {
+            Party::Host(_) => Some((from, to)),
+            Party::Terminal(terminal) => {
+                let whereabouts = &self.terminals[terminal.0 as usize];
+                whereabouts.port.store(meta.addr.port(), Relaxed);
+                Some((whereabouts.endpoint(terminal), to))
+            }
+        }
+    }
+
+    /// The real socket behind an endpoint, or `None` if nothing is there any more.
+    pub fn socket_of(&self, endpoint: Endpoint, lane: Lane) -> Option<SocketAddr> {
+        match endpoint.party() {
+            Party::Host(host) => Some(self.addresses.bind_host(host, lane)),
+            Party::Terminal(terminal) => {
+                let whereabouts = self.terminals.get(terminal.0 as usize)?;
+                let port = whereabouts.port.load(Relaxed);
+                let socket = SocketAddr::new(self.addresses.bind_terminal(terminal).ip(), port);
+                (port != 0 && endpoint == whereabouts.endpoint(terminal)).then_some(socket)
+            }
+        }
+    }
+}
+
+impl Whereabouts {
+    fn endpoint(&self, terminal: TerminalId) -> Endpoint {
+        Endpoint::terminal(terminal, (self.moves.load(Relaxed) % u32::from(ALIASES)) as u8)
+    }
+}

@@ -1,0 +1,42 @@
+//! A UDP relay that imposes a sky on programs that know nothing of it.
+//!
+//! Every host and client has a loopback address of its own (see [`Addresses`]). Their address books
+//! point at the relay's ports, so each packet passes through a relay thread, which learns from the
+//! kernel where it was going and when it was sent. The packet then meets, in this order:
+//!
+//! 1. the faults in force ([`Rule`]);
+//! 2. the sky: no window or no path, no delivery;
+//! 3. random loss;
+//! 4. the first-in, first-out queue of every directed link on its path;
+//! 5. light time and jitter;
+//! 6. if its destination lives on another machine, the trunk to that machine's relay.
+//!
+//! It arrives with its sender's address as its source. The relay never delivers early, and records
+//! how late it was ([`Record`]), so that a run can tell when the emulator was the bottleneck.
+//!
+//! This crate must not know what the packets mean.
+
+mod address;
+mod clock;
+mod emulator;
+mod error;
+mod link;
+mod path;
+mod port;
+mod record;
+mod rule;
+mod sampler;
+mod schedule;
+mod settings;
+mod tally;
+mod train;
+mod trunk;
+mod worker;
+
+pub use address::{Addresses, Lane, Party, TerminalId};
+pub use emulator::Emulator;
+pub use error::Error;
+pub use link::LinkId;
+pub use record::{Bytes, Drops, Lateness, LinkRecord, Record, TrunkRecord};
+pub use rule::{Harm, Parties, Rule, RuleId};
+pub use settings::{Fleet, Quality, Settings, Terminal};

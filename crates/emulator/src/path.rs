@@ -1,0 +1,87 @@
+//! What the sky offers between two parties.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use statite_sky::{HostId, SkyTime};
+
+use crate::clock::{MILLISECOND, Nanos, nanos};
+use crate::emulator::Shared;
+use crate::link::Link;
+use crate::{LinkId, Party, Quality, TerminalId};
+
+/// How long a ground path is trusted, and so how far a window's edge may be off.
+const GROUND_LIFE: Nanos = 5 * MILLISECOND;
+/// Laser paths cost a search to find, and change slowly.
+const LASER_LIFE: Nanos = 100 * MILLISECOND;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Medium {
+    Laser,
+    Ground,
+    /// The lab's own, outside the sky.
+    Wire,
+}
+
+pub(crate) struct Path {
+    pub medium: Medium,
+    pub links: Vec<Arc<Link>>,
+    pub delay: Nanos,
+    pub jitter: Nanos,
+    pub loss: f64,
+    /// Where the destination lives.
+    pub machine: usize,
+}
+
+/// One thread's recent answers from the sky.
+#[derive(Default)]
+pub(crate) struct Paths(FxHashMap<(Party, Party), Answer>);
+
+#[derive(Default)]
+struct Answer {
+    expires: Nanos,
+    path: Option<Arc<Path>>,
+}
+
+impl Paths {
+    pub fn between(&mut self, from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Arc<Path>> {
+        let Answer { expires, path } = self.0.entry((from, to)).or_default();
+        if at >= *expires {
+            let between_hosts = matches!((from, to), (Party::Host(_), Party::Host(_)));
+            *expires = at + if between_hosts { LASER_LIFE } else { GROUND_LIFE };
+            *path = find(from, to, shared.clock.sky_time(at), shared).map(Arc::new);
+        }
+        path.clone()
+    }
+
+    pub fn forget_stale(&mut self, now: Nanos) {
+        self.0.retain(|_, answer| answer.expires > now);
+    }
+}
+
+fn find(from: Party, to: Party, time: SkyTime, shared: &Shared) -> Option<Path> {
+    let Shared { sky, settings, links, .. } = shared;
+    let machine = shared.machine_of(to)?;
+    let path = |medium, links, delay, Quality { jitter, loss }| {
+        Some(Path { medium, links, delay: nanos(delay), jitter: nanos(jitter), loss, machine })
+    };
+    let ground = |terminal: TerminalId, host: HostId, up: bool| {
+        let Some(site) = settings.terminals.get(terminal.0 as usize)?.site else {
+            return path(Medium::Wire, Vec::new(), Default::default(), Quality::default());
+        };
+        let delay = sky.ground_delay(host, site, time)?;
+        let link = if up { LinkId::Up(site, host) } else { LinkId::Down(host, site) };
+        path(Medium::Ground, vec![links.get(link, sky.ground_bits_per_second())], delay, settings.ground)
+    };
+    match (from, to) {
+        (Party::Host(from), Party::Host(to)) => {
+            let route = sky.route(from, to, time)?;
+            let crossed =
+                route.links.iter().map(|it| links.get(LinkId::Laser(it.from, it.to), it.bits_per_second));
+            path(Medium::Laser, crossed.collect(), route.delay, settings.laser)
+        }
+        (Party::Terminal(terminal), Party::Host(host)) => ground(terminal, host, true),
+        (Party::Host(host), Party::Terminal(terminal)) => ground(terminal, host, false),
+        (Party::Terminal(_), Party::Terminal(_)) => None,
+    }
+}

@@ -1,0 +1,131 @@
+//! The relay's sockets: one per thread, all of a lane sharing a port.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+
+/// The kernel cuts this down to what an ordinary user may have (`net.core.rmem_max`).
+const BUFFER_WISH: usize = 64 << 20;
+const LARGEST_DATAGRAM: usize = 1 << 16;
+
+/// A socket that reports each datagram's destination and time, and can send from any local address.
+pub(crate) struct Port {
+    socket: UdpSocket,
+    state: UdpSocketState,
+}
+
+impl Port {
+    /// Listens on every loopback address, at a port of the kernel's choosing.
+    pub fn on_loopback(count: usize) -> io::Result<Vec<Self>> {
+        Self::group((Ipv4Addr::UNSPECIFIED, 0).into(), count, |socket| {
+            // Before Linux 5.7 this needs privileges. Packets from outside the block are ignored anyway.
+            _ = socket.bind_device(Some(b"lo"));
+        })
+    }
+
+    pub fn on(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
+        Self::group(address, count, |_| {})
+    }
+
+    /// The kernel spreads flows over a group by their addresses, so each flow stays with one thread.
+    fn group(mut address: SocketAddr, count: usize, prepare: impl Fn(&Socket)) -> io::Result<Vec<Self>> {
+        let mut group = Vec::new();
+        for _ in 0..count {
+            let socket = roomy_socket()?;
+            prepare(&socket);
+            // The first binds without sharing, or it might join the group of another run.
+            socket.set_reuse_port(!group.is_empty())?;
+            socket.bind(&address.into())?;
+            socket.set_reuse_port(true)?;
+            let socket = UdpSocket::from(socket);
+            address = socket.local_addr()?;
+            group.push(Self { state: UdpSocketState::new((&socket).into())?, socket });
+        }
+        Ok(group)
+    }
+
+    pub fn number(&self) -> io::Result<u16> {
+        Ok(self.socket.local_addr()?.port())
+    }
+
+    /// Fills the inbox without blocking.
+    pub fn receive(&self, inbox: &mut Inbox) {
+        let mut buffers = inbox.bytes.chunks_mut(LARGEST_DATAGRAM);
+        let mut slices: [IoSliceMut; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(buffers.next().unwrap_or_default()));
+        inbox.filled = self.state.recv((&self.socket).into(), &mut slices, &mut inbox.metas).unwrap_or(0);
+    }
+
+    pub fn send(
+        &self,
+        source: IpAddr,
+        destination: SocketAddr,
+        stride: usize,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        bytes.chunks(stride * self.state.max_gso_segments()).try_for_each(|contents| {
+            let transmit = Transmit {
+                destination,
+                ecn: None,
+                contents,
+                segment_size: Some(stride),
+                src_ip: Some(source),
+            };
+            self.state.try_send((&self.socket).into(), &transmit)
+        })
+    }
+}
+
+impl AsFd for Port {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+pub(crate) fn roomy_socket() -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    socket.set_recv_buffer_size(BUFFER_WISH)?;
+    socket.set_send_buffer_size(BUFFER_WISH)?;
+    Ok(socket)
+}
+
+/// Room for one batch of datagrams.
+pub(crate) struct Inbox {
+    bytes: Vec<u8>,
+    metas: [RecvMeta; BATCH_SIZE],
+    filled: usize,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self {
+            bytes: vec![0; BATCH_SIZE * LARGEST_DATAGRAM],
+            metas: [RecvMeta::default(); BATCH_SIZE],
+            filled: 0,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.filled == BATCH_SIZE
+    }
+
+    pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
+        let buffers = self.bytes.chunks(LARGEST_DATAGRAM);
+        let all =
+            self.metas[..self.filled].iter().zip(buffers).map(|(meta, buffer)| (meta, &buffer[..meta.len]));
+        all.filter(|(_, bytes)| !bytes.is_empty())
+    }
+}
+
+/// How many datagrams the kernel dropped because sockets at these ports were full.
+pub(crate) fn overflows(ports: &[u16]) -> u64 {
+    let drops = |line: &str| {
+        let mut fields = line.split_whitespace();
+        let port = u16::from_str_radix(fields.nth(1)?.split_once(':')?.1, 16).ok()?;
+        fields.next_back().filter(|_| ports.contains(&port))?.parse::<u64>().ok()
+    };
+    std::fs::read_to_string("/proc/net/udp").map_or(0, |table| table.lines().filter_map(drops).sum())
+}

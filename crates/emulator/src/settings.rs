@@ -1,0 +1,145 @@
+//! What to emulate, and who lives where.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use statite_sky::SiteId;
+
+use crate::address::MAX_PARTIES;
+use crate::{Error, Party};
+
+/// Everything that the sky itself does not decide.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Seeds loss and jitter. Machines of one run must agree on it, and ignore relays that do not.
+    pub seed: u64,
+    /// When the sky's schedule begins. It may lie ahead; until then the sky stands at time zero.
+    pub epoch: Instant,
+    /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`](crate::TerminalId).
+    pub terminals: Vec<Terminal>,
+    /// Between a site and a host.
+    pub ground: Quality,
+    /// Between two hosts.
+    pub laser: Quality,
+    /// A packet that would wait longer than this for a link is dropped.
+    pub queue: Duration,
+    /// The largest packet that links carry, its 28 bytes of IP and UDP headers included.
+    pub mtu: usize,
+    pub live_threads: usize,
+    pub bulk_threads: usize,
+    /// `None` when everything runs on this machine.
+    pub fleet: Option<Fleet>,
+}
+
+/// Jitter and loss apply once to a packet, however many links it crosses.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Quality {
+    /// Each packet is delayed by up to this much more than light time, but never past a later one.
+    pub jitter: Duration,
+    /// The chance, from 0 to 1, that a packet is lost.
+    pub loss: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terminal {
+    /// `None` is the lab's own wire: it reaches every host at once, and only faults affect it.
+    pub site: Option<SiteId>,
+    /// Its index in [`Fleet::machines`]; zero without a fleet.
+    pub machine: usize,
+}
+
+/// The machines that share a run. Each has a relay with the same settings but for `this`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fleet {
+    /// Where each relay listens: for live traffic at this UDP port, and for bulk at the next.
+    pub machines: Vec<SocketAddr>,
+    pub this: usize,
+    /// Each host's machine, indexed by host.
+    pub host_machines: Vec<usize>,
+    /// The most UDP payload in one trunk datagram. Keep it under the real network's MTU.
+    pub datagram_bytes: usize,
+    /// How long a packet may wait for others to share its datagram. It counts towards its delay.
+    pub linger: Duration,
+}
+
+impl Fleet {
+    pub fn new(machines: Vec<SocketAddr>, this: usize, host_machines: Vec<usize>) -> Self {
+        Self { machines, this, host_machines, datagram_bytes: 59_000, linger: Duration::from_micros(500) }
+    }
+}
+
+impl Settings {
+    /// The reference links on one machine, with as many threads as suit it.
+    pub fn new(seed: u64, epoch: Instant, terminals: Vec<Terminal>) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let reference = Quality { jitter: Duration::from_micros(300), loss: 0.0 };
+        Self {
+            seed,
+            epoch,
+            terminals,
+            ground: reference,
+            laser: reference,
+            queue: Duration::from_millis(20),
+            mtu: 1500,
+            live_threads: (cores / 3).clamp(1, 6),
+            bulk_threads: (cores / 4).clamp(1, 4),
+            fleet: None,
+        }
+    }
+
+    pub(crate) fn this_machine(&self) -> usize {
+        self.fleet.as_ref().map_or(0, |fleet| fleet.this)
+    }
+
+    /// `None` for a party that does not exist.
+    pub(crate) fn machine_of(&self, party: Party, hosts: usize) -> Option<usize> {
+        match (party, &self.fleet) {
+            (Party::Terminal(id), _) => self.terminals.get(id.0 as usize).map(|terminal| terminal.machine),
+            (Party::Host(id), Some(fleet)) => fleet.host_machines.get(id.0 as usize).copied(),
+            (Party::Host(id), None) => ((id.0 as usize) < hosts).then_some(0),
+        }
+    }
+
+    pub(crate) fn validate(&self, hosts: usize) -> Result<(), Error> {
+        let require =
+            |holds: bool, problem: String| if holds { Ok(()) } else { Err(Error::Settings(problem)) };
+        for (name, count) in [("hosts", hosts), ("terminals", self.terminals.len())] {
+            require(count <= MAX_PARTIES, format!("{count} {name} are too many; use at most {MAX_PARTIES}"))?;
+        }
+        for (name, Quality { loss, .. }) in [("ground", self.ground), ("laser", self.laser)] {
+            require(
+                (0.0..=1.0).contains(&loss),
+                format!("{name} loss is {loss}; give a chance from 0 to 1"),
+            )?;
+        }
+        require(
+            self.live_threads > 0 && self.bulk_threads > 0,
+            "each lane needs at least one thread".into(),
+        )?;
+        require((576..=59_000).contains(&self.mtu), format!("the MTU is {}; give 576 to 59,000", self.mtu))?;
+
+        let machines = self.fleet.as_ref().map_or(1, |fleet| fleet.machines.len());
+        let mut homes: Vec<usize> = self.terminals.iter().map(|terminal| terminal.machine).collect();
+        if let Some(Fleet { machines, this, host_machines, datagram_bytes: size, .. }) = &self.fleet {
+            let placed = host_machines.len();
+            require(placed == hosts, format!("{placed} hosts have a machine; give one to each of {hosts}"))?;
+            require(
+                (1200..=65_000).contains(size),
+                format!("trunk datagrams of {size} bytes; give 1,200 to 65,000"),
+            )?;
+            for machine in machines {
+                let usable = machine.is_ipv4() && (1..u16::MAX).contains(&machine.port());
+                require(
+                    usable,
+                    format!("machine {machine} needs an IPv4 address and a port from 1 to 65,534"),
+                )?;
+            }
+            homes.extend(host_machines.iter().chain([this]));
+        }
+        let last = homes.into_iter().max().unwrap_or(0);
+        require(
+            last < machines,
+            format!("machine {last} is not among the {machines} listed; count from zero"),
+        )
+    }
+}

@@ -1,0 +1,272 @@
+//! Trunks carry packets between the relays of a fleet, many to a datagram.
+//!
+//! The sender's relay does all the emulation and ships a packet as soon as it has cleared its last
+//! queue, with the time at which it is due. The receiver's relay only waits for that time.
+//!
+//! A link's queue cannot be shared across machines packet by packet. Instead each relay tells the
+//! others ten times a second how much of each link it uses and how long its queue is. They shrink
+//! their own share to match and make their packets wait as long as the longest queue. So a link is
+//! shared fairly in a steady state, but can be overfilled for 0.1 s when another machine joins in.
+
+mod offset;
+mod wire;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use self::offset::Offset;
+use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
+use crate::clock::{Clock, MILLISECOND, Nanos, SECOND, nanos};
+use crate::port::roomy_socket;
+use crate::train::Train;
+use crate::{Fleet, Lane, LinkId, TrunkRecord};
+
+/// A load that has not been repeated for this long has ended.
+const LOAD_LIFE: Nanos = 150 * MILLISECOND;
+/// A longer silence is a machine's outage, and what went missing during it is not counted as loss.
+const OUTAGE: Nanos = SECOND;
+
+/// A train with the time at which it must reach its destination.
+pub(crate) struct Consignment {
+    pub train: Train,
+    pub due: Nanos,
+    /// False if a rule has made it late, so that it neither waits for its flow nor holds it up.
+    pub in_order: bool,
+    /// Whether rules have been applied to it.
+    pub judged: bool,
+}
+
+/// One machine's use of one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub link: LinkId,
+    pub bytes_per_second: u64,
+    pub backlog: Nanos,
+}
+
+pub(crate) struct Trunks {
+    seed: u64,
+    fleet: Fleet,
+    /// Plain sockets, which unlike the listening ones let the kernel fragment.
+    senders: [UdpSocket; 2],
+    /// By machine, then by lane. Lanes share nothing, so bulk never holds a lock that live needs.
+    trunks: Vec<[Trunk; 2]>,
+    loads: Mutex<FxHashMap<(LinkId, usize), (Load, Nanos)>>,
+}
+
+#[derive(Default)]
+struct Trunk {
+    outbound: Mutex<Outbound>,
+    inbound: Mutex<Inbound>,
+}
+
+#[derive(Default)]
+struct Outbound {
+    items: Vec<u8>,
+    datagram: Vec<u8>,
+    sent: u64,
+}
+
+#[derive(Default)]
+struct Inbound {
+    offset: Offset,
+    received: u64,
+    lost: u64,
+    /// The highest number so far, and when it came.
+    latest: Option<(u64, Nanos)>,
+}
+
+impl Trunks {
+    pub fn new(seed: u64, fleet: Fleet) -> io::Result<Self> {
+        let sender = || -> io::Result<UdpSocket> {
+            let socket = roomy_socket()?;
+            socket.set_nonblocking(true)?;
+            socket.bind(&SocketAddr::new(listening_address(&fleet, Lane::Live).ip(), 0).into())?;
+            Ok(socket.into())
+        };
+        let trunks = fleet.machines.iter().map(|_| Default::default()).collect();
+        Ok(Self { seed, senders: [sender()?, sender()?], trunks, fleet, loads: Mutex::default() })
+    }
+
+    pub fn linger(&self) -> Nanos {
+        nanos(self.fleet.linger)
+    }
+
+    /// Returns the number of a datagram that this opened. The caller must [`flush`](Self::flush) it in time.
+    pub fn ship(&self, machine: usize, lane: Lane, consignment: &Consignment, clock: &Clock) -> Option<u64> {
+        let Consignment { ref train, due, in_order, judged } = *consignment;
+        let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
+        let mut opened = None;
+        let mut rest = &train.bytes[..];
+        while !rest.is_empty() {
+            let room = self.make_room(machine, lane, &mut outbound, train.stride.min(rest.len()), clock);
+            let fits =
+                if rest.len() <= room { rest.len() } else { (room / train.stride).max(1) * train.stride };
+            let bytes;
+            (bytes, rest) = rest.split_at(fits.min(rest.len()));
+            if outbound.items.is_empty() {
+                opened = Some(outbound.sent);
+            }
+            let (from, to, stride) = (train.from, train.to, train.stride as u16);
+            wire::append(
+                &mut outbound.items,
+                &Item::Train { from, to, due, in_order, judged, stride, bytes },
+            );
+        }
+        opened
+    }
+
+    /// Sends that datagram, unless it has gone already.
+    pub fn flush(&self, machine: usize, lane: Lane, number: u64, clock: &Clock) {
+        let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
+        if outbound.sent == number {
+            self.send(machine, lane, &mut outbound, clock);
+        }
+    }
+
+    /// Tells every peer of our loads, and keeps the clock offsets fresh when nothing else flows.
+    pub fn beacon(&self, loads: &[Load], clock: &Clock) {
+        for machine in self.peers() {
+            for lane in Lane::ALL {
+                let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
+                for &Load { link, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
+                    self.make_room(machine, lane, &mut outbound, 0, clock);
+                    wire::append(&mut outbound.items, &Item::Load { link, bytes_per_second, backlog });
+                }
+                self.send(machine, lane, &mut outbound, clock);
+            }
+        }
+    }
+
+    /// Returns how many bytes the next item may carry.
+    fn make_room(
+        &self,
+        machine: usize,
+        lane: Lane,
+        outbound: &mut Outbound,
+        bytes: usize,
+        clock: &Clock,
+    ) -> usize {
+        let room = self.fleet.datagram_bytes - HEADER_ROOM - ITEM_ROOM;
+        if !outbound.items.is_empty() && outbound.items.len() + bytes > room {
+            self.send(machine, lane, outbound, clock);
+        }
+        room - outbound.items.len()
+    }
+
+    fn send(&self, machine: usize, lane: Lane, outbound: &mut Outbound, clock: &Clock) {
+        let reverse = self.trunks[machine][lane as usize].inbound.lock().offset.least();
+        let header = Header {
+            seed: self.seed,
+            machine: self.fleet.this,
+            number: outbound.sent,
+            sent: clock.now(),
+            reverse,
+        };
+        outbound.sent += 1;
+        outbound.datagram.clear();
+        wire::append(&mut outbound.datagram, &header);
+        outbound.datagram.append(&mut outbound.items);
+        // A failure shows at the peer as a gap in the numbers, like any other real loss.
+        _ = self.senders[lane as usize].send_to(&outbound.datagram, address(&self.fleet, machine, lane));
+    }
+
+    /// Returns the trains in a datagram with their times on our clock, or `None` if it is not of this run.
+    pub fn unpack(&self, lane: Lane, datagram: &[u8], arrived: Nanos) -> Option<Vec<Consignment>> {
+        let (header, items) = wire::parse(datagram).filter(|(header, _)| header.seed == self.seed)?;
+        let to_local =
+            self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);
+        let mut consignments = Vec::new();
+        for item in items {
+            match item {
+                Item::Train { stride: 0, .. } => return None,
+                Item::Train { from, to, due, in_order, judged, stride, bytes } => {
+                    let train = Train { from, to, stride: stride.into(), bytes: bytes.to_vec() };
+                    consignments.push(Consignment {
+                        train,
+                        due: due.saturating_add_signed(to_local),
+                        in_order,
+                        judged,
+                    });
+                }
+                Item::Load { link, bytes_per_second, backlog } => {
+                    let load = Load { link, bytes_per_second, backlog };
+                    self.loads.lock().insert((link, header.machine), (load, arrived));
+                }
+            }
+        }
+        Some(consignments)
+    }
+
+    /// What other machines are sending over each link: their rates and backlogs.
+    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {
+        let mut loads = self.loads.lock();
+        loads.retain(|_, (_, heard)| *heard + LOAD_LIFE > now);
+        let mut by_link = FxHashMap::<_, Vec<_>>::default();
+        for (load, _) in loads.values() {
+            by_link.entry(load.link).or_default().push((load.bytes_per_second, load.backlog));
+        }
+        by_link
+    }
+
+    /// The peers with which nothing has gone both ways lately.
+    pub fn silent(&self, now: Nanos) -> Vec<usize> {
+        let heard = |machine: usize| {
+            let inbound = self.trunks[machine][Lane::Live as usize].inbound.lock();
+            inbound.offset.round_trip().is_some() && inbound.latest.is_some_and(|(_, at)| at + OUTAGE > now)
+        };
+        self.peers().filter(|&machine| !heard(machine)).collect()
+    }
+
+    pub fn record(&self) -> TrunkRecord {
+        let mut record = TrunkRecord::default();
+        let mut round_trips = Vec::new();
+        for lanes in &self.trunks {
+            for inbound in lanes.iter().map(|trunk| trunk.inbound.lock()) {
+                record.datagrams_received += inbound.received;
+                record.datagrams_lost += inbound.lost;
+            }
+            round_trips.extend(lanes[Lane::Live as usize].inbound.lock().offset.round_trip());
+        }
+        round_trips.sort_unstable();
+        record.round_trips_ms.extend(round_trips.get(round_trips.len() / 2).map(|&trip| trip as f64 / 1e6));
+        record
+    }
+
+    fn peers(&self) -> impl Iterator<Item = usize> {
+        (0..self.trunks.len()).filter(|&machine| machine != self.fleet.this)
+    }
+}
+
+impl Inbound {
+    /// Returns what to add to the sender's times.
+    fn observe(&mut self, header: &Header, arrived: Nanos) -> i64 {
+        self.received += 1;
+        match self.latest.filter(|(_, at)| at + OUTAGE > arrived) {
+            // Counted as lost when a later one overtook it.
+            Some((latest, _)) if header.number <= latest => self.lost = self.lost.saturating_sub(1),
+            recent => {
+                self.lost =
+                    self.lost.saturating_add(recent.map_or(0, |(latest, _)| header.number - latest - 1));
+                self.latest = Some((header.number, arrived));
+            }
+        }
+        self.offset.observe(header.sent, arrived, header.reverse);
+        self.offset.to_local()
+    }
+}
+
+fn address(fleet: &Fleet, machine: usize, lane: Lane) -> SocketAddr {
+    let first = fleet.machines[machine];
+    SocketAddr::new(first.ip(), first.port() + lane as u16)
+}
+
+/// Every interface, since the address by which others know a machine need not be one of its own.
+pub(crate) fn listening_address(fleet: &Fleet, lane: Lane) -> SocketAddr {
+    let known = address(fleet, fleet.this, lane);
+    let all_here = fleet.machines.iter().all(|machine| machine.ip().is_loopback());
+    if all_here { known } else { (Ipv4Addr::UNSPECIFIED, known.port()).into() }
+}

@@ -1,0 +1,59 @@
+//! A trunk datagram: a header, then items until it ends. All of it is `postcard`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::LinkId;
+use crate::address::Endpoint;
+use crate::clock::Nanos;
+
+/// No header is longer.
+pub(super) const HEADER_ROOM: usize = 56;
+/// No item is longer, leaving out a train's bytes.
+pub(super) const ITEM_ROOM: usize = 40;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    pub seed: u64,
+    pub machine: usize,
+    /// Counts this lane's datagrams to this peer from zero, so that real loss can be reported.
+    pub number: u64,
+    pub sent: Nanos,
+    /// See [`Offset`](super::offset::Offset).
+    pub reverse: Option<i64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Item<'a> {
+    Train {
+        from: Endpoint,
+        to: Endpoint,
+        /// On the sender's clock.
+        due: Nanos,
+        in_order: bool,
+        judged: bool,
+        stride: u16,
+        #[serde(serialize_with = "as_one_piece")]
+        bytes: &'a [u8],
+    },
+    /// How much of a link the sender is using.
+    Load { link: LinkId, bytes_per_second: u64, backlog: Nanos },
+}
+
+fn as_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+pub(super) fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, buffer).expect("writing to memory cannot fail");
+}
+
+/// The items stop at the first that is malformed.
+pub(super) fn parse(datagram: &[u8]) -> Option<(Header, impl Iterator<Item = Item<'_>>)> {
+    let (header, mut rest) = postcard::take_from_bytes(datagram).ok()?;
+    let items = std::iter::from_fn(move || {
+        let (item, after) = postcard::take_from_bytes(rest).ok()?;
+        rest = after;
+        Some(item)
+    });
+    Some((header, items))
+}

@@ -1,0 +1,310 @@
+//! One relay thread. Read from [`Worker::admit`] down to follow a packet.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use quinn_udp::RecvMeta;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use crate::Lane;
+use crate::address::Endpoint;
+use crate::clock::{MICROSECOND, MILLISECOND, Nanos, nanos};
+use crate::emulator::Shared;
+use crate::path::{Path, Paths};
+use crate::port::{Inbox, Port};
+use crate::rule::Fate;
+use crate::schedule::Schedule;
+use crate::tally::Tally;
+use crate::train::{HEADERS, Train};
+use crate::trunk::Consignment;
+
+/// With this little to wait, a thread sleeps without watching its sockets. A new packet is stamped
+/// by the kernel and has milliseconds of light time ahead, so it loses nothing by lying there, and
+/// its sender is spared the cost of waking us.
+const NAP: Nanos = 250 * MICROSECOND;
+/// The shortest sleep. Deliveries closer together than this share one wake-up.
+const SHORTEST_NAP: Nanos = 30 * MICROSECOND;
+/// How often a thread publishes its tally and looks whether it should stop.
+const CHORES: Nanos = 50 * MILLISECOND;
+/// The most that one thread keeps in flight: 0.8 s of a 2.5 Gbit/s link.
+const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
+/// Roughly what a scheduled train costs beyond its bytes.
+const TRAIN_OVERHEAD: usize = 160;
+
+enum Step {
+    Cross(Journey),
+    Deliver(Train),
+    Flush { machine: usize, datagram: u64 },
+}
+
+/// A train on its way through the queues of its path.
+///
+/// It enters each queue when it leaves the last, and all its light time is added at the end. That
+/// shifts a flow by a few milliseconds on its later links, and saves a wake-up for each.
+struct Journey {
+    train: Train,
+    path: Arc<Path>,
+    crossed: usize,
+    /// When it was sent, plus what links have charged it so far.
+    cleared: Nanos,
+    /// Present if any rule covers it.
+    fate: Option<Fate>,
+}
+
+pub(crate) struct Worker {
+    shared: Arc<Shared>,
+    lane: Lane,
+    local: Port,
+    trunk: Option<Port>,
+    paths: Paths,
+    schedule: Schedule<Step>,
+    bytes_in_flight: usize,
+    /// When the last packet was sent, so that noise in timestamps cannot swap two.
+    last_sent: Nanos,
+    /// When each flow's last packet is due, so that jitter cannot.
+    last_due: FxHashMap<(Endpoint, Endpoint), Nanos>,
+    random: SmallRng,
+    tally: Tally,
+}
+
+impl Worker {
+    pub fn new(shared: Arc<Shared>, lane: Lane, index: usize, local: Port, trunk: Option<Port>) -> Self {
+        let stream = (shared.settings.this_machine() << 16 | index << 1 | lane as usize) as u64;
+        Self {
+            random: SmallRng::seed_from_u64(shared.settings.seed ^ stream.rotate_left(32)),
+            shared,
+            lane,
+            local,
+            trunk,
+            paths: Paths::default(),
+            schedule: Schedule::new(),
+            bytes_in_flight: 0,
+            last_sent: 0,
+            last_due: FxHashMap::default(),
+            tally: Tally::new(lane),
+        }
+    }
+
+    pub fn run(mut self) {
+        // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
+        _ = nix::sys::prctl::set_timerslack(1);
+        let mut inbox = Inbox::new();
+        let mut next_chores = 0;
+        while !self.shared.stopping.load(Relaxed) {
+            self.take_due_steps();
+            let more = self.receive(&mut inbox);
+            self.take_due_steps();
+            let now = self.shared.clock.now();
+            if now >= next_chores {
+                next_chores = now + CHORES;
+                self.do_chores(now);
+            }
+            if !more {
+                self.wait();
+            }
+        }
+        let second = self.shared.second(self.shared.clock.now());
+        self.tally.publish(second, &mut self.shared.record.lock());
+    }
+
+    fn do_chores(&mut self, now: Nanos) {
+        self.last_due.retain(|_, due| *due + CHORES > now);
+        self.paths.forget_stale(now);
+        if let Some(mut record) = self.shared.record.try_lock() {
+            self.tally.publish(self.shared.second(now), &mut record);
+        }
+    }
+
+    fn wait(&self) {
+        let now = self.shared.clock.now();
+        match self.schedule.next().map_or(CHORES, |next| next.saturating_sub(now).min(CHORES)) {
+            0 => {}
+            span @ ..=NAP => std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_NAP))),
+            span => {
+                let ports = [&self.local, self.trunk.as_ref().unwrap_or(&self.local)];
+                let mut watched = ports.map(|port| PollFd::new(port.as_fd(), PollFlags::POLLIN));
+                // The kernel lets a poll overrun by a thousandth, so a nap covers the last stretch.
+                let span = if span > 20 * NAP { span - NAP } else { span };
+                _ = ppoll(&mut watched, Some(Duration::from_nanos(span).into()), None);
+            }
+        }
+    }
+
+    /// Returns whether more may be waiting.
+    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        self.local.receive(inbox);
+        let mut more = inbox.is_full();
+        let reading = self.shared.clock.reading();
+        for (meta, bytes) in inbox.datagrams() {
+            self.last_sent = self.last_sent.max(reading.when(meta.timestamp));
+            self.admit(meta, bytes, self.last_sent);
+        }
+        if let Some(trunk) = &self.trunk {
+            trunk.receive(inbox);
+            more |= inbox.is_full();
+            let reading = self.shared.clock.reading();
+            for (meta, bytes) in inbox.datagrams() {
+                for datagram in bytes.chunks(meta.stride.max(1)) {
+                    self.unload(datagram, reading.when(meta.timestamp));
+                }
+            }
+        }
+        more
+    }
+
+    fn take_due_steps(&mut self) {
+        let now = self.shared.clock.now();
+        while let Some((at, step)) = self.schedule.take_due(now) {
+            self.bytes_in_flight -= step.weight();
+            match step {
+                Step::Cross(journey) => self.cross(journey, at, now),
+                Step::Deliver(train) => self.deliver(&train, at),
+                Step::Flush { machine, datagram } => {
+                    if let Some(trunks) = &self.shared.trunks {
+                        trunks.flush(machine, self.lane, datagram, &self.shared.clock);
+                    }
+                }
+            }
+        }
+    }
+
+    fn plan(&mut self, at: Nanos, step: Step) {
+        self.bytes_in_flight += step.weight();
+        self.schedule.add(at, step);
+    }
+
+    /// Takes in what a party on this machine has sent.
+    fn admit(&mut self, meta: &RecvMeta, bytes: &[u8], sent: Nanos) {
+        let stride = meta.stride.clamp(1, bytes.len());
+        let packets = bytes.len().div_ceil(stride) as u64;
+        let drops = &mut self.tally.drops;
+        let Some((from, to)) = self.shared.identify(meta) else { return drops.stray += packets };
+        if stride + HEADERS > self.shared.settings.mtu {
+            return drops.too_big += packets;
+        }
+        if self.bytes_in_flight > MAX_BYTES_IN_FLIGHT {
+            return drops.overload += packets;
+        }
+        let Some(path) = self.paths.between(from.party(), to.party(), sent, &self.shared) else {
+            return drops.no_path += packets;
+        };
+        let mut train = Train { from, to, stride, bytes: bytes.to_vec() };
+        if path.loss > 0.0 {
+            drops.lost += train.thin(|| self.random.random_bool(path.loss));
+        }
+        if self.shared.rules.cover(from.party(), to.party()) {
+            for train in train.uncouple() {
+                if let Some(fate) = self.judge(&train, false) {
+                    let journey =
+                        Journey { train, path: path.clone(), crossed: 0, cleared: sent, fate: Some(fate) };
+                    self.plan(sent, Step::Cross(journey));
+                }
+            }
+        } else if !train.bytes.is_empty() {
+            self.plan(sent, Step::Cross(Journey { train, path, crossed: 0, cleared: sent, fate: None }));
+        }
+    }
+
+    /// Applies the rules to one packet, and returns its fate if it survives.
+    fn judge(&mut self, packet: &Train, judged: bool) -> Option<Fate> {
+        let fate = self.shared.rules.fate(packet.from.party(), packet.to.party(), judged, &mut self.random);
+        self.tally.drops.fault += u64::from(fate.lost);
+        (!fate.lost).then_some(fate)
+    }
+
+    fn cross(&mut self, mut journey: Journey, at: Nanos, now: Nanos) {
+        let Some(link) = journey.path.links.get(journey.crossed) else { return self.set_out(journey) };
+        let queue = nanos(self.shared.settings.queue);
+        match link.cross(self.lane, journey.train.wire_bytes(), at, now, queue) {
+            Some(crossing) => {
+                journey.crossed += 1;
+                journey.cleared += crossing.took;
+                self.plan(crossing.leaves, Step::Cross(journey));
+            }
+            None => self.tally.drops.queue_full += journey.train.packets(),
+        }
+    }
+
+    /// Sends a train that has cleared its queues on its flight.
+    fn set_out(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
+        self.tally.carried(&path, train.wire_bytes());
+        let due = cleared + path.delay + self.random.random_range(0..=path.jitter);
+        let consignment = Consignment { train, due, in_order: true, judged: fate.is_some() };
+        self.dispatch(consignment, fate.unwrap_or_default(), path.machine);
+    }
+
+    /// Takes in what another machine's relay has sent.
+    fn unload(&mut self, datagram: &[u8], arrived: Nanos) {
+        let unpacked =
+            self.shared.trunks.as_ref().and_then(|trunks| trunks.unpack(self.lane, datagram, arrived));
+        let Some(consignments) = unpacked else { return self.tally.drops.stray += 1 };
+        let here = self.shared.settings.this_machine();
+        for consignment in consignments {
+            let train = &consignment.train;
+            if self.bytes_in_flight > MAX_BYTES_IN_FLIGHT {
+                self.tally.drops.overload += train.packets();
+            } else if self.shared.rules.cover(train.from.party(), train.to.party()) {
+                for train in train.uncouple() {
+                    if let Some(fate) = self.judge(&train, consignment.judged) {
+                        self.dispatch(Consignment { train, ..consignment }, fate, here);
+                    }
+                }
+            } else {
+                self.dispatch(consignment, Fate::default(), here);
+            }
+        }
+    }
+
+    fn dispatch(&mut self, mut consignment: Consignment, fate: Fate, machine: usize) {
+        if fate.late_by > 0 {
+            consignment.due = consignment.due.saturating_add(fate.late_by);
+            consignment.in_order = false;
+        } else if consignment.in_order {
+            let last_due = self.last_due.entry((consignment.train.from, consignment.train.to)).or_default();
+            consignment.due = consignment.due.max(*last_due);
+            *last_due = consignment.due;
+        }
+        if let Some(after) = fate.echo {
+            let (train, due) = (consignment.train.clone(), consignment.due.saturating_add(after));
+            self.forward(Consignment { train, due, in_order: false, judged: true }, machine);
+        }
+        self.forward(consignment, machine);
+    }
+
+    fn forward(&mut self, consignment: Consignment, machine: usize) {
+        let Shared { trunks, settings, clock, .. } = &*self.shared;
+        match trunks.as_ref().filter(|_| machine != settings.this_machine()) {
+            None => self.plan(consignment.due, Step::Deliver(consignment.train)),
+            Some(trunks) => {
+                if let Some(datagram) = trunks.ship(machine, self.lane, &consignment, clock) {
+                    self.plan(clock.now() + trunks.linger(), Step::Flush { machine, datagram });
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, train: &Train, due: Nanos) {
+        let Some(destination) = self.shared.socket_of(train.to, self.lane) else {
+            return self.tally.drops.fault += train.packets();
+        };
+        let late = self.shared.clock.now().saturating_sub(due);
+        match self.local.send(self.shared.addresses.ip(train.from), destination, train.stride, &train.bytes) {
+            Ok(()) => self.tally.delivered(train.packets(), late),
+            Err(_) => self.tally.drops.overload += train.packets(),
+        }
+    }
+}
+
+impl Step {
+    fn weight(&self) -> usize {
+        match self {
+            Step::Cross(Journey { train, .. }) | Step::Deliver(train) => train.bytes.len() + TRAIN_OVERHEAD,
+            Step::Flush { .. } => 0,
+        }
+    }
+}
