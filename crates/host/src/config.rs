@@ -1,0 +1,192 @@
+//! A host's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use statite_protocol::{self as protocol, Settings};
+
+/// What one host needs besides the cluster file. Relative paths start at this file's directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    /// This host's number in the sky. Its certificate must name the same one.
+    pub id: u32,
+    /// The cluster file, which every host and client shares.
+    pub cluster: PathBuf,
+    /// This host's certificate and private key.
+    pub credentials: PathBuf,
+    /// Where logs are kept. Every acknowledgement waits for a sync on a disk like this one.
+    pub log_directory: PathBuf,
+    /// Where bases and bundles are kept.
+    pub base_directory: PathBuf,
+    /// The code generator: `cranelift`, `winch` or `pulley`.
+    #[serde(default = "default_engine")]
+    pub engine: String,
+    /// How long a host that was told to stop may take to hand its sessions on, such as `"60s"`.
+    #[serde(default = "default_drain_time", with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub drain_time: Duration,
+    pub bind: Bind,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub protocol: Tuning,
+}
+
+/// The addresses to listen on. Others find this host by the cluster file, which may say otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Bind {
+    /// UDP, for clients, operators and the log.
+    pub live: SocketAddr,
+    /// UDP, for bases and bundles.
+    pub bulk: SocketAddr,
+    /// TCP, for `/metrics` and `/health`. They ask for no credential, and are off by default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics: Option<SocketAddr>,
+}
+
+/// What the host may spend on sessions. It declines any that would exceed a limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Processor cores for running and replaying apps.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cores: Option<f32>,
+    /// Memory for live copies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory_mib: Option<u64>,
+    /// Disk for logs and bases.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_mib: Option<u64>,
+}
+
+/// Trade-offs between latency and cost. None of them affects safety.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Messages to clients are cut to about this size, so that each is one datagram.
+    pub datagram_bytes: usize,
+    /// The least time between two log entries of one session.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub batch_interval: Duration,
+    /// How long entries gather before a projection replays them, unless a fence is near.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub replay_interval: Duration,
+    /// Whether a voter that is neither successor nor standby keeps a live copy.
+    pub witness_replays: bool,
+    pub catch_up: CatchUp,
+    /// How much of each log's end is kept in memory.
+    pub log_cache_kib: usize,
+    /// A new base is taken once the log has outgrown both the state and this.
+    pub least_log_mib: u64,
+}
+
+/// How a projection that is behind gets hot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CatchUp {
+    /// Replay every turn.
+    Replay,
+    /// Fetch the pages that changed.
+    Pages,
+    /// Replay, unless its measured speed says that pages would be sooner.
+    Either,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("{} is wrong: {cause}", path.display())]
+    Syntax { path: PathBuf, cause: Box<toml::de::Error> },
+}
+
+fn default_engine() -> String {
+    "cranelift".into()
+}
+
+fn default_drain_time() -> Duration {
+    Duration::from_secs(60)
+}
+
+impl HostConfig {
+    /// A host with no limits and the usual tuning, which keeps everything under `data`.
+    pub fn new(id: u32, cluster: PathBuf, credentials: PathBuf, data: &Path, bind: Bind) -> Self {
+        Self {
+            id,
+            cluster,
+            credentials,
+            log_directory: data.join("log"),
+            base_directory: data.join("bases"),
+            engine: default_engine(),
+            drain_time: default_drain_time(),
+            bind,
+            limits: Limits::default(),
+            protocol: Tuning::default(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
+        let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
+        for relative in [cluster, credentials, log_directory, base_directory] {
+            *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        fs::write(path, toml::to_string(self).map_err(io::Error::other)?)
+    }
+
+    pub fn settings(&self) -> Settings {
+        let (limits, tuning) = (&self.limits, &self.protocol);
+        let bytes = |mib: Option<u64>| mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+        Settings {
+            limits: protocol::Limits {
+                cores: limits.cores.unwrap_or(f32::INFINITY),
+                memory_bytes: bytes(limits.memory_mib),
+                disk_bytes: bytes(limits.disk_mib),
+            },
+            datagram_bytes: tuning.datagram_bytes,
+            batch_interval: tuning.batch_interval,
+            replay_interval: tuning.replay_interval,
+            witness_replays: tuning.witness_replays,
+            catch_up: match tuning.catch_up {
+                CatchUp::Replay => protocol::CatchUp::Replay,
+                CatchUp::Pages => protocol::CatchUp::Pages,
+                CatchUp::Either => protocol::CatchUp::Either,
+            },
+            log_cache_bytes: tuning.log_cache_kib.saturating_mul(1 << 10),
+            least_log_bytes: bytes(Some(tuning.least_log_mib)),
+        }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let usual = Settings::default();
+        Self {
+            datagram_bytes: usual.datagram_bytes,
+            batch_interval: usual.batch_interval,
+            replay_interval: usual.replay_interval,
+            witness_replays: usual.witness_replays,
+            catch_up: match usual.catch_up {
+                protocol::CatchUp::Replay => CatchUp::Replay,
+                protocol::CatchUp::Pages => CatchUp::Pages,
+                protocol::CatchUp::Either => CatchUp::Either,
+            },
+            log_cache_kib: usual.log_cache_bytes >> 10,
+            least_log_mib: usual.least_log_bytes >> 20,
+        }
+    }
+}

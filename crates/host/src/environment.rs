@@ -1,0 +1,39 @@
+//! What a host takes from the machine around it.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use statite_protocol::{Notice, SessionId};
+use statite_store::{Disk, RealDisk};
+
+/// The machine under a host. Every method has the answer of a real one as its default.
+pub trait Environment: Send + Sync {
+    /// Asked once, at the start.
+    fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(RealDisk)
+    }
+
+    /// What apps read. The host itself reads it once, to place itself in the sky's schedule, and
+    /// keeps time monotonically from then on.
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    /// The share of the processor's speed that apps get, asked again for every batch of turns.
+    /// Below 1, a copy's thread stays occupied for longer in proportion. Above 1 counts as 1.
+    fn speed(&self) -> f64 {
+        1.0
+    }
+
+    /// Called on the live thread, before any action that follows the notice is carried out. The
+    /// whole host waits for it.
+    fn observe(&self, _session: SessionId, _notice: &Notice) {}
+
+    /// A line that an app logged while this host was its source. Called on the copy's thread.
+    fn app_log(&self, _session: SessionId, _line: &str) {}
+}
+
+/// The machine as it is.
+pub struct RealEnvironment;
+
+impl Environment for RealEnvironment {}
