@@ -1,0 +1,121 @@
+//! An endpoint's settings, and the QUIC parameters that follow from them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt};
+use ring::hmac;
+
+use crate::address::{AddressBook, Plane};
+use crate::congestion::{Factory, Gauge};
+use crate::identity::Identity;
+use crate::keys::{Authority, Credential};
+use crate::lanes::Lane;
+
+const CONNECTION_ID_BYTES: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub bind: SocketAddr,
+    /// Which of the other hosts' two ports this endpoint dials.
+    pub plane: Plane,
+    pub book: Arc<AddressBook>,
+    pub authority: Authority,
+    /// Only an endpoint with a host's credential accepts connections.
+    pub credential: Credential,
+    /// The largest IP packet that every path carries, at least 1,280. It is not probed.
+    pub mtu: u16,
+    /// How many bytes may wait in one lane to one peer.
+    pub queue_bytes: usize,
+    /// Bytes per second at which lanes are fed to a peer until `Endpoint::set_rate` says otherwise.
+    pub rate: u64,
+    /// A connection on which nothing has arrived for this long is closed.
+    pub idle_timeout: Duration,
+    /// How many unauthenticated connections may exist at once.
+    pub max_handshakes: usize,
+    pub max_connections: usize,
+}
+
+impl Config {
+    pub fn new(
+        bind: SocketAddr,
+        plane: Plane,
+        book: impl Into<Arc<AddressBook>>,
+        authority: Authority,
+        credential: Credential,
+    ) -> Self {
+        Self {
+            bind,
+            plane,
+            book: book.into(),
+            authority,
+            credential,
+            mtu: 1500,
+            queue_bytes: 8 << 20,
+            rate: 2_500_000_000 / 8,
+            idle_timeout: Duration::from_secs(20),
+            max_handshakes: 256,
+            max_connections: 4096,
+        }
+    }
+
+    /// The largest UDP payload.
+    pub(crate) fn packet_size(&self) -> u16 {
+        self.mtu - if self.bind.is_ipv4() { 28 } else { 48 }
+    }
+
+    /// A key that the same endpoint derives again after a restart, and nobody else can.
+    fn lasting_key(&self) -> hmac::Key {
+        let context = format!("statite stateless reset {:?}", self.plane);
+        hmac::Key::new(hmac::HMAC_SHA256, &blake3::derive_key(&context, &self.credential.seed.0))
+    }
+
+    /// A restarted host answers packets of its former life with a reset that their senders believe.
+    /// That takes a lasting key, and identifiers that do not carry a per-process signature.
+    pub(crate) fn quic_endpoint(&self) -> Result<EndpointConfig, quinn_proto::ConfigError> {
+        let mut config = EndpointConfig::new(Arc::new(self.lasting_key()));
+        config
+            .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+            .min_reset_interval(Duration::ZERO)
+            .max_udp_payload_size(self.packet_size())?;
+        Ok(config)
+    }
+
+    pub(crate) fn quic_transport(&self, gauge: Arc<Gauge>) -> Arc<TransportConfig> {
+        let is_client = matches!(self.credential.identity(), Identity::Client(_));
+        let (window, loss_after_packets): (u32, _) = match self.plane {
+            Plane::Live => (8 << 20, 3),
+            // At full rate a fraction of a millisecond of jitter overtakes dozens of packets.
+            Plane::Bulk => (32 << 20, 256),
+        };
+        // A bare acknowledgement costs as much as a packet of inputs, so ask for few.
+        let (ack_every, ack_within_ms, ack_on_gap): (u32, _, u32) = match self.plane {
+            Plane::Live if is_client => (64, 25, 0),
+            Plane::Live => (16, 5, 2),
+            Plane::Bulk => (128, 2, 0),
+        };
+        let mut acks = AckFrequencyConfig::default();
+        acks.ack_eliciting_threshold(ack_every.into())
+            .max_ack_delay(Some(Duration::from_millis(ack_within_ms)))
+            .reordering_threshold(ack_on_gap.into());
+
+        let mut config = TransportConfig::default();
+        config
+            .max_concurrent_bidi_streams(VarInt::from_u32(0))
+            .max_concurrent_uni_streams(Lane::COUNT.into())
+            .max_idle_timeout(self.idle_timeout.try_into().ok())
+            .stream_receive_window(window.into())
+            .receive_window(window.into())
+            .send_window(window.into())
+            .packet_threshold(loss_after_packets)
+            .initial_rtt(Duration::from_millis(25))
+            .initial_mtu(self.packet_size())
+            // Otherwise a partition is taken for an MTU black hole, and packets stay small for good.
+            .min_mtu(self.packet_size())
+            .mtu_discovery_config(None)
+            .ack_frequency_config(Some(acks))
+            .congestion_controller_factory(Arc::new(Factory { ceiling: window.into(), gauge }));
+        Arc::new(config)
+    }
+}

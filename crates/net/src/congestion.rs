@@ -1,0 +1,159 @@
+//! A congestion controller for links whose capacity is planned and whose loss is mostly noise.
+//!
+//! Rates are set above the transport: by the application for live traffic, by deadline for bases.
+//! The window is a safety net under that. It ignores light loss, and under heavy loss falls to what
+//! the path has just shown that it can deliver.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+/// A round that loses more than one byte in this many is congested.
+const HEAVY_LOSS: u64 = 8;
+/// Fewer bytes than this say nothing about a loss rate. It is also the least window.
+const SAMPLE_BYTES: u64 = 128 << 10;
+/// Nothing this large is a bare acknowledgement, which the peer would not answer.
+const SURELY_ANSWERED_BYTES: u64 = 512;
+
+/// Shared between a connection's controller, which `quinn` owns, and its link. Both are on one thread.
+#[derive(Debug, Default)]
+pub(crate) struct Gauge {
+    acks: AtomicU64,
+    unanswered: AtomicBool,
+    lifted: AtomicBool,
+}
+
+impl Gauge {
+    /// Grows whenever the peer acknowledges something new.
+    pub fn acks(&self) -> u64 {
+        self.acks.load(Relaxed)
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.unanswered.load(Relaxed)
+    }
+
+    pub fn expect_answer(&self) {
+        self.unanswered.store(true, Relaxed);
+    }
+
+    /// While lifted, neither window nor pacing holds a packet back.
+    pub fn lift(&self, lifted: bool) {
+        self.lifted.store(lifted, Relaxed);
+    }
+}
+
+pub(crate) struct Factory {
+    pub ceiling: u64,
+    pub gauge: Arc<Gauge>,
+}
+
+impl ControllerFactory for Factory {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        let window = Window::new(self.ceiling, mtu);
+        Box::new(LossTolerant { window, round_began: now, gauge: self.gauge.clone() })
+    }
+}
+
+#[derive(Clone)]
+struct Window {
+    bytes: u64,
+    floor: u64,
+    ceiling: u64,
+    delivered: u64,
+    lost: u64,
+}
+
+impl Window {
+    fn new(ceiling: u64, mtu: u16) -> Self {
+        let floor = SAMPLE_BYTES.max(8 * u64::from(mtu));
+        Self { bytes: ceiling, floor, ceiling, delivered: 0, lost: 0 }
+    }
+
+    fn end_round(&mut self) {
+        let sent = self.delivered + self.lost;
+        if sent < SAMPLE_BYTES {
+            return;
+        }
+        let congested = self.lost * HEAVY_LOSS > sent;
+        let wanted = if congested { self.delivered.min(self.bytes) } else { self.bytes + self.bytes / 4 };
+        self.bytes = wanted.min(self.ceiling).max(self.floor);
+        (self.delivered, self.lost) = (0, 0);
+    }
+}
+
+#[derive(Clone)]
+struct LossTolerant {
+    window: Window,
+    round_began: Instant,
+    gauge: Arc<Gauge>,
+}
+
+impl Controller for LossTolerant {
+    fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
+        if bytes >= SURELY_ANSWERED_BYTES {
+            self.gauge.expect_answer();
+        }
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        if sent > self.round_began {
+            self.window.end_round();
+            self.round_began = now;
+        }
+        self.window.delivered += bytes;
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.gauge.acks.store(self.gauge.acks() + 1, Relaxed);
+        self.gauge.unanswered.store(in_flight > 0, Relaxed);
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.window.lost += lost_bytes;
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        // `quinn` does not pace a window that exceeds 32 bits.
+        if self.gauge.lifted.load(Relaxed) { 1 << 40 } else { self.window.bytes }
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window.ceiling
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn round(window: &mut Window, delivered: u64, lost: u64) -> u64 {
+        (window.delivered, window.lost) = (delivered, lost);
+        window.end_round();
+        window.bytes
+    }
+
+    #[test]
+    fn noise_is_ignored_and_congestion_is_not() {
+        let mut window = Window::new(8 << 20, 1472);
+        assert_eq!(round(&mut window, 950_000, 50_000), 8 << 20);
+        assert_eq!(round(&mut window, 400_000, 600_000), 400_000);
+        assert_eq!(round(&mut window, 400_000, 4_000), 500_000);
+        assert_eq!(round(&mut window, 0, 500_000), SAMPLE_BYTES);
+    }
+}

@@ -1,0 +1,46 @@
+//! From queues and timers to packets.
+
+use std::time::Instant;
+
+use quinn_proto::ConnectionHandle;
+
+use super::Endpoint;
+use super::lifecycle::{Ending, handshake_deadline};
+use crate::link::Stage;
+
+impl Endpoint {
+    /// Runs the timers that are due and sends what may be sent. No datagram outlives this call.
+    pub fn flush(&mut self) {
+        let now = Instant::now();
+        if self.next_dial.is_some_and(|due| due <= now) {
+            self.keep_calling(now);
+        }
+        self.links.touch_due(now);
+        while let Some(handle) = self.links.pop_dirty() {
+            self.flush_link(handle, now);
+        }
+    }
+
+    fn flush_link(&mut self, handle: ConnectionHandle, now: Instant) {
+        let link = self.links.get_mut(handle);
+        let handshake = handshake_deadline(link);
+        if handshake.is_some_and(|deadline| deadline <= now) || !link.keep_watch(now) {
+            return self.end(handle, Ending::Lost, now);
+        }
+        if link.quic.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            link.quic.handle_timeout(now);
+            if !self.poll_link(handle, now) {
+                return;
+            }
+        }
+        let link = self.links.get_mut(handle);
+        let route = match link.stage {
+            Stage::Open(peer) => self.routes.get_mut(&peer).filter(|route| route.current() == Some(handle)),
+            _ => None,
+        };
+        let paced = route.and_then(|route| route.feed(link, now));
+        link.transmit(&mut self.socket, now);
+        let deadline = [link.next_deadline(now), handshake, paced].into_iter().flatten().min();
+        self.links.set_deadline(handle, deadline);
+    }
+}

@@ -1,0 +1,243 @@
+//! How connections begin and end.
+//!
+//! A handshake backs off exponentially, and one that succeeds late starts with a wrong idea of the
+//! round trip. So a host that does not answer is called afresh at a fixed interval, with the earlier
+//! calls left open in case the path is merely long. The first to be answered wins.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, EndpointEvent, Incoming, VarInt};
+use statite_sky::HostId;
+
+use super::route::Route;
+use super::{Endpoint, Event, Peer, SendError};
+use crate::address::Plane;
+use crate::congestion::Gauge;
+use crate::identity::Identity;
+use crate::lanes::Malformed;
+use crate::link::{Link, Stage};
+use crate::tls;
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(150);
+/// The longest round trip over which a connection can be made.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a host is called after the owner last asked for it.
+const CALLING_TIME: Duration = Duration::from_secs(1);
+/// A host that calls this soon after we connected was dialling at the same time; later, it has lost
+/// the connection that we still hold.
+const CROSSING_TIME: Duration = Duration::from_secs(1);
+const MAX_CONNECTIONS_PER_PEER: usize = 4;
+
+pub(super) enum Ending {
+    Lost,
+    Rejected(String),
+}
+
+impl From<Malformed> for Ending {
+    fn from(_: Malformed) -> Self {
+        Self::Lost
+    }
+}
+
+impl From<ConnectionError> for Ending {
+    fn from(error: ConnectionError) -> Self {
+        let code = match &error {
+            ConnectionError::TransportError(error) => error.code,
+            ConnectionError::ConnectionClosed(close) => close.error_code,
+            _ => return Self::Lost,
+        };
+        // RFC 9001, section 4.8: these codes carry TLS alerts.
+        if (0x100..0x200).contains(&u64::from(code)) { Self::Rejected(error.to_string()) } else { Self::Lost }
+    }
+}
+
+pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
+    match link.stage {
+        Stage::Dialling { heard: false, .. } => Some(link.since + ANSWER_TIMEOUT),
+        Stage::Dialling { heard: true, .. } | Stage::Accepting => Some(link.since + HANDSHAKE_TIMEOUT),
+        Stage::Open(_) => None,
+    }
+}
+
+impl Endpoint {
+    /// The way to a peer. If it is a host and not connected, the next flush calls it.
+    pub(super) fn route(&mut self, peer: Peer) -> Result<&mut Route, SendError> {
+        let route = match (self.routes.entry(peer), peer) {
+            (Entry::Occupied(entry), _) => entry.into_mut(),
+            (Entry::Vacant(entry), Peer::Host(host)) => {
+                self.config.book.address(host, self.config.plane).ok_or(SendError::UnknownHost(host))?;
+                entry.insert(Route::new(self.config.rate, Instant::now()))
+            }
+            (Entry::Vacant(_), _) => return Err(SendError::NotConnected),
+        };
+        if let (None, Peer::Host(host)) = (route.current(), peer) {
+            route.wanted_at = Instant::now();
+            if !self.calling.contains(&host) {
+                self.calling.push(host);
+            }
+            self.next_dial = self.next_dial.into_iter().chain([route.dial_after]).min();
+        }
+        Ok(route)
+    }
+
+    pub(super) fn keep_calling(&mut self, now: Instant) {
+        self.next_dial = None;
+        for host in std::mem::take(&mut self.calling) {
+            if let Some(again) = self.call(host, now) {
+                self.calling.push(host);
+                self.next_dial = self.next_dial.into_iter().chain([again]).min();
+            }
+        }
+    }
+
+    /// Dials if that is due. Returns when to look again, unless the host is connected or given up.
+    fn call(&mut self, host: HostId, now: Instant) -> Option<Instant> {
+        let route = self.routes.get_mut(&host.into()).filter(|route| route.current().is_none())?;
+        if now < route.dial_after {
+            return Some(route.dial_after);
+        }
+        route.dial_after = now + DIAL_INTERVAL;
+        let answering = route.attempts.iter().map(|&handle| self.links.get(handle)).any(|link| {
+            link.stage == Stage::Dialling { host, heard: true } && now < link.since + ANSWER_TIMEOUT
+        });
+        if now < route.wanted_at + CALLING_TIME && !answering {
+            self.dial(host, now);
+        } else if route.attempts.is_empty() {
+            if !route.is_empty() {
+                self.events.push(Event::Disconnected(host.into()));
+            }
+            self.routes.remove(&host.into());
+            return None;
+        }
+        Some(now + DIAL_INTERVAL)
+    }
+
+    fn dial(&mut self, host: HostId, now: Instant) {
+        let Some(address) = self.config.book.address(host, self.config.plane) else { return };
+        let gauge = Arc::new(Gauge::default());
+        let mut config = ClientConfig::new(self.dialling.clone());
+        config.transport_config(self.config.quic_transport(gauge.clone()));
+        match self.quic.connect(now, config, address, &Identity::Host(host).dns_name()) {
+            Ok((handle, quic)) => {
+                self.links
+                    .insert(handle, Link::new(quic, gauge, Stage::Dialling { host, heard: false }, now));
+                self.routes.entry(host.into()).and_modify(|route| route.attempts.push(handle));
+            }
+            Err(error) => tracing::warn!(host = host.0, %address, %error, "cannot dial"),
+        }
+    }
+
+    /// Begins a handshake with a stranger, if there is room. Under pressure, strangers must first show
+    /// that they can receive at their address, so forged ones cannot take the remaining room.
+    pub(super) fn admit(&mut self, incoming: Incoming, now: Instant) {
+        let full = self.handshakes >= self.config.max_handshakes
+            || self.quic.open_connections() >= self.config.max_connections;
+        let Some(mut config) = self.accepting.clone().filter(|_| !full) else {
+            return self.quic.ignore(incoming);
+        };
+        if self.handshakes >= self.config.max_handshakes / 2 && !incoming.remote_address_validated() {
+            return match self.quic.retry(incoming, &mut self.socket.outgoing) {
+                Ok(transmit) => self.socket.send(&transmit),
+                Err(error) => self.quic.ignore(error.into_incoming()),
+            };
+        }
+        let gauge = Arc::new(Gauge::default());
+        config.transport_config(self.config.quic_transport(gauge.clone()));
+        match self.quic.accept(incoming, now, &mut self.socket.outgoing, Some(Arc::new(config))) {
+            Ok((handle, quic)) => {
+                self.handshakes += 1;
+                self.links.insert(handle, Link::new(quic, gauge, Stage::Accepting, now));
+            }
+            Err(error) => error.response.iter().for_each(|transmit| self.socket.send(transmit)),
+        }
+    }
+
+    /// Takes a connection into use once its handshake has named the peer.
+    pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<Peer, Ending> {
+        let link = self.links.get_mut(handle);
+        let peer = match tls::peer_identity(&link.quic) {
+            Some(Identity::Host(host)) => Peer::Host(host),
+            Some(Identity::Client(grant)) if self.config.plane == Plane::Live => Peer::Client(grant),
+            Some(Identity::Operator) => {
+                self.operators += 1;
+                Peer::Operator(self.operators)
+            }
+            _ => return Err(Ending::Lost),
+        };
+        match link.stage {
+            Stage::Accepting => self.handshakes -= 1,
+            Stage::Dialling { host, .. } if peer == Peer::Host(host) => {}
+            _ => return Err(Ending::Lost),
+        }
+        (link.stage, link.since) = (Stage::Open(peer), now);
+
+        let route = self.routes.entry(peer).or_insert_with(|| Route::new(self.config.rate, now));
+        let attempts = std::mem::take(&mut route.attempts);
+        let mut replaced = route.open.clone();
+        route.open.push(handle);
+        match peer {
+            Peer::Host(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
+                replaced.retain(|&old| self.links.get(old).since + CROSSING_TIME < now);
+            }
+            Peer::Host(_) => {}
+            _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
+        }
+        attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
+        replaced.into_iter().for_each(|old| self.end(old, Ending::Lost, now));
+        self.events.push(Event::Connected(peer));
+        Ok(peer)
+    }
+
+    /// Discards a connection, and tells the owner if that can have cost it anything.
+    pub(super) fn end(&mut self, handle: ConnectionHandle, ending: Ending, now: Instant) {
+        let &Link { stage, used, .. } = self.links.get(handle);
+        self.discard(handle, now);
+        let peer = match stage {
+            Stage::Accepting => return,
+            Stage::Dialling { host, .. } => Peer::Host(host),
+            Stage::Open(peer) => peer,
+        };
+        if let (Ending::Rejected(reason), Peer::Host(host)) = (ending, peer) {
+            self.events.push(Event::Rejected { host, reason });
+        }
+        let Some(route) = self.routes.get_mut(&peer) else { return };
+        route.attempts.retain(|&attempt| attempt != handle);
+        let Some(at) = route.open.iter().position(|&open| open == handle) else { return };
+        route.open.remove(at);
+        if at == 0 {
+            route.drop_queues();
+        }
+        // A client's other connections are other processes, or its own past; the newest is still there.
+        let carries_on = matches!(peer, Peer::Client(_)) && !route.open.is_empty();
+        if (used || at == 0) && !carries_on {
+            self.events.push(Event::Disconnected(peer));
+        }
+        match peer {
+            _ if !route.open.is_empty() => {}
+            // The route remembers the last call, so that a host that rejects us is not called in a loop.
+            Peer::Host(host) if now < route.dial_after => {
+                if !self.calling.contains(&host) {
+                    self.calling.push(host);
+                }
+                self.next_dial = self.next_dial.into_iter().chain([route.dial_after]).min();
+            }
+            _ => drop(self.routes.remove(&peer)),
+        }
+    }
+
+    /// Says goodbye once and forgets the connection. If that packet is lost, the peer's next one is
+    /// answered by a stateless reset, so there is no need to linger.
+    pub(super) fn discard(&mut self, handle: ConnectionHandle, now: Instant) {
+        let mut link = self.links.remove(handle);
+        if link.stage == Stage::Accepting {
+            self.handshakes -= 1;
+        }
+        link.quic.close(now, VarInt::from_u32(0), Bytes::new());
+        link.transmit(&mut self.socket, now);
+        self.quic.handle_event(handle, EndpointEvent::drained());
+    }
+}

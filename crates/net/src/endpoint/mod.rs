@@ -1,0 +1,277 @@
+//! The endpoint as its owner sees it. The files beside this one are the steps of its loop.
+
+mod flush;
+mod lifecycle;
+mod receive;
+mod route;
+mod table;
+mod wait;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::crypto::rustls::QuicClientConfig;
+use quinn_proto::{ConnectionHandle, ServerConfig};
+use rustc_hash::FxHashMap;
+use statite_sky::HostId;
+
+use self::route::Route;
+use self::table::Table;
+pub use self::wait::wait_any;
+use crate::config::Config;
+use crate::fragments::MAX_DATAGRAM;
+use crate::identity::{Grant, Identity};
+use crate::lanes::{Lane, MAX_MESSAGE};
+use crate::link::{Link, PathStats};
+use crate::socket::{Batch, Socket};
+use crate::tls;
+use crate::waker::Waker;
+
+/// Somebody who has proved who they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    Host(HostId),
+    /// If several connections hold the same token, answers go to the one that spoke last.
+    Client(Grant),
+    /// Operators share a credential, so each connection gets a number that is never reused.
+    Operator(u64),
+}
+
+impl From<HostId> for Peer {
+    fn from(host: HostId) -> Self {
+        Self::Host(host)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    Message {
+        from: Peer,
+        lane: Lane,
+        bytes: Bytes,
+    },
+    Datagram {
+        from: Peer,
+        bytes: Bytes,
+    },
+    /// Datagrams to this peer now leave.
+    Connected(Peer),
+    /// A connection ended or could not be made, and messages in either direction may have been lost.
+    /// Between two of these a lane has no gaps. The next message to a host dials it again.
+    Disconnected(Peer),
+    /// The host did not accept our credential, or we did not accept its own.
+    Rejected {
+        host: HostId,
+        reason: String,
+    },
+}
+
+/// Why a message was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    #[error("the queue to this peer is full")]
+    Full,
+    #[error("there is no connection to this peer")]
+    NotConnected,
+    #[error("host {} is not in the address book", .0.0)]
+    UnknownHost(HostId),
+    #[error("a message of {size} bytes exceeds the limit of {limit}")]
+    TooLarge { size: usize, limit: usize },
+    #[error("there is no lane {}; they are numbered below {}", .0.0, Lane::COUNT)]
+    NoSuchLane(Lane),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    #[error("cannot use the UDP address {address}: {source}")]
+    Socket { address: SocketAddr, source: io::Error },
+    #[error("an MTU of {0} is too small for QUIC; set at least 1280")]
+    Mtu(u16),
+    #[error("the credential of {identity} cannot be used ({reason}); issue it again")]
+    Credential { identity: Identity, reason: String },
+}
+
+/// One UDP socket and every connection on it. No method but `wait` blocks.
+pub struct Endpoint {
+    config: Config,
+    socket: Socket,
+    waker: Waker,
+    quic: quinn_proto::Endpoint,
+    dialling: Arc<QuicClientConfig>,
+    accepting: Option<ServerConfig>,
+    links: Table,
+    routes: FxHashMap<Peer, Route>,
+    /// The hosts being called, which `flush` visits when `next_dial` has come.
+    calling: Vec<HostId>,
+    next_dial: Option<Instant>,
+    handshakes: usize,
+    operators: u64,
+    events: Vec<Event>,
+    batches: Vec<Batch>,
+    /// `wait` has just seen the socket empty, so `receive` can save its system call.
+    known_empty: bool,
+}
+
+impl Endpoint {
+    pub fn bind(config: Config) -> Result<Self, BindError> {
+        if config.mtu < 1280 {
+            return Err(BindError::Mtu(config.mtu));
+        }
+        let Config { authority, credential, bind: address, .. } = &config;
+        let identity = credential.identity();
+        let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
+        let accepting = match identity {
+            Identity::Host(_) => {
+                Some(ServerConfig::with_crypto(tls::accepting(authority, credential).map_err(unusable)?))
+            }
+            _ => None,
+        };
+        let quic_config = Arc::new(config.quic_endpoint().map_err(|_| BindError::Mtu(config.mtu))?);
+        let unbound = |source| BindError::Socket { address: *address, source };
+        Ok(Self {
+            socket: Socket::bind(*address, config.packet_size()).map_err(unbound)?,
+            waker: Waker::new().map_err(unbound)?,
+            quic: quinn_proto::Endpoint::new(quic_config, accepting.clone().map(Arc::new), false, None),
+            dialling: tls::dialling(authority, credential).map_err(unusable)?,
+            accepting,
+            links: Table::new(Instant::now()),
+            routes: FxHashMap::default(),
+            calling: Vec::new(),
+            next_dial: None,
+            handshakes: 0,
+            operators: 0,
+            events: Vec::new(),
+            batches: Vec::new(),
+            known_empty: false,
+            config,
+        })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.socket.address()
+    }
+
+    /// Moves to a new socket. The connections that this endpoint dialled follow it.
+    pub fn rebind(&mut self, address: SocketAddr) -> Result<(), BindError> {
+        self.socket = Socket::bind(address, self.config.packet_size())
+            .map_err(|source| BindError::Socket { address, source })?;
+        for handle in self.links.handles() {
+            self.links.touch(handle).quic.local_address_changed();
+        }
+        Ok(())
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Dials `host` ahead of need, unless it is connected. Calling goes on for about a second.
+    pub fn connect(&mut self, host: HostId) -> Result<(), SendError> {
+        self.route(host.into()).map(drop)
+    }
+
+    /// Queues a reliable message for the next flush, dialling the peer if it is a host.
+    /// An empty queue takes a message of any size up to [`MAX_MESSAGE`].
+    pub fn send(
+        &mut self,
+        to: impl Into<Peer>,
+        lane: Lane,
+        bytes: impl Into<Bytes>,
+    ) -> Result<(), SendError> {
+        let (bytes, bound) = (bytes.into(), self.config.queue_bytes);
+        if lane.0 >= Lane::COUNT {
+            return Err(SendError::NoSuchLane(lane));
+        }
+        if bytes.len() > MAX_MESSAGE {
+            return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_MESSAGE });
+        }
+        let route = self.route(to.into())?;
+        let queue = route.queue(lane);
+        if queue.len() > 0 && queue.len() + bytes.len() > bound {
+            return Err(SendError::Full);
+        }
+        queue.push(bytes);
+        if let Some(handle) = route.current() {
+            self.links.touch(handle);
+        }
+        Ok(())
+    }
+
+    /// Sends a message in the next flush or never. A host that is not connected is dialled, and the
+    /// message is dropped. Neither window nor pacing applies, so the caller must bound its own rate.
+    pub fn send_datagram(&mut self, to: impl Into<Peer>, bytes: &[u8]) -> Result<(), SendError> {
+        if bytes.len() > MAX_DATAGRAM {
+            return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_DATAGRAM });
+        }
+        let handle = self.route(to.into())?.current().ok_or(SendError::NotConnected)?;
+        if self.links.touch(handle).send_datagram(bytes) { Ok(()) } else { Err(SendError::Full) }
+    }
+
+    /// The largest datagram that is sure to travel as one packet.
+    pub fn unfragmented_size(&self) -> usize {
+        /// Short header, packet number, authentication tag, frame header and fragment count.
+        const OVERHEAD: usize = 9 + 4 + 16 + 9 + 1;
+        usize::from(self.config.packet_size()) - OVERHEAD
+    }
+
+    /// The bytes in a lane that pacing, flow control or dialling still hold back.
+    pub fn queued(&self, to: impl Into<Peer>, lane: Lane) -> usize {
+        self.routes.get(&to.into()).map_or(0, |route| route.queued(lane))
+    }
+
+    /// The size of message that `send` is sure to take now.
+    pub fn room(&self, to: impl Into<Peer>, lane: Lane) -> usize {
+        self.config.queue_bytes.saturating_sub(self.queued(to, lane))
+    }
+
+    /// Paces all lanes to a peer together. The rate is forgotten with the peer's last connection.
+    pub fn set_rate(&mut self, to: impl Into<Peer>, bytes_per_second: u64) {
+        let Ok(route) = self.route(to.into()) else { return };
+        route.pacer.set_rate(bytes_per_second, Instant::now());
+        if let Some(handle) = route.current() {
+            self.links.touch(handle);
+        }
+    }
+
+    pub fn is_connected(&self, peer: impl Into<Peer>) -> bool {
+        self.current(peer.into()).is_some()
+    }
+
+    /// Whether nothing sent to this peer is still queued or unacknowledged.
+    pub fn is_settled(&self, peer: impl Into<Peer>) -> bool {
+        let peer = peer.into();
+        self.routes.get(&peer).is_none_or(Route::is_empty)
+            && !self.current(peer).is_some_and(Link::is_unanswered)
+    }
+
+    pub fn path(&self, peer: impl Into<Peer>) -> Option<PathStats> {
+        self.current(peer.into()).map(Link::stats)
+    }
+
+    /// How many connections exist, those still shaking hands included.
+    pub fn connections(&self) -> usize {
+        self.quic.open_connections()
+    }
+
+    /// Closes every connection to a peer and drops what is queued for it, without an event.
+    pub fn disconnect(&mut self, peer: impl Into<Peer>) {
+        let Some(route) = self.routes.remove(&peer.into()) else { return };
+        let now = Instant::now();
+        route.open.into_iter().chain(route.attempts).for_each(|handle| self.discard(handle, now));
+    }
+
+    fn current(&self, peer: Peer) -> Option<&Link> {
+        let handle: ConnectionHandle = self.routes.get(&peer)?.current()?;
+        Some(self.links.get(handle))
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        self.links.handles().into_iter().for_each(|handle| self.discard(handle, now));
+    }
+}

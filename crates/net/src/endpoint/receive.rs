@@ -1,0 +1,115 @@
+//! From packets to events.
+
+use std::time::Instant;
+
+use bytes::BytesMut;
+use quinn_proto::{ConnectionHandle, DatagramEvent, Event as QuicEvent, StreamEvent};
+use quinn_udp::RecvMeta;
+
+use super::lifecycle::Ending;
+use super::{Endpoint, Event, Peer};
+use crate::link::Stage;
+
+/// A flood must not keep the owner from its other work.
+const MAX_READS: usize = 8;
+
+impl Endpoint {
+    /// Appends what has arrived to `events`. It does a bounded amount of work; if more is waiting,
+    /// the next `wait` returns at once.
+    pub fn receive(&mut self, events: &mut Vec<Event>) {
+        if !std::mem::take(&mut self.known_empty) {
+            let mut batches = std::mem::take(&mut self.batches);
+            for _ in 0..MAX_READS {
+                let more = self.socket.receive(&mut batches);
+                let now = Instant::now();
+                batches.drain(..).for_each(|(meta, packets)| self.handle_batch(&meta, packets, now));
+                if !more {
+                    break;
+                }
+            }
+            self.batches = batches;
+        }
+        events.append(&mut self.events);
+    }
+
+    fn handle_batch(&mut self, meta: &RecvMeta, mut packets: BytesMut, now: Instant) {
+        let mut unread = None;
+        while !packets.is_empty() {
+            let packet = packets.split_to(meta.stride.clamp(1, packets.len()));
+            match self.quic.handle(now, meta.addr, meta.dst_ip, None, packet, &mut self.socket.outgoing) {
+                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                    let link = self.links.touch(handle);
+                    link.quic.handle_event(event);
+                    if let Stage::Dialling { heard, .. } = &mut link.stage {
+                        *heard = true;
+                    }
+                    // A batch is nearly always one connection's, so its streams are read once.
+                    if let Some(other) = unread.replace(handle).filter(|other| *other != handle) {
+                        self.poll_link(other, now);
+                        // That may have closed the newer one, too.
+                        unread = unread.filter(|handle| self.links.handles().contains(handle));
+                    }
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => self.admit(incoming, now),
+                Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit),
+                None => {}
+            }
+        }
+        if let Some(handle) = unread {
+            self.poll_link(handle, now);
+        }
+    }
+
+    /// Acts on all that a connection has to say. Returns whether it still exists.
+    pub(super) fn poll_link(&mut self, handle: ConnectionHandle, now: Instant) -> bool {
+        let Err(ending) = self.drain_link(handle, now) else { return true };
+        self.end(handle, ending, now);
+        false
+    }
+
+    fn drain_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+        loop {
+            let link = self.links.get_mut(handle);
+            let Some(event) = link.quic.poll() else { break };
+            match (event, link.stage) {
+                (QuicEvent::ConnectionLost { reason }, _) => return Err(reason.into()),
+                (QuicEvent::Connected, _) => {
+                    // Data can overtake the end of the handshake, and its events have then been ignored.
+                    let from = self.open(handle, now)?;
+                    self.links.get_mut(handle).accept_streams(from, &mut self.events)?;
+                    self.read_datagrams(handle, from);
+                }
+                (QuicEvent::Stream(StreamEvent::Opened { .. }), Stage::Open(from)) => {
+                    link.accept_streams(from, &mut self.events)?;
+                }
+                (QuicEvent::Stream(StreamEvent::Readable { id }), Stage::Open(from)) => {
+                    link.read(id, from, &mut self.events)?;
+                }
+                (QuicEvent::DatagramReceived, Stage::Open(from)) => self.read_datagrams(handle, from),
+                _ => {}
+            }
+        }
+        let quic = &mut self.links.get_mut(handle).quic;
+        while let Some(event) = quic.poll_endpoint_events() {
+            if event.is_drained() {
+                return Err(Ending::Lost);
+            }
+            if let Some(answer) = self.quic.handle_event(handle, event) {
+                quic.handle_event(answer);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_datagrams(&mut self, handle: ConnectionHandle, from: Peer) {
+        let link = self.links.get_mut(handle);
+        self.events
+            .extend(std::iter::from_fn(|| link.next_datagram()).map(|bytes| Event::Datagram { from, bytes }));
+        if let Peer::Client(_) = from
+            && let Some(route) = self.routes.get_mut(&from)
+            && let Some(at) = route.open.iter().position(|open| *open == handle)
+        {
+            route.open[..=at].rotate_right(1);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What an endpoint keeps per peer, whichever connection happens to lead there.
+
+use std::time::Instant;
+
+use quinn_proto::ConnectionHandle;
+
+use crate::lanes::{Lane, Pacer, Queue};
+use crate::link::Link;
+
+pub(super) struct Route {
+    /// Authenticated connections. All are read; only the first is written, which keeps lanes in order.
+    pub open: Vec<ConnectionHandle>,
+    /// Our calls that have not been answered in full.
+    pub attempts: Vec<ConnectionHandle>,
+    /// When the owner last asked for this peer while it was not connected.
+    pub wanted_at: Instant,
+    pub dial_after: Instant,
+    pub pacer: Pacer,
+    /// In order of lane.
+    queues: Vec<(Lane, Queue)>,
+}
+
+impl Route {
+    pub fn new(rate: u64, now: Instant) -> Self {
+        Self {
+            open: Vec::new(),
+            attempts: Vec::new(),
+            wanted_at: now,
+            dial_after: now,
+            pacer: Pacer::new(rate, now),
+            queues: Vec::new(),
+        }
+    }
+
+    pub fn current(&self) -> Option<ConnectionHandle> {
+        self.open.first().copied()
+    }
+
+    pub fn queue(&mut self, lane: Lane) -> &mut Queue {
+        let at = self.queues.binary_search_by_key(&lane, |(lane, _)| *lane).unwrap_or_else(|at| {
+            self.queues.insert(at, (lane, Queue::default()));
+            at
+        });
+        &mut self.queues[at].1
+    }
+
+    pub fn queued(&self, lane: Lane) -> usize {
+        self.queues.iter().find(|(known, _)| *known == lane).map_or(0, |(_, queue)| queue.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|(_, queue)| queue.len() == 0)
+    }
+
+    /// A queue may begin in the middle of a message, so it cannot outlive the connection it fed.
+    pub fn drop_queues(&mut self) {
+        self.queues.clear();
+    }
+
+    /// Feeds the lanes to `link`. Returns when to come back, if it was pacing that held some back.
+    pub fn feed(&mut self, link: &mut Link, now: Instant) -> Option<Instant> {
+        if self.is_empty() {
+            return None;
+        }
+        let allowance = self.pacer.allowance(now);
+        let mut left = allowance;
+        for (lane, queue) in self.queues.iter_mut().filter(|(_, queue)| queue.len() > 0) {
+            left -= link.write(*lane, queue, left);
+        }
+        self.pacer.spend(allowance - left);
+        (left == 0).then(|| self.pacer.next_step())
+    }
+}

@@ -1,0 +1,45 @@
+//! Sleeping until there is something to do.
+
+use std::os::fd::AsFd;
+use std::time::Instant;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::time::TimeSpec;
+
+use super::Endpoint;
+
+impl Endpoint {
+    /// Sleeps until a packet arrives, a [`Waker`](crate::Waker) wakes it, a flush is due or `until` comes.
+    /// It may return early. Follow it with `receive` and `flush`.
+    pub fn wait(&mut self, until: Option<Instant>) {
+        wait_any(&mut [self], until);
+    }
+
+    /// When `receive` and `flush` must next be called even if no packet comes.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        let undelivered = (!self.events.is_empty()).then(Instant::now);
+        [self.links.next_deadline(), self.next_dial, undelivered].into_iter().flatten().min()
+    }
+}
+
+/// [`Endpoint::wait`] for a thread that drives several endpoints.
+pub fn wait_any(endpoints: &mut [&mut Endpoint], until: Option<Instant>) {
+    let until = endpoints.iter().filter_map(|endpoint| endpoint.next_deadline()).chain(until).min();
+    let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
+    // With one socket, `receive` finds out as cheaply as a poll would whether anything is there.
+    let must_poll = endpoints.len() > 1 || timeout.is_none_or(|timeout| !timeout.is_zero());
+    if !(must_poll && endpoints.iter().all(|endpoint| endpoint.waker.lie_down())) {
+        return endpoints.iter().for_each(|endpoint| endpoint.waker.get_up(false));
+    }
+    let mut fds: Vec<_> = (endpoints.iter())
+        .flat_map(|endpoint| [endpoint.socket.as_fd(), endpoint.waker.bell()])
+        .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
+        .collect();
+    // The one error to expect is a signal, and returning early is allowed.
+    let polled = ppoll(&mut fds, timeout.map(TimeSpec::from_duration), None).is_ok();
+    let ready: Vec<_> = fds.iter().map(|fd| !polled || fd.any() != Some(false)).collect();
+    for (endpoint, ready) in endpoints.iter_mut().zip(ready.chunks(2)) {
+        endpoint.known_empty = !ready[0];
+        endpoint.waker.get_up(ready[1]);
+    }
+}

@@ -1,0 +1,117 @@
+//! Unreliable messages of any size up to [`MAX_DATAGRAM`], carried in QUIC datagrams.
+//!
+//! A datagram starts with the number of fragments in its message. If that is 1, the message follows.
+//! Otherwise come the fragment's index, a 32-bit little-endian message number, and the fragment.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+/// The largest unreliable message.
+pub const MAX_DATAGRAM: usize = 128 << 10;
+
+const FRAGMENT_HEADER: usize = 6;
+/// Messages that lost a fragment are pushed out by newer ones.
+const MAX_PARTIAL: usize = 16;
+
+/// Cuts `message` into datagrams of at most `room` bytes. QUIC guarantees `room` over 1,000.
+pub(crate) fn split(message: &[u8], number: u32, room: usize, mut emit: impl FnMut(Bytes)) {
+    if message.len() < room {
+        return emit([&[1], message].concat().into());
+    }
+    let fragments = message.chunks(room - FRAGMENT_HEADER);
+    let count = fragments.len();
+    let mut buffer = BytesMut::with_capacity(message.len() + count * FRAGMENT_HEADER);
+    for (index, fragment) in fragments.enumerate() {
+        buffer.put_slice(&[count as u8, index as u8]);
+        buffer.put_u32_le(number);
+        buffer.put_slice(fragment);
+        emit(buffer.split().freeze());
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Reassembly {
+    partial: VecDeque<Partial>,
+}
+
+struct Partial {
+    number: u32,
+    fragments: Vec<Option<Bytes>>,
+    missing: usize,
+    bytes: usize,
+}
+
+impl Reassembly {
+    /// Returns the message that `datagram` completes. A malformed datagram counts as lost.
+    pub fn accept(&mut self, mut datagram: Bytes) -> Option<Bytes> {
+        let count = usize::from(datagram.try_get_u8().ok()?);
+        if count == 1 {
+            return Some(datagram);
+        }
+        let index = usize::from(datagram.try_get_u8().ok()?);
+        let at = self.position(datagram.try_get_u32_le().ok()?, count);
+        let partial = &mut self.partial[at];
+        let slot = partial.fragments.get_mut(index).filter(|slot| slot.is_none())?;
+        if partial.bytes + datagram.len() > MAX_DATAGRAM {
+            return None;
+        }
+        partial.bytes += datagram.len();
+        partial.missing -= 1;
+        // A copy, because a slice would keep its whole batch of packets alive and defeat the bound.
+        *slot = Some(Bytes::copy_from_slice(&datagram));
+        if partial.missing > 0 {
+            return None;
+        }
+        let whole = self.partial.remove(at)?;
+        let mut message = BytesMut::with_capacity(whole.bytes);
+        whole.fragments.iter().flatten().for_each(|fragment| message.put_slice(fragment));
+        Some(message.freeze())
+    }
+
+    fn position(&mut self, number: u32, count: usize) -> usize {
+        self.partial.iter().rposition(|partial| partial.number == number).unwrap_or_else(|| {
+            if self.partial.len() == MAX_PARTIAL {
+                self.partial.pop_front();
+            }
+            self.partial.push_back(Partial {
+                number,
+                fragments: vec![None; count],
+                missing: count,
+                bytes: 0,
+            });
+            self.partial.len() - 1
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn fragments_in_any_order_give_the_message_once(size in 0..=MAX_DATAGRAM, turn in 0..200usize) {
+            let message: Vec<u8> = (0..size).map(|i| (i % 251) as u8).collect();
+            let mut datagrams = Vec::new();
+            split(&message, 7, 1100, |datagram| datagrams.push(datagram));
+            prop_assert!(datagrams.iter().all(|datagram| datagram.len() <= 1100));
+            let turn = turn % datagrams.len();
+            datagrams.rotate_left(turn);
+            let mut reassembly = Reassembly::default();
+            let whole: Vec<_> = datagrams.into_iter().filter_map(|d| reassembly.accept(d)).collect();
+            prop_assert_eq!(whole, vec![Bytes::from(message)]);
+        }
+
+        #[test]
+        fn garbage_is_bounded(datagrams in prop::collection::vec(prop::collection::vec(0..4u8, 0..9), 0..300)) {
+            let mut reassembly = Reassembly::default();
+            for datagram in datagrams {
+                reassembly.accept(datagram.into());
+                prop_assert!(reassembly.partial.len() <= MAX_PARTIAL);
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The cluster's key and the credentials that it signs.
+//!
+//! Hosts, operators and clients all prove themselves the same way: with an Ed25519 key and an X.509
+//! certificate, inside the TLS handshake. So a token is never shown to a host, and no connection is
+//! ever open with its peer still unknown. Certificates do not expire, because wall clocks may be wrong.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use statite_sky::HostId;
+
+use crate::identity::{Grant, Identity};
+
+const KEY_PREFIX: &str = "statite-key.";
+const AUTHORITY_PREFIX: &str = "statite-ca.";
+const CREDENTIAL_PREFIX: &str = "statite1.";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error("this is not {what}: one of those starts with `{prefix}`")]
+    WrongKind { what: &'static str, prefix: &'static str },
+    #[error("this looks like {0}, but is damaged or cut short; copy it again")]
+    Damaged(&'static str),
+}
+
+/// The secret from which all of a cluster's credentials come. Hosts never need it.
+#[derive(Clone)]
+pub struct ClusterKey(Seed);
+
+/// The public half of a [`ClusterKey`]: the one certificate that every endpoint trusts.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Authority(pub(crate) CertificateDer<'static>);
+
+/// A private key and the certificate that names its holder. A client's is called a token.
+///
+/// `Display` and `Serialize` give the secret as one line of text; `Debug` does not.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Credential {
+    pub(crate) seed: Seed,
+    pub(crate) certificate: CertificateDer<'static>,
+    identity: Identity,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Seed(pub(crate) [u8; 32]);
+
+impl Seed {
+    /// The encoding of RFC 8410, section 7.
+    pub(crate) fn pkcs8(&self) -> PrivatePkcs8KeyDer<'static> {
+        const HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        [HEADER, &self.0].concat().into()
+    }
+
+    fn key_pair(&self) -> KeyPair {
+        KeyPair::from_pkcs8_der_and_sign_algo(&self.pkcs8(), &rcgen::PKCS_ED25519)
+            .expect("any 32 bytes are an Ed25519 key")
+    }
+}
+
+impl ClusterKey {
+    pub fn generate() -> Self {
+        Self(Seed(rand::random()))
+    }
+
+    /// Ed25519 signatures are deterministic, so this is the same certificate every time.
+    pub fn authority(&self) -> Authority {
+        let certificate = authority_params().self_signed(&self.0.key_pair());
+        Authority(certificate.expect("the authority's parameters are constant").into())
+    }
+
+    pub fn host(&self, host: HostId) -> Credential {
+        self.issue(Identity::Host(host))
+    }
+
+    pub fn operator(&self) -> Credential {
+        self.issue(Identity::Operator)
+    }
+
+    pub fn token(&self, grant: Grant) -> Credential {
+        self.issue(Identity::Client(grant))
+    }
+
+    fn issue(&self, identity: Identity) -> Credential {
+        let mut params = CertificateParams::new([identity.dns_name()]).expect("identities are ASCII");
+        params.distinguished_name = common_name("peer");
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        if let Identity::Host(_) = identity {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let seed = Seed(rand::random());
+        let issuer = Issuer::new(authority_params(), self.0.key_pair());
+        let certificate = params.signed_by(&seed.key_pair(), &issuer).expect("the parameters are valid");
+        Credential { seed, certificate: certificate.into(), identity }
+    }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = common_name("statite");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut names = DistinguishedName::new();
+    names.push(DnType::CommonName, name);
+    names
+}
+
+impl Credential {
+    /// Whom the certificate names. Whether the cluster agrees shows only on connecting.
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// What it opens, if it is a client's token.
+    pub fn grant(&self) -> Option<Grant> {
+        match self.identity {
+            Identity::Client(grant) => Some(grant),
+            _ => None,
+        }
+    }
+}
+
+fn decode<T>(
+    text: &str,
+    prefix: &'static str,
+    what: &'static str,
+    parse: impl FnOnce(Vec<u8>) -> Option<T>,
+) -> Result<T, CredentialError> {
+    let encoded = text.trim().strip_prefix(prefix).ok_or(CredentialError::WrongKind { what, prefix })?;
+    BASE64.decode(encoded).ok().and_then(parse).ok_or(CredentialError::Damaged(what))
+}
+
+impl FromStr for ClusterKey {
+    type Err = CredentialError;
+
+    fn from_str(text: &str) -> Result<Self, CredentialError> {
+        decode(text, KEY_PREFIX, "a cluster key", |bytes| Some(Self(Seed(bytes.try_into().ok()?))))
+    }
+}
+
+impl FromStr for Authority {
+    type Err = CredentialError;
+
+    fn from_str(text: &str) -> Result<Self, CredentialError> {
+        decode(text, AUTHORITY_PREFIX, "a cluster's certificate", |bytes| {
+            let certificate = CertificateDer::from(bytes);
+            webpki::anchor_from_trusted_cert(&certificate).ok()?;
+            Some(Self(certificate))
+        })
+    }
+}
+
+impl FromStr for Credential {
+    type Err = CredentialError;
+
+    fn from_str(text: &str) -> Result<Self, CredentialError> {
+        decode(text, CREDENTIAL_PREFIX, "a token or credential", |bytes| {
+            let (seed, certificate) = bytes.split_first_chunk()?;
+            let certificate = CertificateDer::from(certificate.to_vec());
+            Some(Self { seed: Seed(*seed), identity: Identity::of(&certificate)?, certificate })
+        })
+    }
+}
+
+impl fmt::Display for ClusterKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{KEY_PREFIX}{}", BASE64.encode(self.0.0))
+    }
+}
+
+impl fmt::Display for Authority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{AUTHORITY_PREFIX}{}", BASE64.encode(&self.0))
+    }
+}
+
+impl fmt::Display for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{CREDENTIAL_PREFIX}{}", BASE64.encode([&self.seed.0[..], &self.certificate].concat()))
+    }
+}
+
+impl fmt::Debug for ClusterKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ClusterKey(..)")
+    }
+}
+
+impl fmt::Debug for Authority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Authority({})", &blake3::hash(&self.0).to_hex()[..12])
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credential({})", self.identity)
+    }
+}
+
+macro_rules! serde_as_text {
+    ($($name:ty),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    )*};
+}
+
+serde_as_text!(ClusterKey, Authority, Credential);
+
+#[cfg(test)]
+mod tests {
+    use statite_sky::SiteId;
+
+    use super::*;
+
+    #[test]
+    fn every_kind_survives_being_printed() {
+        let key = ClusterKey::generate();
+        let reread: ClusterKey = format!("{key}\n").parse().unwrap();
+        assert_eq!(reread.authority(), key.authority().to_string().parse().unwrap());
+        let grant = Grant { session: *b"\0\0session-id-16b", client: u32::MAX, site: SiteId(39) };
+        for credential in [key.host(HostId(1599)), key.operator(), key.token(grant)] {
+            assert_eq!(credential.to_string().parse::<Credential>().unwrap(), credential);
+        }
+    }
+
+    #[test]
+    fn a_token_cut_short_anywhere_is_an_error() {
+        let token = ClusterKey::generate().operator().to_string();
+        for length in 0..token.len() {
+            assert!(token[..length].parse::<Credential>().is_err(), "accepted {length} characters");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! QUIC between hosts and to clients, and the credentials that guard it.
+//!
+//! An [`Endpoint`] has no thread of its own. Its owner turns one loop:
+//!
+//! ```no_run
+//! # fn turn(endpoint: &mut statite_net::Endpoint) {
+//! use statite_net::Event;
+//!
+//! let mut events = Vec::new();
+//! loop {
+//!     endpoint.wait(None);
+//!     endpoint.receive(&mut events);
+//!     for event in events.drain(..) {
+//!         if let Event::Message { from, lane, bytes } = event {
+//!             let _ = endpoint.send(from, lane, bytes);
+//!         }
+//!     }
+//!     endpoint.flush();
+//! }
+//! # }
+//! ```
+//!
+//! This crate moves bytes between authenticated peers and knows nothing of what they mean.
+
+mod address;
+mod config;
+mod congestion;
+mod endpoint;
+mod fragments;
+mod identity;
+mod keys;
+mod lanes;
+mod link;
+mod socket;
+mod tls;
+mod waker;
+
+pub use address::{AddressBook, AddressRule, HostAddress, Plane};
+pub use config::Config;
+pub use endpoint::{BindError, Endpoint, Event, Peer, SendError, wait_any};
+pub use fragments::MAX_DATAGRAM;
+pub use identity::{Grant, Identity};
+pub use keys::{Authority, ClusterKey, Credential, CredentialError};
+pub use lanes::{Lane, MAX_MESSAGE};
+pub use link::PathStats;
+pub use statite_sky::{HostId, SiteId};
+pub use waker::Waker;

@@ -1,0 +1,245 @@
+//! One QUIC connection: its streams, its datagrams, and the probes that find its peer again.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, StreamId};
+use statite_sky::HostId;
+
+use crate::congestion::Gauge;
+use crate::endpoint::{Event, Peer};
+use crate::fragments::{self, Reassembly};
+use crate::lanes::{Deframer, Lane, Malformed, Queue};
+use crate::socket::Socket;
+
+/// QUIC doubles its wait after every unanswered probe, so a peer that was away for two seconds would
+/// go unnoticed for up to two more. These probes come at a fixed interval instead.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// Probes are counted, not timed, so that waking from a freeze does not condemn every peer.
+const MAX_PROBES: u32 = 60;
+/// QUIC's least packet, less the overhead of one that holds a single datagram.
+const LEAST_DATAGRAM_ROOM: usize = 1100;
+
+/// What a connection has measured of its path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PathStats {
+    /// Smoothed. Its excess over `min_rtt` is time spent in queues.
+    pub rtt: Duration,
+    pub min_rtt: Duration,
+    pub window: u64,
+    pub sent_packets: u64,
+    pub sent_bytes: u64,
+    pub lost_packets: u64,
+    pub lost_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stage {
+    /// We are calling a host, which may have begun to answer.
+    Dialling {
+        host: HostId,
+        heard: bool,
+    },
+    /// Somebody is calling us, and has proved nothing yet.
+    Accepting,
+    Open(Peer),
+}
+
+pub(crate) struct Link {
+    pub quic: Connection,
+    pub stage: Stage,
+    /// When the stage began.
+    pub since: Instant,
+    /// Whether losing this connection can have lost a message.
+    pub used: bool,
+    /// Whether it is on the endpoint's list for the next flush.
+    pub dirty: bool,
+    gauge: Arc<Gauge>,
+    watch: Option<Watch>,
+    outgoing: Vec<(Lane, StreamId)>,
+    incoming: Vec<(StreamId, Deframer)>,
+    reassembly: Reassembly,
+    datagrams_sent: u32,
+    empty_datagram_space: usize,
+    /// The next packets go whatever the window says: they hold datagrams or a probe.
+    urgent: bool,
+    /// QUIC holds datagrams from an earlier flush.
+    stale: bool,
+}
+
+/// A wait for any acknowledgement at all.
+struct Watch {
+    until: Instant,
+    acks: u64,
+    probes: u32,
+}
+
+impl Link {
+    pub fn new(mut quic: Connection, gauge: Arc<Gauge>, stage: Stage, now: Instant) -> Self {
+        Self {
+            empty_datagram_space: quic.datagrams().send_buffer_space(),
+            quic,
+            stage,
+            since: now,
+            used: false,
+            dirty: false,
+            gauge,
+            watch: None,
+            outgoing: Vec::new(),
+            incoming: Vec::new(),
+            reassembly: Reassembly::default(),
+            datagrams_sent: 0,
+            urgent: false,
+            stale: false,
+        }
+    }
+
+    /// Moves up to `budget` bytes from `queue` into the lane's stream, and returns how many.
+    pub fn write(&mut self, lane: Lane, queue: &mut Queue, budget: usize) -> usize {
+        let Some(id) = self.stream(lane) else { return 0 };
+        let mut stream = self.quic.send_stream(id);
+        let written = queue.drain(budget, |chunk| stream.write_chunks(&mut [chunk]).map_or(0, |w| w.bytes));
+        if written > 0 {
+            self.used = true;
+            self.gauge.expect_answer();
+        }
+        written
+    }
+
+    /// The lane's stream, once its first byte has been written.
+    fn stream(&mut self, lane: Lane) -> Option<StreamId> {
+        const UNLABELLED: Lane = Lane(Lane::COUNT);
+        if let Some((_, id)) = self.outgoing.iter().find(|(known, _)| *known == lane) {
+            return Some(*id);
+        }
+        if self.outgoing.last().is_none_or(|(last, _)| *last != UNLABELLED) {
+            self.outgoing.push((UNLABELLED, self.quic.streams().open(Dir::Uni)?));
+        }
+        let (label, id) = self.outgoing.last_mut()?;
+        let mut stream = self.quic.send_stream(*id);
+        stream.write(&[lane.0]).ok()?;
+        stream.set_priority(-i32::from(lane.0)).ok()?;
+        *label = lane;
+        Some(*id)
+    }
+
+    pub fn accept_streams(&mut self, from: Peer, events: &mut Vec<Event>) -> Result<(), Malformed> {
+        while let Some(id) = self.quic.streams().accept(Dir::Uni) {
+            if matches!(from, Peer::Client(_)) || self.incoming.len() == usize::from(Lane::COUNT) {
+                return Err(Malformed);
+            }
+            self.incoming.push((id, Deframer::default()));
+            self.read(id, from, events)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&mut self, id: StreamId, from: Peer, events: &mut Vec<Event>) -> Result<(), Malformed> {
+        let Some((_, deframer)) = self.incoming.iter_mut().find(|(known, _)| *known == id) else {
+            return Ok(());
+        };
+        self.used = true;
+        let mut stream = self.quic.recv_stream(id);
+        let mut chunks = stream.read(true).map_err(|_| Malformed)?;
+        while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
+            deframer.feed(chunk.bytes, |lane, bytes| events.push(Event::Message { from, lane, bytes }))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether all of `message` was taken.
+    pub fn send_datagram(&mut self, message: &[u8]) -> bool {
+        let mut datagrams = self.quic.datagrams();
+        let Some(room) = datagrams.max_size().filter(|room| *room >= LEAST_DATAGRAM_ROOM) else {
+            return false;
+        };
+        if self.stale {
+            return false;
+        }
+        let mut taken = true;
+        self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
+        fragments::split(message, self.datagrams_sent, room, |datagram| {
+            taken &= datagrams.send(datagram, false).is_ok();
+        });
+        (self.used, self.urgent) = (true, true);
+        self.gauge.expect_answer();
+        taken
+    }
+
+    pub fn next_datagram(&mut self) -> Option<Bytes> {
+        loop {
+            if let Some(message) = self.reassembly.accept(self.quic.datagrams().recv()?) {
+                self.used = true;
+                return Some(message);
+            }
+        }
+    }
+
+    /// Sends all that may be sent now.
+    ///
+    /// QUIC cannot be made to forget a datagram, and holds one back while it validates a new
+    /// address. The packets that carry such leftovers are built later and thrown away.
+    pub fn transmit(&mut self, socket: &mut Socket, now: Instant) {
+        loop {
+            let segments = if self.stale { 1 } else { socket.max_segments() };
+            self.gauge.lift(self.urgent || self.stale);
+            let transmit = self.quic.poll_transmit(now, segments, &mut socket.outgoing);
+            let holds_datagrams = self.quic.datagrams().send_buffer_space() < self.empty_datagram_space;
+            match transmit {
+                Some(transmit) if !self.stale => socket.send(&transmit),
+                Some(_) => socket.outgoing.clear(),
+                None => {
+                    (self.urgent, self.stale) = (false, holds_datagrams);
+                    return self.gauge.lift(false);
+                }
+            }
+            self.urgent &= holds_datagrams;
+            self.stale &= holds_datagrams;
+        }
+    }
+
+    /// Probes a peer that has stopped acknowledging. Returns false once it is given up.
+    pub fn keep_watch(&mut self, now: Instant) -> bool {
+        let acks = self.gauge.acks();
+        match &mut self.watch {
+            Some(watch) if watch.acks == acks && watch.until <= now => {
+                watch.until = now + PROBE_INTERVAL;
+                watch.probes += 1;
+                self.quic.ping();
+                self.urgent = true;
+                watch.probes <= MAX_PROBES
+            }
+            _ => true,
+        }
+    }
+
+    /// Starts, restarts or ends the watch after a flush, and says when the link next needs attention.
+    pub fn next_deadline(&mut self, now: Instant) -> Option<Instant> {
+        let acks = self.gauge.acks();
+        if !self.gauge.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {
+            self.watch = None;
+        } else if self.watch.as_ref().is_none_or(|watch| watch.acks != acks) {
+            let until = now + PROBE_INTERVAL + self.quic.min_rtt().min(4 * PROBE_INTERVAL);
+            self.watch = Some(Watch { until, acks, probes: 0 });
+        }
+        self.quic.poll_timeout().into_iter().chain(self.watch.as_ref().map(|watch| watch.until)).min()
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.gauge.is_unanswered()
+    }
+
+    pub fn stats(&self) -> PathStats {
+        let stats = self.quic.stats();
+        PathStats {
+            rtt: stats.path.rtt,
+            min_rtt: stats.path.min_rtt,
+            window: stats.path.cwnd,
+            sent_packets: stats.udp_tx.datagrams,
+            sent_bytes: stats.udp_tx.bytes,
+            lost_packets: stats.path.lost_packets,
+            lost_bytes: stats.path.lost_bytes,
+        }
+    }
+}

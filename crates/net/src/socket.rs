@@ -1,0 +1,86 @@
+//! The UDP socket, with segmentation offload in both directions where the kernel has it.
+
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use bytes::BytesMut;
+use quinn_udp::{RecvMeta, UdpSocketState};
+
+/// What one UDP system call can carry, however it is segmented.
+const SLOT_BYTES: usize = 1 << 16;
+const MAX_UDP_PAYLOAD: usize = 65_507;
+const SLOTS: usize = 16;
+/// The kernel grants at most `net.core.rmem_max`, and charges only for what is in use.
+const KERNEL_BUFFER_BYTES: usize = 16 << 20;
+
+/// One or more packets of `meta.stride` bytes from one sender.
+pub(crate) type Batch = (RecvMeta, BytesMut);
+
+pub(crate) struct Socket {
+    udp: UdpSocket,
+    state: UdpSocketState,
+    address: SocketAddr,
+    packet_size: usize,
+    slots: Vec<u8>,
+    /// Where `quinn` writes what `send` then sends.
+    pub outgoing: Vec<u8>,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr, packet_size: u16) -> io::Result<Self> {
+        let udp = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&udp).into())?;
+        state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
+        state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
+        Ok(Self {
+            address: udp.local_addr()?,
+            udp,
+            state,
+            packet_size: packet_size.into(),
+            slots: vec![0; SLOTS * SLOT_BYTES],
+            outgoing: Vec::new(),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn max_segments(&self) -> usize {
+        self.state.max_gso_segments().min(MAX_UDP_PAYLOAD / self.packet_size).max(1)
+    }
+
+    /// A packet that the kernel will not take is lost like any other: holding it would let it go stale.
+    pub fn send(&mut self, transmit: &quinn_proto::Transmit) {
+        let packets = quinn_udp::Transmit {
+            destination: transmit.destination,
+            ecn: None,
+            contents: &self.outgoing[..transmit.size],
+            segment_size: transmit.segment_size,
+            src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
+        };
+        if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
+            tracing::debug!(%error, to = %transmit.destination, "packet not sent");
+        }
+        self.outgoing.clear();
+    }
+
+    /// Makes one system call. Returns whether more may be waiting.
+    pub fn receive(&mut self, batches: &mut Vec<Batch>) -> bool {
+        let mut metas = [RecvMeta::default(); SLOTS];
+        let mut slots = self.slots.chunks_mut(SLOT_BYTES);
+        let mut slots: [_; SLOTS] =
+            std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
+        let count = self.state.recv((&self.udp).into(), &mut slots, &mut metas).unwrap_or(0);
+        let filled = metas.iter().zip(&slots).take(count);
+        batches.extend(filled.map(|(meta, slot)| (*meta, BytesMut::from(&slot[..meta.len]))));
+        count == SLOTS.min(quinn_udp::BATCH_SIZE)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.udp.as_fd()
+    }
+}
