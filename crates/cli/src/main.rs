@@ -1,0 +1,26 @@
+//! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
+
+mod commands;
+mod scenario_args;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Exit status 1 is kept for a check that ran and failed.
+const COULD_NOT_RUN: u8 = 2;
+
+/// Keeps a running application above one place while the satellites that host it fly past.
+#[derive(Parser)]
+#[command(name = "statite", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("{error:?}");
+        ExitCode::from(COULD_NOT_RUN)
+    })
+}

@@ -1,0 +1,168 @@
+//! What each session is given to do.
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use statite_sky::{SiteId, Sky};
+
+use super::Scenario;
+
+/// One session's inputs, and what the reference app does with them. Rates are per real second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// Video packets per second, key frames included.
+    pub video_rate: f64,
+    pub video_bytes: usize,
+    /// Frames per second. Each frame's packets are paced over its interval.
+    pub frame_rate: f64,
+    /// The time between key frames; zero for none.
+    pub key_frame_s: f64,
+    /// How many times larger than other frames a key frame is.
+    pub key_frame_factor: f64,
+    /// Telemetry packets per second.
+    pub telemetry_rate: f64,
+    pub telemetry_bytes: usize,
+    /// Clients that attach to the session. The first sends the inputs above.
+    pub clients: u32,
+    /// Telemetry packets per second from each client after the first.
+    pub guest_rate: f64,
+
+    /// The app's state, resident from the start.
+    pub state_mib: u32,
+    /// The share of the state that does not compress.
+    pub incompressible: f64,
+    /// Every payload is written into a ring of this size, within the state. It shrinks to at most
+    /// a quarter of the state, and so does the hot region.
+    pub ring_mib: u32,
+    /// Small writes per input.
+    pub writes: u32,
+    /// The size of the hot region, which drifts through the state.
+    pub hot_mib: u32,
+    /// The share of small writes that fall in the hot region. The rest fall anywhere.
+    pub hot_share: f64,
+    /// Work per input, as the time it takes under Cranelift at speed 1.
+    pub compute_us: f64,
+
+    /// Reads of the clock per second.
+    pub clock_rate: f64,
+    /// Draws of randomness per second.
+    pub random_rate: f64,
+    /// Reads of the host-local probe per second.
+    pub probe_rate: f64,
+    /// Outside effects per second.
+    pub effect_rate: f64,
+    /// Overlays per second, sent to every client.
+    pub overlay_rate: f64,
+    pub overlay_bytes: usize,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            video_rate: 500.0,
+            video_bytes: 1200,
+            frame_rate: 30.0,
+            key_frame_s: 2.0,
+            key_frame_factor: 5.0,
+            telemetry_rate: 3500.0,
+            telemetry_bytes: 80,
+            clients: 1,
+            guest_rate: 60.0,
+            state_mib: 256,
+            incompressible: 0.65,
+            ring_mib: 32,
+            writes: 2,
+            hot_mib: 8,
+            hot_share: 0.9,
+            compute_us: 10.0,
+            clock_rate: 200.0,
+            random_rate: 50.0,
+            probe_rate: 10.0,
+            effect_rate: 2.0,
+            overlay_rate: 60.0,
+            overlay_bytes: 1000,
+        }
+    }
+}
+
+impl Load {
+    /// Inputs per second from all of the session's clients.
+    pub fn input_rate(&self) -> f64 {
+        self.video_rate + self.telemetry_rate + self.guests_rate()
+    }
+
+    pub fn bytes_per_second(&self) -> f64 {
+        let telemetry = (self.telemetry_rate + self.guests_rate()) * self.telemetry_bytes as f64;
+        self.video_rate * self.video_bytes as f64 + telemetry
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        u64::from(self.state_mib) << 20
+    }
+
+    fn guests_rate(&self) -> f64 {
+        self.guest_rate * f64::from(self.clients.saturating_sub(1))
+    }
+}
+
+/// Some sessions at one site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SessionGroup {
+    /// The site's name. If it is left out, every site gets such a group.
+    pub site: Option<String>,
+    pub count: u32,
+    /// The profile of these sessions, apart from those in `mix`. The default is `load`.
+    pub profile: Option<String>,
+    /// The share of sessions that have each of these profiles, such as `{ video = 0.1 }`.
+    /// Fractions of a session carry over to the next group.
+    #[serde(default)]
+    pub mix: BTreeMap<String, f64>,
+}
+
+/// One session of a scenario.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SessionPlan {
+    /// Its site and its number there, such as `north-3`.
+    pub name: String,
+    pub site: SiteId,
+    pub profile: Option<String>,
+    pub load: Load,
+}
+
+impl Scenario {
+    /// Every session, in the order by which faults number them.
+    pub fn session_plans(&self, sky: &Sky) -> Vec<SessionPlan> {
+        let mut plans = Vec::new();
+        let mut counts = BTreeMap::<SiteId, u32>::new();
+        let mut owed = BTreeMap::<&String, f64>::new();
+        for group in &self.sessions {
+            let wanted =
+                |&site: &SiteId| group.site.is_none() || group.site.as_deref() == sky.site_name(site);
+            for site in sky.sites().filter(wanted).flat_map(|site| (0..group.count).map(move |_| site)) {
+                let profile = next_of_mix(&group.mix, &mut owed).or(group.profile.as_ref());
+                let load = profile.and_then(|name| self.profiles.get(name)).unwrap_or(&self.load);
+                let number = counts.entry(site).or_default();
+                *number += 1;
+                let name = format!("{}-{number}", sky.site_name(site).unwrap_or_default());
+                plans.push(SessionPlan { name, site, profile: profile.cloned(), load: load.clone() });
+            }
+        }
+        plans
+    }
+}
+
+/// Deals profiles evenly instead of at random, so that a small scenario gets its share of each.
+fn next_of_mix<'a>(
+    mix: &'a BTreeMap<String, f64>,
+    owed: &mut BTreeMap<&'a String, f64>,
+) -> Option<&'a String> {
+    for (name, share) in mix {
+        *owed.entry(name).or_default() += share;
+    }
+    let name = mix.keys().filter(|name| owed[name] >= 0.5).max_by(|a, b| owed[a].total_cmp(&owed[b]))?;
+    *owed.entry(name).or_default() -= 1.0;
+    Some(name)
+}

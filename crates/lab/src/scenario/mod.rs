@@ -1,0 +1,202 @@
+//! A scenario: the sky, the sessions and their load, the faults, and what is expected of the run.
+//!
+//! The comments on these types are also the JSON schema's descriptions.
+
+mod fault;
+mod load;
+mod source;
+mod validate;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use statite_sky::SkyConfig;
+
+pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
+pub use self::load::{Load, SessionGroup, SessionPlan};
+pub use self::source::{Override, ScenarioError, Source};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// One line on what the scenario shows.
+    pub description: String,
+    /// Fixes the inputs, the links' jitter and loss, the drawn faults and the control instants.
+    pub seed: u64,
+    /// For how long load is offered, in real time.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub duration: Duration,
+    /// The first part of `duration`, which is checked for safety but left out of the timings.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub warm_up: Duration,
+    pub sky: SkyConfig,
+    pub links: Links,
+    pub hosts: Hosts,
+    /// The load of every session, unless its profile says otherwise. The default is the reference load.
+    pub load: Load,
+    /// Named loads. Keys that a profile leaves out come from `load`.
+    pub profiles: BTreeMap<String, Load>,
+    pub sessions: Vec<SessionGroup>,
+    pub faults: Vec<Fault>,
+    pub draw: Draw,
+    pub expect: Expect,
+    pub lab: LabSettings,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            description: String::new(),
+            seed: 1,
+            duration: Duration::from_secs(60),
+            warm_up: Duration::from_secs(2),
+            sky: SkyConfig::default(),
+            links: Links::default(),
+            hosts: Hosts::default(),
+            load: Load::default(),
+            profiles: BTreeMap::new(),
+            sessions: Vec::new(),
+            faults: Vec::new(),
+            draw: Draw::default(),
+            expect: Expect::default(),
+            lab: LabSettings::default(),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn json_schema() -> schemars::Schema {
+        schemars::schema_for!(Self)
+    }
+}
+
+/// What links do to packets, beyond the delay and capacity that the sky gives them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// Between a site and a host.
+    pub ground: LinkQuality,
+    /// Between two hosts.
+    pub laser: LinkQuality,
+    /// A packet that would wait longer than this for a link is dropped.
+    pub queue_ms: f64,
+    /// The largest packet, headers included.
+    pub mtu: usize,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self { ground: LinkQuality::default(), laser: LinkQuality::default(), queue_ms: 20.0, mtu: 1500 }
+    }
+}
+
+impl Links {
+    pub fn are_lossy(&self) -> bool {
+        self.ground.loss > 0.0 || self.laser.loss > 0.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkQuality {
+    /// Each packet is delayed by up to this much more than light time.
+    pub jitter_ms: f64,
+    /// The chance, from 0 to 1, that a packet is lost.
+    pub loss: f64,
+}
+
+impl Default for LinkQuality {
+    fn default() -> Self {
+        Self { jitter_ms: 0.3, loss: 0.0 }
+    }
+}
+
+/// Settings for every host. One that is left out keeps the host's own default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hosts {
+    /// The processor time that a host may promise to sessions, in cores.
+    pub cores: Option<f32>,
+    /// The memory that a host may promise to sessions.
+    pub memory_mib: Option<u64>,
+    /// The disk space that a host may promise to sessions.
+    pub disk_mib: Option<u64>,
+    /// The least time between two log entries of one session.
+    pub batch_ms: Option<f64>,
+    /// How long entries gather before a projection replays them.
+    pub replay_ms: Option<f64>,
+    /// Whether a voter that is neither successor nor standby keeps a live copy.
+    pub witness_replays: Option<bool>,
+    pub catch_up: Option<CatchUp>,
+}
+
+/// How a projection that is behind gets hot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum CatchUp {
+    Replay,
+    Pages,
+    Either,
+}
+
+/// What the run must show besides the promises, so that it cannot pass by doing too little.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// The least number of planned handovers.
+    pub handovers: u64,
+    /// The least number of handovers of each session.
+    pub handovers_per_session: u64,
+    /// The least number of faults injected.
+    pub faults: u64,
+    /// The least number of refusals.
+    pub refusals: u64,
+    /// No client may be refused, even where the promises would allow it.
+    pub no_refusal: bool,
+    /// Whether promises about time decide the verdict. They are measured and reported either way.
+    /// Turn this off only where the machine is shared, as in a test suite.
+    pub timing: bool,
+}
+
+impl Default for Expect {
+    fn default() -> Self {
+        Self {
+            handovers: 0,
+            handovers_per_session: 0,
+            faults: 0,
+            refusals: 0,
+            no_refusal: false,
+            timing: true,
+        }
+    }
+}
+
+/// How the lab uses this machine. None of it changes what is emulated.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct LabSettings {
+    /// Where hosts keep their logs, in a directory that the lab makes and removes. It should be on
+    /// a real disk. The default is `/var/tmp`.
+    pub log_dir: Option<PathBuf>,
+    /// Where hosts keep their bases. The default is beside the logs.
+    pub base_dir: Option<PathBuf>,
+    /// The time allowed for starting hosts and creating sessions, before the sky begins to move.
+    /// The default follows from their number and size. If it is too short, load starts late.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub setup: Option<Duration>,
+    /// The link emulator's threads for live traffic.
+    pub live_threads: Option<usize>,
+    /// The link emulator's threads for bases.
+    pub bulk_threads: Option<usize>,
+}
+
+/// A number of milliseconds that has been checked to be finite and not negative.
+pub fn millis(ms: f64) -> Duration {
+    Duration::from_secs_f64(ms / 1e3)
+}

@@ -1,0 +1,188 @@
+//! What the types cannot say: ranges, and names that must exist.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use statite_protocol::MAX_PAYLOAD;
+use statite_sky::Sky;
+
+use super::{Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
+
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const RATE: RangeInclusive<f64> = 0.0..=1e6;
+const MILLIS: RangeInclusive<f64> = 0.0..=60_000.0;
+const LONGEST: Duration = Duration::from_secs(366 * 24 * 3600);
+
+/// A wrong value, and the path of its key.
+#[derive(Debug, thiserror::Error)]
+#[error("`{key}`: {problem}")]
+pub(crate) struct Mistake {
+    pub key: String,
+    pub problem: String,
+}
+
+type Checked = Result<(), Mistake>;
+
+impl Mistake {
+    pub fn new(key: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self { key: key.into(), problem: problem.into() }
+    }
+
+    fn under(self, table: impl Display) -> Self {
+        Self { key: format!("{table}.{}", self.key), ..self }
+    }
+}
+
+fn require(holds: bool, key: &str, problem: impl Into<String>) -> Checked {
+    if holds { Ok(()) } else { Err(Mistake::new(key, problem)) }
+}
+
+fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked {
+    let problem = format!("{value} is out of range; give a value from {} to {}", range.start(), range.end());
+    require(range.contains(&value), key, problem)
+}
+
+fn bounded(key: &str, time: Option<Duration>) -> Checked {
+    require(time.is_none_or(|time| time <= LONGEST), key, "this is more than a year; give less")
+}
+
+impl Scenario {
+    pub(crate) fn validate(&self) -> Checked {
+        let sky = self.sky.build().map_err(|error| Mistake::new(error.key, error.problem).under("sky"))?;
+        bounded("duration", Some(self.duration))?;
+        bounded("lab.setup", self.lab.setup)?;
+        require(self.warm_up < self.duration, "duration", "the run must last longer than its `warm_up`")?;
+        for (name, quality) in [("ground", self.links.ground), ("laser", self.links.laser)] {
+            within(&format!("links.{name}.jitter_ms"), quality.jitter_ms, MILLIS)?;
+            within(&format!("links.{name}.loss"), quality.loss, SHARE)?;
+        }
+        within("links.queue_ms", self.links.queue_ms, MILLIS)?;
+        within("links.mtu", self.links.mtu, 1500..=59_000)?;
+        within("hosts.cores", self.hosts.cores.unwrap_or(0.0), 0.0..=4096.0)?;
+        within("hosts.batch_ms", self.hosts.batch_ms.unwrap_or(0.0), 0.0..=100.0)?;
+        within("hosts.replay_ms", self.hosts.replay_ms.unwrap_or(0.0), 0.0..=1000.0)?;
+        within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
+        within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
+
+        self.load.validate().map_err(|mistake| mistake.under("load"))?;
+        for (name, load) in &self.profiles {
+            load.validate().map_err(|mistake| mistake.under(format!("profiles.{name}")))?;
+        }
+        for i in 0..self.sessions.len() {
+            self.validate_group(i, &sky).map_err(|mistake| mistake.under(format!("sessions[{i}]")))?;
+        }
+        let plans = self.session_plans(&sky);
+        for (i, fault) in self.faults.iter().enumerate() {
+            fault.validate(&sky, &plans).map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
+        }
+        Ok(())
+    }
+
+    fn validate_group(&self, i: usize, sky: &Sky) -> Checked {
+        let group = &self.sessions[i];
+        within("count", group.count, 0..=10_000)?;
+        if let Some(site) = &group.site {
+            let sites: Vec<_> = sky.sites().filter_map(|site| sky.site_name(site)).collect();
+            let problem = format!("the sky has no site {site}; choose from {}", sites.join(", "));
+            require(sky.site_named(site).is_some(), "site", problem)?;
+        }
+        let named = group.profile.iter().map(|name| ("profile", name));
+        for (key, name) in named.chain(group.mix.keys().map(|name| ("mix", name))) {
+            let problem = format!("there is no profile {name}; add a table [profiles.{name}]");
+            require(self.profiles.contains_key(name), key, problem)?;
+        }
+        group.mix.iter().try_for_each(|(name, &share)| within(&format!("mix.{name}"), share, SHARE))?;
+        require(group.mix.values().sum::<f64>() <= 1.0 + 1e-9, "mix", "the shares add up to more than 1")
+    }
+}
+
+impl Load {
+    fn validate(&self) -> Checked {
+        for (key, rate) in [
+            ("video_rate", self.video_rate),
+            ("telemetry_rate", self.telemetry_rate),
+            ("guest_rate", self.guest_rate),
+            ("clock_rate", self.clock_rate),
+            ("random_rate", self.random_rate),
+            ("probe_rate", self.probe_rate),
+            ("effect_rate", self.effect_rate),
+            ("overlay_rate", self.overlay_rate),
+        ] {
+            within(key, rate, RATE)?;
+        }
+        within("video_bytes", self.video_bytes, 16..=MAX_PAYLOAD)?;
+        within("telemetry_bytes", self.telemetry_bytes, 16..=MAX_PAYLOAD)?;
+        within("overlay_bytes", self.overlay_bytes, 64..=MAX_PAYLOAD)?;
+        within("frame_rate", self.frame_rate, 1.0..=1000.0)?;
+        within("key_frame_s", self.key_frame_s, 0.0..=3600.0)?;
+        within("key_frame_factor", self.key_frame_factor, 1.0..=1000.0)?;
+        within("clients", self.clients, 1..=16)?;
+        within("state_mib", self.state_mib, 1..=4000)?;
+        within("ring_mib", self.ring_mib, 1..=1024)?;
+        within("hot_mib", self.hot_mib, 1..=1024)?;
+        within("writes", self.writes, 0..=10_000)?;
+        within("incompressible", self.incompressible, SHARE)?;
+        within("hot_share", self.hot_share, SHARE)?;
+        within("compute_us", self.compute_us, 0.0..=100_000.0)?;
+        let problem = "there would be next to no inputs; give at least one a second";
+        require(self.video_rate + self.telemetry_rate >= 1.0, "telemetry_rate", problem)
+    }
+}
+
+impl Fault {
+    pub(crate) fn validate(&self, sky: &Sky, sessions: &[SessionPlan]) -> Checked {
+        self.kind.validate(sky)?;
+        within("times", self.times, 1..=100_000)?;
+        bounded("at", self.at).and(bounded("for", self.lasts)).and(bounded("every", self.every))?;
+        let series = self.at.is_some() && self.times > 1;
+        require(!series || self.every.is_some(), "times", "say how often it fires with `every`")?;
+        require(series || self.every.is_none(), "every", "this needs `at`, and `times` of 2 or more")?;
+        if let Some(name) = &self.session {
+            let problem = format!("there is no session {name}; name one by its site and number, from 1");
+            require(sessions.iter().any(|plan| plan.name == *name), "session", problem)?;
+        }
+
+        let target = self.target();
+        let hosts = match &target {
+            Target::Host(host) => std::slice::from_ref(host),
+            Target::Hosts(hosts) => hosts,
+            Target::Role(_) => &[],
+        };
+        hosts.iter().try_for_each(|&host| within("target", host, 0..=sky.host_count() - 1))?;
+        let (fits, problem) = match (target, self.kind) {
+            (Target::Hosts(hosts), _) if hosts.is_empty() => (false, "list at least one host"),
+            (Target::Role(Role::Client), Kind::Partition { from, .. }) => {
+                (!matches!(from, Peers::Clients | Peers::Sink), "a client talks only to hosts")
+            }
+            (Target::Role(Role::Client), kind) => {
+                (kind.is_for_clients() || kind.is_for_packets(), "this kind of fault is for hosts")
+            }
+            (Target::Role(Role::Sink), kind) => {
+                let fits = matches!(kind, Kind::Partition { from: Peers::Everyone | Peers::Hosts, .. });
+                (fits, "the sink can only be partitioned from the hosts")
+            }
+            (_, kind) => (!kind.is_for_clients(), "this kind of fault is for a client; leave `target` out"),
+        };
+        require(fits, "target", problem)
+    }
+}
+
+impl Kind {
+    fn validate(self, sky: &Sky) -> Checked {
+        match self {
+            Self::SlowDisk { sync_ms } => within("sync_ms", sync_ms, MILLIS),
+            Self::ClockJump { by_s } => within("by_s", by_s, -1e9..=1e9),
+            Self::Speed { speed } => within("speed", speed, 0.001..=100.0),
+            Self::Lose { chance } => within("chance", chance, SHARE),
+            Self::Duplicate { chance, within_ms } | Self::Reorder { chance, within_ms } => {
+                within("chance", chance, SHARE).and(within("within_ms", within_ms, MILLIS))
+            }
+            Self::Hold { chance, delay_s } => {
+                within("chance", chance, SHARE).and(within("delay_s", delay_s, 0.0..=600.0))
+            }
+            Self::Move { to: Some(host) } => within("to", host, 0..=sky.host_count() - 1),
+            _ => Ok(()),
+        }
+    }
+}
