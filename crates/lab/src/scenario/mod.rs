@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use statite_host::config::{Limits, Tuning};
 use statite_sky::SkyConfig;
 
 pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
@@ -116,32 +117,12 @@ impl Default for LinkQuality {
     }
 }
 
-/// Settings for every host. One that is left out keeps the host's own default.
+/// Settings for every host. Speeds and engines are the sky's `classes`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Hosts {
-    /// The processor time that a host may promise to sessions, in cores.
-    pub cores: Option<f32>,
-    /// The memory that a host may promise to sessions.
-    pub memory_mib: Option<u64>,
-    /// The disk space that a host may promise to sessions.
-    pub disk_mib: Option<u64>,
-    /// The least time between two log entries of one session.
-    pub batch_ms: Option<f64>,
-    /// How long entries gather before a projection replays them.
-    pub replay_ms: Option<f64>,
-    /// Whether a voter that is neither successor nor standby keeps a live copy.
-    pub witness_replays: Option<bool>,
-    pub catch_up: Option<CatchUp>,
-}
-
-/// How a projection that is behind gets hot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum CatchUp {
-    Replay,
-    Pages,
-    Either,
+    pub limits: Limits,
+    pub protocol: Tuning,
 }
 
 /// What the run must show besides the promises, so that it cannot pass by doing too little.

@@ -59,9 +59,7 @@ impl Scenario {
         }
         within("links.queue_ms", self.links.queue_ms, MILLIS)?;
         within("links.mtu", self.links.mtu, 1500..=59_000)?;
-        within("hosts.cores", self.hosts.cores.unwrap_or(0.0), 0.0..=4096.0)?;
-        within("hosts.batch_ms", self.hosts.batch_ms.unwrap_or(0.0), 0.0..=100.0)?;
-        within("hosts.replay_ms", self.hosts.replay_ms.unwrap_or(0.0), 0.0..=1000.0)?;
+        within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
 
