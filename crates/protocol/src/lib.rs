@@ -2,6 +2,7 @@
 //! very same state machines: `handle` feeds them, `poll` drains them, and time is an argument.
 
 mod app;
+mod client;
 mod crew;
 mod disk;
 mod ids;
@@ -9,11 +10,13 @@ mod io;
 mod ledger;
 mod machine;
 mod settings;
+mod stream;
 pub mod wire;
 
 pub use statite_sky::{HostId, SiteId};
 
 pub use app::*;
+pub use client::*;
 pub use crew::*;
 pub use disk::*;
 pub use ids::*;

@@ -26,6 +26,8 @@ pub struct Hello {
     pub outputs: Seq,
     /// Chained over outputs `1..=outputs`; `None` if the client did not keep it.
     pub digest: Option<Digest>,
+    /// The latest term that any member has named. It shows that this hello is no older than that.
+    pub heard_of: Term,
     /// The source of `term` has stopped serving this client.
     pub unserved: bool,
 }
@@ -70,6 +72,8 @@ pub struct Emit {
     pub acknowledged: Seq,
     /// What this source holds in memory. That is no promise, and counts for this term only.
     pub inputs: Received,
+    /// The session has forgotten outputs up to here, because the client confirmed them.
+    pub confirmed: Seq,
     /// The source wants no more inputs for now.
     pub congested: bool,
     /// The number of the first output. With no outputs, the next one that will be sent.

@@ -26,7 +26,10 @@ pub enum PeerBody {
         message: MemberMessage,
     },
     /// From a source: would this host join the crew?
-    Invite(Needs),
+    Invite {
+        needs: Needs,
+        crew: Box<Crew>,
+    },
     Accept(MemberId),
     Decline,
     /// The invited host is now a member, by a source's decision or by a recovery.
@@ -96,6 +99,8 @@ pub struct Brief {
     pub donors: Vec<HostId>,
     pub seed_within: Duration,
     pub needs: Needs,
+    /// Turns per second, against which a follower judges its own speed.
+    pub turn_rate: f32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +153,9 @@ pub struct Enquiry {
     /// Whether it can still act under that identity.
     pub alive: bool,
     /// The newest crew that it knows to be committed.
-    pub crew: Position,
+    pub committed: Position,
+    /// The newest crew that it has heard of, whose hosts it is asking.
+    pub about: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,360 @@
+//! A client's side of a session. It numbers inputs and keeps them until they are acknowledged,
+//! follows the term from host to host, and delivers outputs once and in order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::stream::{Inbound, Outbound};
+use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Received, Refusal};
+use crate::{Digest, Ending, HostId, MAX_PAYLOAD, Seq, Term, Time};
+
+const HELLO_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long without service, every host in range is asked.
+const SEARCH_AFTER: Duration = Duration::from_millis(250);
+/// After this long, the other members are told. An election would have been over by now.
+const COMPLAIN_AFTER: Duration = Duration::from_millis(800);
+/// After this long, the client reports a refusal itself, within the two seconds promised.
+const REFUSE_AFTER: Duration = Duration::from_millis(1800);
+/// Charged for each unacknowledged input beside its bytes.
+const INPUT_OVERHEAD: usize = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Start {
+    /// This client has never used the session. If it has, it is refused as out of step.
+    #[default]
+    Fresh,
+    /// Carry on where an earlier process stopped. Inputs after `acknowledged` must be offered
+    /// again, with the same bytes, since the session may hold them already.
+    At { acknowledged: Seq, outputs: Seq, digest: Option<Digest> },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClientSettings {
+    pub datagram_bytes: usize,
+    /// The least time between two datagrams of new inputs.
+    pub batch_interval: Duration,
+    /// How much unacknowledged input is kept before [`Client::offer`] pushes back.
+    pub buffer_bytes: usize,
+    /// Whether taking an output confirms it. Otherwise call [`Client::confirm`].
+    pub confirm_on_delivery: bool,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self {
+            datagram_bytes: 1380,
+            batch_interval: Duration::from_micros(500),
+            buffer_bytes: 128 << 20,
+            confirm_on_delivery: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ClientEvent {
+    /// The session is served by this host now. Comes first, and again at each change of host.
+    Moved {
+        term: Term,
+        host: HostId,
+    },
+    /// Inputs up to this one will never be lost.
+    Acknowledged(Seq),
+    Output {
+        number: Seq,
+        payload: Bytes,
+    },
+    /// The source began or stopped pushing back. Inputs are kept meanwhile.
+    Congested(bool),
+    Refused(Refusal),
+    /// Service is back after a refusal.
+    Reopened,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum OfferError {
+    #[error("the input is {0} bytes and the limit is {MAX_PAYLOAD}: split it")]
+    TooLarge(usize),
+    #[error("too many inputs await acknowledgement: offer this one again later")]
+    Full,
+    #[error("the session refused this client for good: {}", .0.reason)]
+    Refused(Refusal),
+}
+
+pub struct Client {
+    settings: ClientSettings,
+    fresh: bool,
+    term: Term,
+    heard_of: Term,
+    source: Option<HostId>,
+    crew: Vec<HostId>,
+    in_range: Vec<HostId>,
+
+    acknowledged: Seq,
+    unacknowledged: VecDeque<Bytes>,
+    buffered: usize,
+    outbound: Outbound,
+    congested: bool,
+
+    inbound: Inbound,
+    digest: Option<Digest>,
+    confirmed: Seq,
+    /// The source has not been told of `confirmed`, as far as its messages show.
+    owes_confirmation: bool,
+
+    events: VecDeque<ClientEvent>,
+    served_at: Time,
+    hello_at: Time,
+    send_at: Time,
+    /// Whether inputs were waiting for service when last polled.
+    waiting: bool,
+    /// The most hopeful thing that a host which does not serve the session has lately said.
+    rumour: Option<(Reason, Time)>,
+    refusal: Option<Refusal>,
+}
+
+impl Client {
+    pub fn new(start: Start, settings: ClientSettings, now: Time) -> Self {
+        let (acknowledged, outputs, digest) = match start {
+            Start::Fresh => (Seq(0), Seq(0), Some(Digest::default())),
+            Start::At { acknowledged, outputs, digest } => (acknowledged, outputs, digest),
+        };
+        Self {
+            settings,
+            fresh: start == Start::Fresh,
+            term: Term(0),
+            heard_of: Term(0),
+            source: None,
+            crew: Vec::new(),
+            in_range: Vec::new(),
+            acknowledged,
+            unacknowledged: VecDeque::new(),
+            buffered: 0,
+            outbound: Outbound::after(acknowledged),
+            congested: false,
+            inbound: Inbound::after(outputs),
+            digest,
+            confirmed: outputs,
+            owes_confirmation: false,
+            events: VecDeque::new(),
+            served_at: now,
+            hello_at: now,
+            send_at: now,
+            waiting: false,
+            rumour: None,
+            refusal: None,
+        }
+    }
+
+    /// Numbers an input and keeps it until it is acknowledged, through any refusal that can reopen.
+    pub fn offer(&mut self, payload: Bytes) -> Result<Seq, OfferError> {
+        if let Some(refusal) = self.final_refusal() {
+            return Err(OfferError::Refused(refusal.clone()));
+        }
+        if payload.len() > MAX_PAYLOAD {
+            return Err(OfferError::TooLarge(payload.len()));
+        }
+        if self.buffered >= self.settings.buffer_bytes {
+            return Err(OfferError::Full);
+        }
+        self.buffered += payload.len() + INPUT_OVERHEAD;
+        self.unacknowledged.push_back(payload);
+        Ok(self.offered())
+    }
+
+    pub fn next_event(&mut self) -> Option<ClientEvent> {
+        let event = self.events.pop_front()?;
+        if let (ClientEvent::Output { number, .. }, true) = (&event, self.settings.confirm_on_delivery) {
+            self.confirm(*number);
+        }
+        Some(event)
+    }
+
+    /// Lets the session forget outputs up to `through`. A client that stops confirming is pushed back.
+    pub fn confirm(&mut self, through: Seq) {
+        self.confirmed = self.confirmed.max(through.min(self.inbound.through()));
+    }
+
+    pub fn set_hosts_in_range(&mut self, hosts: &[HostId]) {
+        if self.in_range != hosts {
+            self.in_range = hosts.to_vec();
+            self.hello_at = Time::ZERO;
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, from: HostId, message: HostMessage) {
+        if self.final_refusal().is_some() {
+            return;
+        }
+        match message {
+            HostMessage::Emit(emit) if emit.term >= self.term => self.on_emit(now, from, emit),
+            HostMessage::Emit(_) => {}
+            HostMessage::Crew { term, hosts } => {
+                if term > self.heard_of || (term >= self.term && self.source == Some(from)) {
+                    if hosts.iter().any(|host| !self.crew.contains(host)) {
+                        self.hello_at = now;
+                    }
+                    self.crew = hosts;
+                }
+                self.heard_of = self.heard_of.max(term);
+                self.hear(now, Reason::Unreachable);
+            }
+            // A host that holds an old disk may not know that the session lives on elsewhere.
+            HostMessage::Refused { refusal, .. }
+                if refusal.can_reopen() || refusal.reason == Reason::Ended(Ending::Lost) =>
+            {
+                self.hear(now, refusal.reason);
+            }
+            HostMessage::Refused { term, refusal } if term >= self.term => self.refuse(refusal),
+            HostMessage::Refused { .. } => {}
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, out: &mut Vec<(HostId, ClientMessage)>) {
+        if self.final_refusal().is_some() {
+            return;
+        }
+        self.waiting = !self.unacknowledged.is_empty();
+        let unserved = now.since(self.served_at);
+        if unserved >= REFUSE_AFTER {
+            let reason = match &self.rumour {
+                _ if self.in_range.is_empty() => Reason::NoHostInRange,
+                Some((reason, at)) if now.since(*at) < COMPLAIN_AFTER => reason.clone(),
+                _ => Reason::Unreachable,
+            };
+            self.refuse(Refusal { reason, saved_through: self.acknowledged });
+        }
+        if now >= self.hello_at {
+            self.say_hello(now, unserved, out);
+        }
+        if let Some(source) = self.source {
+            self.send_inputs(now, source, out);
+        }
+    }
+
+    /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
+    pub fn deadline(&self) -> Time {
+        if self.final_refusal().is_some() {
+            return Time::NEVER;
+        }
+        let refuse_at = if self.refusal.is_none() { self.served_at + REFUSE_AFTER } else { Time::NEVER };
+        let mut deadline = self.hello_at.min(refuse_at);
+        if self.source.is_some() {
+            deadline = deadline.min(self.outbound.deadline()).min(self.inbound.report_by());
+            if self.outbound.next_unsent() <= self.offered() && self.outbound.has_room() && !self.congested {
+                deadline = deadline.min(self.send_at);
+            }
+        }
+        deadline
+    }
+
+    fn offered(&self) -> Seq {
+        self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    fn final_refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref().filter(|refusal| !refusal.can_reopen())
+    }
+
+    fn on_emit(&mut self, now: Time, from: HostId, emit: Emit) {
+        let used_before = self.fresh && self.source.is_none() && emit.inputs.through > Seq(0);
+        if used_before || emit.confirmed > self.inbound.through() {
+            let reason = Reason::OutOfStep { outputs: emit.confirmed };
+            return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
+        }
+        if emit.term > self.term {
+            (self.term, self.source) = (emit.term, Some(from));
+            // What the old source held in memory went with it.
+            self.outbound = Outbound::after(self.acknowledged);
+            self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
+        }
+
+        let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
+        self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
+        let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
+        let own_fault = emit.congested && self.confirmed < self.inbound.through();
+        if saved > 0 || !self.waiting || own_fault {
+            self.served_at = now;
+            if self.refusal.take().is_some() {
+                self.events.push_back(ClientEvent::Reopened);
+            }
+        }
+        if saved > 0 {
+            for payload in self.unacknowledged.drain(..saved as usize) {
+                self.buffered -= payload.len() + INPUT_OVERHEAD;
+            }
+            self.acknowledged = self.acknowledged + saved;
+            self.waiting = !self.unacknowledged.is_empty();
+            self.events.push_back(ClientEvent::Acknowledged(self.acknowledged));
+        }
+        if std::mem::replace(&mut self.congested, emit.congested) != emit.congested {
+            self.events.push_back(ClientEvent::Congested(emit.congested));
+        }
+
+        self.owes_confirmation = emit.confirmed < self.inbound.through() || !emit.outputs.is_empty();
+        self.inbound.accept(now, emit.first, emit.outputs, |number, payload| {
+            self.digest = self.digest.map(|digest| digest.chain(&payload));
+            self.events.push_back(ClientEvent::Output { number, payload });
+        });
+    }
+
+    fn hear(&mut self, now: Time, reason: Reason) {
+        let hope = |reason: &Reason| match reason {
+            Reason::Recovering => 2,
+            Reason::Ended(_) => 0,
+            _ => 1,
+        };
+        let outranked =
+            |(old, at): &(Reason, Time)| hope(old) > hope(&reason) && now.since(*at) < SEARCH_AFTER;
+        if !self.rumour.as_ref().is_some_and(outranked) {
+            self.rumour = Some((reason, now));
+        }
+    }
+
+    /// Reports the first refusal of an outage, and any that makes it final.
+    fn refuse(&mut self, mut refusal: Refusal) {
+        if self.refusal.is_none() || !refusal.can_reopen() {
+            refusal.saved_through = refusal.saved_through.max(self.acknowledged);
+            self.events.push_back(ClientEvent::Refused(refusal.clone()));
+            self.refusal = Some(refusal);
+        }
+    }
+
+    fn say_hello(&mut self, now: Time, unserved: Duration, out: &mut Vec<(HostId, ClientMessage)>) {
+        self.hello_at = now + HELLO_INTERVAL;
+        let searching = self.source.is_none() || unserved >= SEARCH_AFTER;
+        let hello = Hello {
+            term: self.term,
+            acknowledged: self.acknowledged,
+            outputs: self.inbound.through(),
+            digest: self.digest,
+            heard_of: self.heard_of,
+            unserved: unserved >= COMPLAIN_AFTER && !self.congested,
+        };
+        let concerned = |host: &&HostId| searching || self.source == Some(**host) || self.crew.contains(host);
+        out.extend(self.in_range.iter().filter(concerned).map(|&host| (host, ClientMessage::Hello(hello))));
+        if self.owes_confirmation {
+            self.inbound.report_now(now);
+        }
+    }
+
+    fn send_inputs(&mut self, now: Time, source: HostId, out: &mut Vec<(HostId, ClientMessage)>) {
+        let fresh = now >= self.send_at && !self.congested;
+        let input = |number: Seq| self.unacknowledged.get(number.beyond(self.acknowledged.next()) as usize);
+        loop {
+            let (first, payloads) =
+                match self.outbound.next_run(now, self.settings.datagram_bytes, fresh, input) {
+                    Some(run) => run,
+                    None if now >= self.inbound.report_by() => (self.outbound.next_unsent(), Vec::new()),
+                    None => return,
+                };
+            if fresh && !payloads.is_empty() {
+                self.send_at = now + self.settings.batch_interval;
+            }
+            let inputs =
+                Inputs { first, payloads, outputs: self.inbound.report(), confirmed: self.confirmed };
+            out.push((source, ClientMessage::Inputs(inputs)));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! A numbered stream over datagrams, used for inputs one way and outputs the other.
+//!
+//! The protocol retransmits these itself, rather than leaving it to the transport, so that a lease
+//! gates every retransmission and a stream carries on from one host to the next.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::wire::Received;
+use crate::{Seq, Time};
+
+/// The most that may be sent and not yet received. It paces the burst after an outage.
+const WINDOW_BYTES: usize = 256 << 10;
+const WINDOW_ITEMS: u64 = 4096;
+const HOLES_REPORTED: usize = 4;
+/// About what the encoding adds to each item.
+const ITEM_OVERHEAD: usize = 2;
+/// How long a report of progress may wait for a message to ride on.
+const REPORT_DELAY: Duration = Duration::from_millis(10);
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(15);
+
+/// The receiving end: puts items in order and drops repeats.
+#[derive(Debug)]
+pub(crate) struct Inbound {
+    through: Seq,
+    /// The highest number known to have been sent.
+    announced: Seq,
+    early: BTreeMap<Seq, Bytes>,
+    early_bytes: usize,
+    report_by: Time,
+}
+
+impl Inbound {
+    pub fn after(through: Seq) -> Self {
+        Self { through, announced: through, early: BTreeMap::new(), early_bytes: 0, report_by: Time::NEVER }
+    }
+
+    pub fn through(&self) -> Seq {
+        self.through
+    }
+
+    /// Takes items numbered from `first`, and delivers those that are now in order.
+    pub fn accept(&mut self, now: Time, first: Seq, items: Vec<Bytes>, mut deliver: impl FnMut(Seq, Bytes)) {
+        let horizon = self.through + 2 * WINDOW_ITEMS;
+        if first > self.announced.next() {
+            self.report_by = now;
+        } else if !items.is_empty() {
+            self.report_by = self.report_by.min(now + REPORT_DELAY);
+        }
+        self.announced = self.announced.max((first + items.len() as u64 - 1).min(horizon));
+
+        for (offset, item) in items.into_iter().enumerate() {
+            let number = first + offset as u64;
+            if number == self.through.next() {
+                self.through = number;
+                deliver(number, item);
+                while let Some(item) = self.early.remove(&self.through.next()) {
+                    self.early_bytes -= item.len();
+                    self.through = self.through.next();
+                    deliver(self.through, item);
+                }
+            } else if number > self.through && number <= horizon && self.early_bytes < 2 * WINDOW_BYTES {
+                self.early_bytes += item.len();
+                self.early_bytes -= self.early.insert(number, item).map_or(0, |repeat| repeat.len());
+            }
+        }
+    }
+
+    /// When the sender should next be told what has arrived.
+    pub fn report_by(&self) -> Time {
+        self.report_by
+    }
+
+    pub fn report_now(&mut self, now: Time) {
+        self.report_by = now;
+    }
+
+    pub fn report(&mut self) -> Received {
+        self.report_by = Time::NEVER;
+        let mut holes = Vec::new();
+        let mut expected = self.through.next();
+        for present in self.early.keys().copied().chain([self.announced.next()]) {
+            if present > expected {
+                holes.push(expected..present);
+            }
+            if holes.len() == HOLES_REPORTED {
+                break;
+            }
+            expected = present.next();
+        }
+        Received { through: self.through, holes }
+    }
+}
+
+#[derive(Debug)]
+struct Flight {
+    sent: Time,
+    bytes: usize,
+    repeated: bool,
+}
+
+/// The sending end. It holds no items, only what it knows of their fate.
+#[derive(Debug)]
+pub(crate) struct Outbound {
+    through: Seq,
+    /// One for each item after `through` that has been sent.
+    flights: VecDeque<Flight>,
+    bytes: usize,
+    lost: BTreeSet<Seq>,
+    round_trip: Duration,
+}
+
+impl Outbound {
+    pub fn after(through: Seq) -> Self {
+        let (flights, lost) = Default::default();
+        Self { through, flights, bytes: 0, lost, round_trip: FIRST_ROUND_TRIP }
+    }
+
+    pub fn through(&self) -> Seq {
+        self.through
+    }
+
+    pub fn next_unsent(&self) -> Seq {
+        self.through.next() + self.flights.len() as u64
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes < WINDOW_BYTES && (self.flights.len() as u64) < WINDOW_ITEMS
+    }
+
+    /// The receiver may be ahead of anything sent from here, having had items by another way.
+    pub fn on_received(&mut self, now: Time, received: &Received) {
+        let arrived = (received.through.beyond(self.through)).min(self.flights.len() as u64) as usize;
+        let (mut newest, mut clean) = (None, true);
+        for flight in self.flights.drain(..arrived) {
+            self.bytes -= flight.bytes;
+            clean &= !flight.repeated;
+            newest = Some(flight.sent);
+        }
+        if let Some(sent) = newest.filter(|_| clean) {
+            self.round_trip = (self.round_trip * 7 + now.since(sent).min(10 * FIRST_ROUND_TRIP)) / 8;
+        }
+        self.through = self.through.max(received.through);
+        while self.lost.first().is_some_and(|&number| number <= self.through) {
+            self.lost.pop_first();
+        }
+
+        for hole in received.holes.iter().take(HOLES_REPORTED) {
+            for number in (hole.start.max(self.through.next()).0..hole.end.min(self.next_unsent()).0).map(Seq)
+            {
+                let flight = &self.flights[number.beyond(self.through.next()) as usize];
+                // Reports keep naming a hole until its repair has had time to arrive.
+                let grace = if flight.repeated { self.round_trip * 5 / 4 } else { self.round_trip / 2 };
+                if now.since(flight.sent) >= grace {
+                    self.lost.insert(number);
+                }
+            }
+        }
+    }
+
+    /// When the oldest item is sent again for want of any news of it.
+    pub fn deadline(&self) -> Time {
+        self.flights
+            .front()
+            .map_or(Time::NEVER, |oldest| oldest.sent + self.round_trip * 2 + 2 * REPORT_DELAY)
+    }
+
+    /// The next consecutive items to send in one datagram: repairs first, then new ones if `fresh`.
+    pub fn next_run<'a>(
+        &mut self,
+        now: Time,
+        max_bytes: usize,
+        fresh: bool,
+        item: impl Fn(Seq) -> Option<&'a Bytes>,
+    ) -> Option<(Seq, Vec<Bytes>)> {
+        if now >= self.deadline() {
+            // The last item too, so that the receiver learns of every hole between them.
+            self.lost.extend([self.through.next(), self.next_unsent() - 1]);
+        }
+        let first = self.lost.first().copied().unwrap_or(self.next_unsent());
+        let (mut run, mut run_bytes) = (Vec::new(), 0);
+        loop {
+            let number = first + run.len() as u64;
+            let is_new = number == self.next_unsent();
+            let wanted = if is_new { fresh && self.has_room() } else { self.lost.contains(&number) };
+            let Some(payload) = item(number).filter(|_| wanted) else { break };
+            let bytes = payload.len() + ITEM_OVERHEAD;
+            if !run.is_empty() && run_bytes + bytes > max_bytes {
+                break;
+            }
+            if is_new {
+                self.flights.push_back(Flight { sent: now, bytes, repeated: false });
+                self.bytes += bytes;
+            } else {
+                self.lost.remove(&number);
+                self.flights[number.beyond(self.through.next()) as usize] =
+                    Flight { sent: now, bytes, repeated: true };
+            }
+            run.push(payload.clone());
+            run_bytes += bytes;
+        }
+        (!run.is_empty()).then_some((first, run))
+    }
+}
