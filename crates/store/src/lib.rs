@@ -1,5 +1,95 @@
 //! A host's disk: one write-ahead log for all its sessions, base files and bundles.
+//!
+//! The store knows nothing of what entries, papers and pages mean. It promises that what it
+//! reports as durable survives power loss, and that what it hands back was once handed to it.
 
+mod base;
+mod bundles;
 mod disk;
+mod log;
 
-pub use disk::{Disk, File, MemoryDisk, RealDisk};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use statite_protocol::Stored;
+
+pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
+pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
+use disk::Pace;
+pub use disk::{Disk, File, FileReader, MemoryDisk, RealDisk};
+pub use log::{Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The size of the log's files, and so the unit in which its space is reclaimed.
+    pub segment_bytes: u64,
+    /// The most that bases are written at, all together. The log's upkeep gets as much again.
+    pub background_bytes_per_second: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { segment_bytes: 4 << 20, background_bytes_per_second: 400 << 20 }
+    }
+}
+
+pub struct Store {
+    pub log: Log,
+    pub bases: Bases,
+    pub bundles: Bundles,
+}
+
+impl Store {
+    /// Opens or creates a store, and returns what survives of each session. Bundles are kept with
+    /// the bases. The two directories may be the same, but no other process may be using either.
+    ///
+    /// `report` is called on the log's threads, and holds them up for as long as it takes.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        log_directory: &Path,
+        base_directory: &Path,
+        settings: Settings,
+        report: impl Fn(LogEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, Vec<Stored>), StoreError> {
+        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, Box::new(report))?;
+        let pace = Pace::new(settings.background_bytes_per_second);
+        let bases = Bases::open(disk.clone(), base_directory, pace.clone()).at(base_directory)?;
+        let bundles = Bundles::new(disk, base_directory, pace);
+
+        for (of, position) in bases.list().at(base_directory)? {
+            let owner = stored.iter_mut().find_map(|stored| match stored {
+                Stored::Member { session, bases, .. } if *session == of => Some(bases),
+                _ => None,
+            });
+            match owner {
+                Some(positions) => positions.push(position),
+                // Its session retired or left no papers, so nothing would ever delete it.
+                None => bases.remove(of, position).at(base_directory)?,
+            }
+        }
+        Ok((Self { log, bases, bundles }, stored))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot use {}: {source}; check the disk and its permissions", path.display())]
+    Disk { path: PathBuf, source: io::Error },
+    #[error(
+        "{} is in version {version} of the log format, which this build cannot read; run the build that wrote it",
+        path.display()
+    )]
+    Version { path: PathBuf, version: u64 },
+}
+
+/// Names the file that an error is about.
+trait At<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|source| StoreError::Disk { path: path.to_owned(), source })
+    }
+}

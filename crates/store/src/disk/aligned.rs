@@ -1,5 +1,6 @@
 //! A growable buffer that starts on a page boundary, as direct I/O demands.
 
+use std::io;
 use std::ops::{Deref, DerefMut};
 
 pub(crate) const ALIGNMENT: usize = 4096;
@@ -29,11 +30,6 @@ impl Aligned {
         self.storage.resize(self.start + len, 0);
     }
 
-    /// Drops the first `len` bytes and moves the rest to the front.
-    pub fn consume(&mut self, len: usize) {
-        self.storage.drain(self.start..self.start + len);
-    }
-
     fn reserve(&mut self, len: usize) {
         if self.start + len <= self.storage.capacity() {
             return;
@@ -57,5 +53,16 @@ impl Deref for Aligned {
 impl DerefMut for Aligned {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.storage[self.start..]
+    }
+}
+
+impl io::Write for Aligned {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.extend(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -4,13 +4,16 @@
 mod aligned;
 mod memory;
 mod real;
+mod stream;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub(crate) use aligned::Aligned;
+pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
+pub use stream::FileReader;
+pub(crate) use stream::{Draft, PIECE, Pace};
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).

@@ -23,9 +23,7 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
-        fs::read_dir(directory)?
-            .map(|entry| Ok(entry?.path()))
-            .collect()
+        fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
     }
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {

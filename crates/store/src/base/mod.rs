@@ -1,0 +1,179 @@
+//! Base files. Every call here waits for the disk, so none belongs on the live thread.
+
+mod format;
+mod shredder;
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use statite_protocol::{Index, Position, SessionId, Term};
+
+use crate::disk::{Disk, Draft, FileReader, Pace};
+pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
+use shredder::Shredder;
+
+#[derive(Clone)]
+pub struct Bases {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+    pace: Pace,
+    shredder: Shredder,
+}
+
+impl Bases {
+    /// Also clears away what an earlier process left half written or half deleted.
+    pub(crate) fn open(disk: Arc<dyn Disk>, directory: &Path, pace: Pace) -> io::Result<Self> {
+        disk.create_directory(directory)?;
+        // A killed process can leave a base that has its name, but not yet durably.
+        disk.sync_directory(directory)?;
+        let shredder = Shredder::start(disk.clone(), pace.clone())?;
+        for path in disk.list(directory)? {
+            if path.extension().is_some_and(|e| e == Draft::EXTENSION) {
+                shredder.shred(&path)?;
+            }
+        }
+        Ok(Self { disk, directory: directory.to_owned(), pace, shredder })
+    }
+
+    /// Every base, in order. Each was verified when stored, and is again when loaded.
+    pub fn list(&self) -> io::Result<Vec<(SessionId, Position)>> {
+        let paths = self.disk.list(&self.directory)?;
+        let mut bases: Vec<_> = paths.iter().filter_map(|path| parse_name(path)).collect();
+        bases.sort();
+        Ok(bases)
+    }
+
+    /// Stores a base that was cut on this host. It is durable when this returns.
+    pub fn save(&self, preamble: &Preamble, memory: &[u8]) -> io::Result<()> {
+        assert_eq!(memory.len() as u64, preamble.memory_len);
+        let mut writer = BaseWriter::begin(self.draft()?, preamble)?;
+        for (number, chunk) in memory.chunks(CHUNK).enumerate() {
+            writer.chunk(number, chunk)?;
+        }
+        writer.finish()?.publish(preamble.session, preamble.position)
+    }
+
+    /// Starts on a base that another host sends. It is stored as it arrives, without recoding.
+    pub fn receive<R: Read>(&self, input: R) -> io::Result<Arrival<R>> {
+        BaseReader::begin(Tee { input, copy: self.draft()? }).map(Arrival)
+    }
+
+    /// Reads the preamble. The caller then makes a zeroed memory for [`BaseReader::finish`].
+    pub fn load(&self, session: SessionId, position: Position) -> io::Result<BaseReader<FileReader>> {
+        let path = self.path(session, position);
+        let reader = BaseReader::begin(FileReader::new(self.disk.open(&path)?))?;
+        if (reader.preamble().session, reader.preamble().position) != (session, position) {
+            let what = format!("{} holds another base than its name says", path.display());
+            return Err(io::Error::new(ErrorKind::InvalidData, what));
+        }
+        Ok(reader)
+    }
+
+    /// Deletes one base, if it is there. A load of it that is under way will fail.
+    pub fn remove(&self, session: SessionId, position: Position) -> io::Result<()> {
+        match self.shredder.shred(&self.path(session, position)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Deletes all of a session's bases.
+    pub fn forget(&self, session: SessionId) -> io::Result<()> {
+        let mut bases = self.list()?.into_iter().filter(|(of, _)| *of == session);
+        bases.try_for_each(|(_, position)| self.remove(session, position))
+    }
+
+    fn draft(&self) -> io::Result<BaseDraft> {
+        let draft = Draft::create(&*self.disk, &self.directory, self.pace.clone())?;
+        Ok(BaseDraft { bases: self.clone(), draft, published: false })
+    }
+
+    fn path(&self, session: SessionId, Position { term, index }: Position) -> PathBuf {
+        self.directory.join(format!("{session}-{term}-{index}.base"))
+    }
+}
+
+fn parse_name(path: &Path) -> Option<(SessionId, Position)> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".base")?;
+    let (session, position) = name.split_once('-')?;
+    let (term, index) = position.split_once('-')?;
+    let (term, index) = (Term(term.parse().ok()?), Index(index.parse().ok()?));
+    Some((session.parse().ok()?, Position { term, index }))
+}
+
+/// A base on its way in. Dropping it leaves nothing on the disk.
+pub struct Arrival<R>(BaseReader<Tee<R>>);
+
+impl<R: Read> Arrival<R> {
+    pub fn preamble(&self) -> &Preamble {
+        self.0.preamble()
+    }
+
+    /// Reads the rest, into a zeroed `memory` too if there is one, and verifies it.
+    pub fn finish(self, memory: Option<&mut [u8]>) -> io::Result<Verified> {
+        let Preamble { session, position, .. } = *self.preamble();
+        Ok(Verified { draft: self.0.finish(memory)?.copy, session, position })
+    }
+}
+
+/// A base that has arrived whole. Dropping it leaves nothing on the disk.
+pub struct Verified {
+    draft: BaseDraft,
+    session: SessionId,
+    position: Position,
+}
+
+impl Verified {
+    /// Makes the base durable under its name.
+    pub fn publish(self) -> io::Result<()> {
+        self.draft.publish(self.session, self.position)
+    }
+}
+
+struct Tee<R> {
+    input: R,
+    copy: BaseDraft,
+}
+
+impl<R: Read> Read for Tee<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.input.read(buffer)?;
+        self.copy.write_all(&buffer[..read])?;
+        Ok(read)
+    }
+}
+
+/// A draft that is shredded unless it is published.
+struct BaseDraft {
+    bases: Bases,
+    draft: Draft,
+    published: bool,
+}
+
+impl BaseDraft {
+    fn publish(mut self, session: SessionId, position: Position) -> io::Result<()> {
+        self.draft.publish(&*self.bases.disk, &self.bases.path(session, position))?;
+        self.published = true;
+        Ok(())
+    }
+}
+
+impl Write for BaseDraft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.draft.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.draft.flush()
+    }
+}
+
+impl Drop for BaseDraft {
+    fn drop(&mut self) {
+        if !self.published {
+            // What cannot be deleted now is found again at the next start.
+            self.bases.shredder.shred(&self.draft.path).ok();
+        }
+    }
+}

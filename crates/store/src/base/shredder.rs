@@ -1,0 +1,58 @@
+//! Deletes large files a slice at a time. Freeing a whole base at once occupies the disk, and the
+//! file system's locks, for long enough to show in every log on it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crossbeam_channel::{Sender, bounded};
+
+use crate::disk::{Disk, Draft, Pace};
+
+const SLICE: u64 = 2 << 20;
+const MAX_WAITING: usize = 4096;
+
+#[derive(Clone)]
+pub(super) struct Shredder {
+    disk: Arc<dyn Disk>,
+    doomed: Sender<PathBuf>,
+}
+
+impl Shredder {
+    pub fn start(disk: Arc<dyn Disk>, pace: Pace) -> io::Result<Self> {
+        let (doomed, paths) = bounded::<PathBuf>(MAX_WAITING);
+        let shredder = Self { disk: disk.clone(), doomed };
+        std::thread::Builder::new().name("shredder".into()).spawn(move || {
+            for path in paths {
+                // Should this fail, the file goes in one piece.
+                shrink(&*disk, &path, &pace).ok();
+                if let Err(error) = disk.remove(&path) {
+                    tracing::warn!(path = %path.display(), %error, "cannot delete until the next start");
+                }
+            }
+        })?;
+        Ok(shredder)
+    }
+
+    /// Frees the file's name at once and its space soon.
+    pub fn shred(&self, path: &Path) -> io::Result<()> {
+        let doomed = path.with_file_name(Draft::fresh_name());
+        match self.disk.rename(path, &doomed) {
+            Ok(()) if self.doomed.try_send(doomed.clone()).is_ok() => Ok(()),
+            Ok(()) => self.disk.remove(&doomed),
+            // A full disk can refuse a rename.
+            Err(_) => self.disk.remove(path),
+        }
+    }
+}
+
+fn shrink(disk: &dyn Disk, path: &Path, pace: &Pace) -> io::Result<()> {
+    // Otherwise power loss could bring the old name back, on a file that has been cut short.
+    disk.sync_directory(path.parent().unwrap_or(path))?;
+    let file = disk.open(path)?;
+    for slices in (1..file.size()?.div_ceil(SLICE)).rev() {
+        pace.await_turn();
+        file.truncate(slices * SLICE)?;
+    }
+    Ok(())
+}

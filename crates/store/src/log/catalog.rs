@@ -1,0 +1,104 @@
+//! What the durable records add up to. The writer and a reopening host build it the same way.
+//!
+//! Segments are reclaimed strictly oldest first. A record that cancels something therefore always
+//! outlives what it cancels, and only facts that still hold need carrying to a newer segment.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use statite_protocol::{Index, Position, SessionId, Stored};
+
+use super::extents::Extents;
+use super::record::{OVERHEAD, Record};
+use super::segment::{Segment, SegmentNumber, Span};
+
+#[derive(Default)]
+pub(super) struct Catalog {
+    pub sessions: BTreeMap<SessionId, Holdings>,
+    /// Oldest first. Only the last can still grow.
+    pub segments: VecDeque<Segment>,
+}
+
+/// Each fact comes with the segment that it pins.
+#[derive(Default)]
+pub(super) struct Holdings {
+    papers: Option<(Bytes, SegmentNumber)>,
+    tombstone: Option<(Bytes, SegmentNumber)>,
+    start: Option<(Position, SegmentNumber)>,
+    pub extents: Extents,
+}
+
+impl Catalog {
+    pub fn apply(&mut self, span: &Span, records: Vec<(SessionId, Record)>) {
+        for (session, record) in records {
+            match record {
+                Record::Erase => drop(self.sessions.remove(&session)),
+                _ => self.sessions.entry(session).or_default().apply(record, span),
+            }
+        }
+        let segment = self.segments.back_mut();
+        segment.expect("frames belong to a segment").end = span.bytes.end;
+    }
+
+    pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
+        let oldest = self.segments.front()?.header.number;
+        self.segments.get(number.checked_sub(oldest)? as usize)
+    }
+}
+
+impl Holdings {
+    fn apply(&mut self, record: Record, span: &Span) {
+        let fact = |bytes| Some((Bytes::copy_from_slice(bytes), span.segment));
+        match record {
+            Record::Papers(papers) => (self.papers, self.tombstone) = (fact(papers), None),
+            Record::Retire(tombstone) => {
+                *self = Self { tombstone: fact(tombstone), ..Self::default() };
+            }
+            _ if self.tombstone.is_some() => {}
+            Record::Append(run) => {
+                self.extents.remove(run.first.index..Index(u64::MAX));
+                self.extents.insert(&run, span);
+            }
+            Record::Carried(run) => self.extents.insert(&run, span),
+            Record::Restart(position) => {
+                self.extents = Extents::default();
+                self.start = Some((position, span.segment));
+            }
+            Record::Trim(position) if position.index >= self.start().index => {
+                self.extents.remove(Index(0)..position.index.next());
+                self.start = Some((position, span.segment));
+            }
+            Record::Trim(_) | Record::Erase => {}
+        }
+    }
+
+    fn start(&self) -> Position {
+        self.start.map_or(Position::GENESIS, |(start, _)| start)
+    }
+
+    /// Records that restate everything but the entries, each with the segment it is in now.
+    pub fn facts(&self) -> impl Iterator<Item = (Record<'_>, SegmentNumber)> {
+        let papers = self.papers.iter().map(|(bytes, at)| (Record::Papers(bytes), *at));
+        let tombstone = self.tombstone.iter().map(|(bytes, at)| (Record::Retire(bytes), *at));
+        let start = self.start.map(|(position, at)| (Record::Trim(position), at));
+        papers.chain(tombstone).chain(start)
+    }
+
+    /// Everything that pins a segment, and about how many bytes it takes.
+    pub fn pins(&self) -> impl Iterator<Item = (SegmentNumber, u64)> {
+        let facts = self.facts().map(|(record, at)| match record {
+            Record::Papers(bytes) | Record::Retire(bytes) => (at, (OVERHEAD + bytes.len()) as u64),
+            _ => (at, OVERHEAD as u64),
+        });
+        facts.chain(self.extents.iter().map(|e| (e.span.segment, e.bytes)))
+    }
+
+    pub fn stored(&self, session: SessionId) -> Option<Stored> {
+        if let Some((tombstone, _)) = self.tombstone.clone() {
+            return Some(Stored::Retired { session, tombstone });
+        }
+        let (papers, _) = self.papers.clone()?;
+        let log = self.extents.outline(self.start());
+        Some(Stored::Member { session, papers, log, bases: Vec::new() })
+    }
+}

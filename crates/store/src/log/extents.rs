@@ -1,0 +1,94 @@
+//! Where one session's entries are. The map is coarse on purpose: a location per entry would take
+//! a tenth of the log's size in memory, to speed up reads that are rare and sequential.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use statite_protocol::{Index, Position, StoredLog, Term};
+
+use super::record::Run;
+use super::segment::Span;
+
+/// An extent takes in no more frames once it stretches over this much of its segment.
+const STRETCH: u64 = 512 << 10;
+
+/// Consecutive entries of one term. Each is the *last* entry with its index that the session has
+/// in `span`: a later one would have taken it out of the extent.
+#[derive(Clone, Debug)]
+pub(super) struct Extent {
+    pub indexes: Range<Index>,
+    pub term: Term,
+    pub span: Span,
+    /// Roughly what the entries would take if carried.
+    pub bytes: u64,
+}
+
+impl Extent {
+    fn part(&self, indexes: Range<Index>) -> Option<Self> {
+        let count = |range: &Range<Index>| range.end.beyond(range.start);
+        let bytes = self.bytes / count(&self.indexes) * count(&indexes);
+        (!indexes.is_empty()).then(|| Self { indexes, bytes, ..self.clone() })
+    }
+}
+
+/// Disjoint extents that are not empty, by first index. There can be holes between them.
+#[derive(Debug, Default)]
+pub(super) struct Extents(BTreeMap<Index, Extent>);
+
+impl Extents {
+    pub fn iter(&self) -> impl Iterator<Item = &Extent> {
+        self.0.values()
+    }
+
+    pub fn find(&self, index: Index) -> Option<&Extent> {
+        let (_, extent) = self.0.range(..=index).next_back()?;
+        extent.indexes.contains(&index).then_some(extent)
+    }
+
+    pub fn insert(&mut self, run: &Run, span: &Span) {
+        let (indexes, term) = (run.first.index..run.end(), run.first.term);
+        if indexes.is_empty() {
+            return;
+        }
+        self.remove(indexes.clone());
+        match self.0.range_mut(..indexes.start).next_back() {
+            Some((_, before))
+                if (before.indexes.end, before.term) == (indexes.start, term)
+                    && before.span.segment == span.segment
+                    && span.bytes.end - before.span.bytes.start <= STRETCH =>
+            {
+                before.indexes.end = indexes.end;
+                before.span.bytes.end = span.bytes.end;
+                before.bytes += run.bytes();
+            }
+            _ => {
+                let extent = Extent { indexes, term, span: span.clone(), bytes: run.bytes() };
+                self.0.insert(run.first.index, extent);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, indexes: Range<Index>) {
+        while let Some((&first, extent)) = self.0.range(..indexes.end).next_back()
+            && extent.indexes.end.min(indexes.end) > indexes.start
+        {
+            let before = extent.part(first..indexes.start);
+            let after = extent.part(indexes.end..extent.indexes.end);
+            self.0.remove(&first);
+            let kept = before.into_iter().chain(after);
+            self.0.extend(kept.map(|part| (part.indexes.start, part)));
+        }
+    }
+
+    /// The log that follows `start`, up to the first hole.
+    pub fn outline(&self, start: Position) -> StoredLog {
+        let mut log = StoredLog { start, term_starts: Vec::new(), last: start.index };
+        while let Some(extent) = self.find(log.last.next()) {
+            if log.term_starts.last().is_none_or(|p| p.term != extent.term) {
+                log.term_starts.push(Position { term: extent.term, index: log.last.next() });
+            }
+            log.last = extent.indexes.end - 1;
+        }
+        log
+    }
+}

@@ -1,0 +1,194 @@
+//! One write-ahead log for all of a host's sessions, so that they share each sync.
+//!
+//! A batch goes through the [`queue`] to the [`writer`], which puts it in a frame of a [`segment`],
+//! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
+//! [`janitor`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
+
+mod catalog;
+mod extents;
+mod janitor;
+mod queue;
+mod reader;
+mod record;
+mod recovery;
+mod segment;
+mod spares;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Sender, bounded};
+use parking_lot::Mutex;
+use statite_protocol::{Entry, Index, SessionId, Stored, Ticket, Write};
+
+use crate::disk::{ALIGNMENT, Disk, Pace};
+use crate::{At, Settings, StoreError};
+use catalog::Catalog;
+use queue::Queue;
+use spares::Spares;
+use writer::Writer;
+
+pub const MAX_BATCH_BYTES: usize = 128 << 20;
+pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
+const MAX_WAITING_READS: usize = 1024;
+
+/// What the log reports, from its own threads.
+#[derive(Debug)]
+pub enum LogEvent {
+    /// Every batch up to this ticket is durable, and can be read.
+    Synced(Ticket),
+    /// The answer to [`Log::request`]; empty if the entries could not be read.
+    Read {
+        session: SessionId,
+        from: Index,
+        entries: Vec<Entry>,
+    },
+    /// The disk is full or failing. Nothing is lost or synced until `Resumed`.
+    Stalled(io::Error),
+    Resumed,
+}
+
+/// The batch was not queued. Submitting a later one instead would leave a gap in the log.
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    #[error("a batch of {0} bytes exceeds the log's limit of {MAX_BATCH_BYTES}; split it")]
+    TooLarge(usize),
+    #[error("{0} bytes are waiting for the log's disk; free some space, or replace the disk")]
+    Backlog(usize),
+}
+
+/// Dropping the log abandons the batches that are not yet synced, as a crash would.
+pub struct Log {
+    shared: Arc<Shared>,
+    reads: Option<Sender<(SessionId, Index, usize)>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+    settings: Settings,
+    pace: Pace,
+    queue: Queue,
+    /// Never held across a call to the disk.
+    catalog: Mutex<Catalog>,
+    spares: Spares,
+    janitor: Sender<()>,
+    report: Box<dyn Fn(LogEvent) + Send + Sync>,
+}
+
+impl Shared {
+    fn call_janitor(&self) {
+        self.janitor.try_send(()).ok();
+    }
+}
+
+impl Log {
+    /// Returns the log and what it holds, with no bases filled in.
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        mut settings: Settings,
+        report: Box<dyn Fn(LogEvent) + Send + Sync>,
+    ) -> Result<(Self, Vec<Stored>), StoreError> {
+        let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
+        settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
+
+        let catalog = recovery::recover(&*disk, directory)?;
+        let (mut stored, mut remnants) = (Vec::new(), Vec::new());
+        for (&session, holdings) in &catalog.sessions {
+            match holdings.stored(session) {
+                Some(found) => stored.push(found),
+                None => remnants.push(session),
+            }
+        }
+
+        let (janitor, calls) = bounded(1);
+        let (reads, requests) = bounded(MAX_WAITING_READS);
+        let shared = Arc::new(Shared {
+            disk,
+            directory: directory.to_owned(),
+            settings,
+            pace: Pace::new(settings.background_bytes_per_second),
+            queue: Queue::default(),
+            catalog: Mutex::new(catalog),
+            spares: Spares::default(),
+            janitor,
+            report,
+        });
+        let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
+        log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
+        log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
+        log.spawn("log-reader", |shared| {
+            for (session, from, max_bytes) in requests {
+                let entries = reader::read(&shared, session, from, max_bytes)
+                    .inspect_err(|error| tracing::warn!(%session, %from, %error, "cannot read the log"))
+                    .unwrap_or_default();
+                (shared.report)(LogEvent::Read { session, from, entries });
+            }
+        })?;
+        Ok((log, stored))
+    }
+
+    /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk.
+    ///
+    /// Its sync starts within `patience`, or as soon as the disk is free. A sync costs far more
+    /// than the bytes in it, so give all the patience there is. An empty batch hurries the others.
+    pub fn submit(
+        &self,
+        ticket: Ticket,
+        writes: Vec<(SessionId, Write)>,
+        patience: Duration,
+    ) -> Result<(), Refused> {
+        self.shared.queue.push(ticket, writes, Instant::now() + patience)
+    }
+
+    /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.
+    pub fn read(&self, session: SessionId, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
+        reader::read(&self.shared, session, from, max_bytes)
+    }
+
+    /// Like [`read`](Self::read), but returns at once. The answer is a [`LogEvent::Read`].
+    pub fn request(&self, session: SessionId, from: Index, max_bytes: usize) {
+        let request = (session, from, max_bytes);
+        if self.reads.as_ref().is_none_or(|reads| reads.try_send(request).is_err()) {
+            (self.shared.report)(LogEvent::Read { session, from, entries: Vec::new() });
+        }
+    }
+
+    /// The bytes submitted that the writer has not got to yet.
+    pub fn backlog_bytes(&self) -> usize {
+        self.shared.queue.bytes()
+    }
+
+    /// The disk space that the segments take, spares aside.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.catalog.lock().segments.len() as u64 * self.shared.settings.segment_bytes
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        body: impl FnOnce(Arc<Shared>) + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(|| body(shared));
+        self.threads.push(thread.at(&self.shared.directory)?);
+        Ok(())
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.shared.queue.close();
+        self.shared.call_janitor();
+        self.reads = None;
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}

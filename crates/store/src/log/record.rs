@@ -1,0 +1,97 @@
+//! What the log says about a session. The order of variants and fields is part of the format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_protocol::{Entry, EntryKind, Index, Position, SessionId, Write};
+
+use crate::disk::Aligned;
+
+/// More than any record takes on top of its payload.
+pub(super) const OVERHEAD: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Record<'a> {
+    Papers(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Replaces every entry from the run's first on.
+    Append(#[serde(borrow)] Run<'a>),
+    Restart(Position),
+    Trim(Position),
+    Retire(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// A copy of entries that were pinning an old segment. It replaces nothing else.
+    Carried(#[serde(borrow)] Run<'a>),
+    /// Drops the remnants of a session whose papers were lost to damage.
+    Erase,
+}
+
+/// Consecutive entries of one term.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Run<'a> {
+    pub first: Position,
+    #[serde(borrow)]
+    pub entries: Vec<(EntryKind, &'a serde_bytes::Bytes)>,
+}
+
+impl<'a> Run<'a> {
+    pub fn split(entries: &'a [Entry]) -> impl Iterator<Item = Self> {
+        let follows =
+            |a: &Entry, b: &Entry| b.position == Position { index: a.position.index.next(), ..a.position };
+        entries.chunk_by(follows).map(|run| Self {
+            first: run[0].position,
+            entries: run.iter().map(|e| (e.kind, serde_bytes::Bytes::new(&e.data))).collect(),
+        })
+    }
+
+    /// The index after the last entry.
+    pub fn end(&self) -> Index {
+        self.first.index + self.entries.len() as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(|(_, data)| data.len() as u64 + 4).sum()
+    }
+
+    pub fn to_entries(&self) -> impl Iterator<Item = Entry> {
+        self.entries.iter().zip(0..).map(|(&(kind, data), n)| Entry {
+            position: Position { index: self.first.index + n, ..self.first },
+            kind,
+            data: Bytes::copy_from_slice(data),
+        })
+    }
+}
+
+impl Record<'_> {
+    pub fn encode(&self, session: SessionId, frame: &mut Aligned) {
+        postcard::to_io(&(session, self), frame).expect("writing to memory cannot fail");
+    }
+}
+
+pub(super) fn encode_write(session: SessionId, write: &Write, frame: &mut Aligned) {
+    let mut put = |record: Record| record.encode(session, frame);
+    match write {
+        Write::Papers(papers) => put(Record::Papers(papers)),
+        Write::Append(entries) => Run::split(entries).map(Record::Append).for_each(put),
+        Write::Restart(position) => put(Record::Restart(*position)),
+        Write::Trim(position) => put(Record::Trim(*position)),
+        Write::Retire(tombstone) => put(Record::Retire(tombstone)),
+    }
+}
+
+/// An upper bound on what [`encode_write`] produces.
+pub(super) fn encoded_size(write: &Write) -> usize {
+    match write {
+        Write::Papers(bytes) | Write::Retire(bytes) => OVERHEAD + bytes.len(),
+        Write::Append(entries) => entries.iter().map(|e| OVERHEAD + e.data.len()).sum(),
+        Write::Restart(_) | Write::Trim(_) => OVERHEAD,
+    }
+}
+
+/// All of a frame's records, or `None` if any is malformed.
+pub(super) fn decode(mut body: &[u8]) -> Option<Vec<(SessionId, Record<'_>)>> {
+    let mut records = Vec::new();
+    while !body.is_empty() {
+        let (record, rest) = postcard::take_from_bytes(body).ok()?;
+        records.push(record);
+        body = rest;
+    }
+    Some(records)
+}

@@ -1,0 +1,90 @@
+//! Files ready to become segments. Their blocks have all been written before, so a sync into them
+//! has no file system metadata to update.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::{Shared, segment};
+use crate::disk::{ALIGNMENT, Aligned, PIECE};
+
+/// A trim frees many segments at once, and the log then grows into them again.
+const MOST: usize = 32;
+/// A spare that nobody has wanted for this long is deleted.
+pub(super) const SHELF_LIFE: Duration = Duration::from_secs(30);
+
+/// A stack, so that the ones at the bottom age while demand is low.
+#[derive(Default)]
+pub(super) struct Spares(Mutex<Vec<(PathBuf, Instant)>>);
+
+impl Spares {
+    pub fn take(&self) -> Option<PathBuf> {
+        self.0.lock().pop().map(|(path, _)| path)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
+    fn put(&self, path: PathBuf) {
+        self.0.lock().push((path, Instant::now()));
+    }
+}
+
+/// Writes a new spare.
+pub(super) fn make(shared: &Shared) -> io::Result<()> {
+    let path = shared.directory.join(segment::fresh_name());
+    let file = shared.disk.create(&path)?;
+    let size = shared.settings.segment_bytes;
+    let zeros = Aligned::zeroed(PIECE);
+    let fill = |offset: u64| {
+        shared.pace.await_turn();
+        file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)])
+    };
+    (0..size)
+        .step_by(PIECE)
+        .try_for_each(fill)
+        .and_then(|()| file.sync())
+        .and_then(|()| shared.disk.sync_directory(&shared.directory))
+        .inspect(|()| shared.spares.put(path.clone()))
+        .inspect_err(|_| drop(shared.disk.remove(&path)))
+}
+
+/// Durably takes a file out of the chain of segments, and keeps it as a spare if one is useful.
+pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
+    let blank = || {
+        let file = shared.disk.open(path)?;
+        let size = shared.settings.segment_bytes;
+        if shared.spares.0.lock().len() >= MOST || !(size / 2..=size).contains(&file.size()?) {
+            return Ok(false);
+        }
+        file.write_at(0, &Aligned::zeroed(ALIGNMENT))?;
+        file.sync().map(|()| true)
+    };
+    // A full disk may refuse the write, and is better off with the space anyway.
+    if blank().unwrap_or(false) {
+        shared.spares.put(path.to_owned());
+        return Ok(());
+    }
+    shared.pace.await_turn();
+    match shared.disk.remove(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => shared.disk.sync_directory(&shared.directory),
+    }
+}
+
+/// Deletes the spares that are past their shelf life, except for the last `keep`.
+pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
+    loop {
+        let mut spares = shared.spares.0.lock();
+        if spares.len() <= keep || spares[0].1.elapsed() < SHELF_LIFE {
+            return Ok(());
+        }
+        let (path, _) = spares.remove(0);
+        drop(spares);
+        shared.pace.await_turn();
+        shared.disk.remove(&path)?;
+    }
+}
