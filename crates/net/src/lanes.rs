@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 /// The largest reliable message.
-pub const MAX_MESSAGE: usize = 64 << 20;
+pub const MAX_MESSAGE: usize = 65 << 20;
 
 /// Messages below this size are copied together, so that many make one write.
 const COPY_BELOW: usize = 16 << 10;

@@ -1,0 +1,28 @@
+//! What an operator and a host say to each other.
+//!
+//! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
+//! A connection has at most one call outstanding. Every call may be repeated safely.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_net::Lane;
+use statite_protocol::wire::{Request, Response};
+
+pub const LANE: Lane = Lane(0);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    Node(Request),
+    /// Does the host hold the bundle with this BLAKE3 hash?
+    HasBundle([u8; 32]),
+    /// Answered with `Done` once the host has checked the bundle and has it on disk.
+    PutBundle(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Node(Response),
+    HasBundle(bool),
+    Done,
+    Refused(String),
+}

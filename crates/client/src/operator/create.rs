@@ -1,0 +1,106 @@
+//! Putting bundles on hosts, and founding sessions.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use statite_protocol::wire::{Request, Response};
+use statite_protocol::{Charter, HostId, MemberId, Needs, SiteId};
+
+use super::{Call, Operator, OperatorError, Reply, done};
+
+/// How many crews are tried before the last one's failure is reported.
+const MAX_CREWS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct NewSession {
+    pub name: String,
+    pub site: SiteId,
+    /// The app's bundle, encoded.
+    pub bundle: Bytes,
+    /// Given to the app's first turn.
+    pub args: Bytes,
+    /// A first guess, by which hosts decide whether they have room.
+    pub needs: Needs,
+    /// Sessions with different salts spread over equally good hosts.
+    pub salt: u64,
+}
+
+impl NewSession {
+    pub fn new(name: impl Into<String>, site: SiteId, bundle: Bytes) -> Self {
+        let (args, needs) = <_>::default();
+        Self { name: name.into(), site, bundle, args, needs, salt: rand::random() }
+    }
+}
+
+impl Operator {
+    /// Gives a bundle to those of `hosts` that lack it. The results are in the order of `hosts`.
+    pub fn upload(&mut self, hosts: &[HostId], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
+        let held = self.call_each(hosts, &Call::HasBundle(blake3::hash(bundle).into()));
+        let lacks = |held: &Result<_, _>| matches!(held, Ok(Reply::HasBundle(false)));
+        let lacking: Vec<_> =
+            hosts.iter().zip(&held).filter(|(_, held)| lacks(held)).map(|(h, _)| *h).collect();
+        let mut stored = self.call_each(&lacking, &Call::PutBundle(bundle.clone())).into_iter();
+        let result = |(&host, held): (&HostId, Result<_, _>)| match held? {
+            Reply::HasBundle(true) => Ok(()),
+            Reply::HasBundle(false) => done(host, stored.next().expect("one answer for each host")),
+            _ => Err(OperatorError::Garbled(host)),
+        };
+        hosts.iter().zip(held).map(result).collect()
+    }
+
+    /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
+    pub fn create(&mut self, new: &NewSession) -> Result<Charter, OperatorError> {
+        let sky = self.cluster.sky.clone();
+        let site = sky.site_name(new.site).map_or_else(|| new.site.0.to_string(), str::to_owned);
+        let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site));
+        for _ in 0..MAX_CREWS {
+            let now = self.cluster.sky_time(Instant::now());
+            let Some(hosts) = sky.first_crew(new.site, new.salt, &avoid, now) else { break };
+            match self.reserve(new, hosts) {
+                Ok(founders) => return self.found(new, founders),
+                Err((host, failure)) => {
+                    avoid.push(host);
+                    error = failure;
+                }
+            }
+        }
+        Err(error)
+    }
+
+    /// Founds a session on exactly these hosts. The first is its first source.
+    pub fn create_on(&mut self, new: &NewSession, hosts: [HostId; 3]) -> Result<Charter, OperatorError> {
+        let founders = self.reserve(new, hosts).map_err(|(_, error)| error)?;
+        self.found(new, founders)
+    }
+
+    fn reserve(
+        &mut self,
+        new: &NewSession,
+        hosts: [HostId; 3],
+    ) -> Result<[MemberId; 3], (HostId, OperatorError)> {
+        for (host, uploaded) in hosts.into_iter().zip(self.upload(&hosts, &new.bundle)) {
+            uploaded.map_err(|error| (host, error))?;
+        }
+        let mut replies = self.call_each(&hosts, &Call::Node(Request::Reserve(new.needs))).into_iter();
+        let [first, second, third] =
+            hosts.map(|host| match replies.next().expect("one answer for each host") {
+                Ok(Reply::Node(Response::Reserved(member))) if member.host() == host => Ok(member),
+                Ok(_) => Err((host, OperatorError::Garbled(host))),
+                Err(error) => Err((host, error)),
+            });
+        Ok([first?, second?, third?])
+    }
+
+    /// Two founders are a majority: the session then exists, and replaces the third by itself.
+    /// With fewer, no other crew is tried, since an answer may merely have been lost.
+    fn found(&mut self, new: &NewSession, founders: [MemberId; 3]) -> Result<Charter, OperatorError> {
+        let bundle = blake3::hash(&new.bundle).into();
+        let charter =
+            Charter { name: new.name.clone(), site: new.site, bundle, args: new.args.clone(), founders };
+        let hosts = founders.map(MemberId::host);
+        let replies = self.call_each(&hosts, &Call::Node(Request::Found(charter.clone())));
+        let second_failure =
+            hosts.into_iter().zip(replies).filter_map(|(h, reply)| done(h, reply).err()).nth(1);
+        second_failure.map_or(Ok(charter), Err)
+    }
+}

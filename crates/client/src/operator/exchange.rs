@@ -1,0 +1,91 @@
+//! One call to many hosts at once.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use bytes::Bytes;
+use statite_net::{Event, Peer};
+use statite_protocol::HostId;
+use statite_protocol::wire::{self, Response};
+
+use super::{Call, LANE, Operator, OperatorError, Reply};
+
+/// Enough to ask 1,600 hosts in a few seconds without a storm of handshakes.
+const MAX_OUTSTANDING: usize = 128;
+
+type Answer = Result<Reply, OperatorError>;
+
+struct Outstanding {
+    /// Where the answer goes.
+    at: usize,
+    deadline: Instant,
+    /// The call went on a connection left from an earlier one, which may have died since.
+    may_repeat: bool,
+}
+
+impl Operator {
+    /// Makes the same call to each host. The answers are in the order of `hosts`, and a refusal is an error.
+    pub fn call_each(&mut self, hosts: &[HostId], call: &Call) -> Vec<Answer> {
+        let call = wire::encode(call);
+        let mut answers: Vec<Answer> =
+            hosts.iter().map(|&host| Err(OperatorError::Unreachable(host))).collect();
+        let mut waiting = hosts.iter().copied().enumerate().peekable();
+        let mut outstanding = BTreeMap::<HostId, Outstanding>::new();
+        let mut events = Vec::new();
+
+        // Whatever happened since the last call must not be taken for an answer to this one.
+        self.endpoint.receive(&mut events);
+        self.endpoint.flush();
+        self.endpoint.receive(&mut events);
+        events.clear();
+
+        loop {
+            while outstanding.len() < MAX_OUTSTANDING
+                && let Some((at, host)) = waiting.next_if(|(_, host)| !outstanding.contains_key(host))
+            {
+                let may_repeat = self.endpoint.is_connected(host);
+                let deadline = Instant::now() + self.timeout;
+                match self.endpoint.send(host, LANE, call.clone()) {
+                    Ok(()) => drop(outstanding.insert(host, Outstanding { at, deadline, may_repeat })),
+                    Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),
+                }
+            }
+            self.endpoint.flush();
+            let Some(deadline) = outstanding.values().map(|call| call.deadline).min() else { return answers };
+            self.endpoint.wait(Some(deadline));
+            self.endpoint.receive(&mut events);
+            for (host, answer) in events.drain(..).filter_map(answer_in) {
+                let Some(mut pending) = outstanding.remove(&host) else { continue };
+                let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
+                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &call) {
+                    outstanding.insert(host, pending);
+                } else {
+                    answers[pending.at] = answer;
+                }
+            }
+            let now = Instant::now();
+            for (host, _) in outstanding.extract_if(.., |_, call| call.deadline <= now) {
+                // Or its late answer would be taken for that of the next call.
+                self.endpoint.disconnect(host);
+            }
+        }
+    }
+
+    fn repeat(&mut self, host: HostId, call: &Bytes) -> bool {
+        self.endpoint.send(host, LANE, call.clone()).is_ok()
+    }
+}
+
+fn answer_in(event: Event) -> Option<(HostId, Answer)> {
+    match event {
+        Event::Message { from: Peer::Host(host), bytes, .. } => Some(match wire::decode(&bytes) {
+            Ok(Reply::Refused(reason) | Reply::Node(Response::Refused(reason))) => {
+                (host, Err(OperatorError::Refused { host, reason }))
+            }
+            reply => (host, reply.map_err(|_| OperatorError::Garbled(host))),
+        }),
+        Event::Rejected { host, reason } => Some((host, Err(OperatorError::Rejected { host, reason }))),
+        Event::Disconnected(Peer::Host(host)) => Some((host, Err(OperatorError::Unreachable(host)))),
+        _ => None,
+    }
+}

@@ -1,0 +1,135 @@
+//! The operator's client. It keeps no state about the cluster: every answer comes from asking hosts.
+
+mod calls;
+mod create;
+mod exchange;
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use statite_net::{BindError, Credential, Endpoint, Identity};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
+use statite_protocol::{HostId, SessionId};
+
+pub use self::calls::*;
+pub use self::create::NewSession;
+use crate::Cluster;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("this needs an operator's credential, and the one given is that of {0}")]
+    NotAnOperator(Identity),
+    #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.0)]
+    Unreachable(HostId),
+    #[error("host {} and this credential belong to different clusters ({reason})", host.0)]
+    Rejected { host: HostId, reason: String },
+    #[error("host {} refused: {reason}", host.0)]
+    Refused { host: HostId, reason: String },
+    #[error("cannot call host {}: {cause}", host.0)]
+    Unsendable { host: HostId, cause: statite_net::SendError },
+    #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]
+    Garbled(HostId),
+    #[error("no host is the source of session {0}; list the sessions to see what holds it")]
+    NoSource(SessionId),
+    #[error("the sky offers no three hosts for a session at site {0} now; try again when a host has risen")]
+    NoCrew(String),
+}
+
+pub struct Operator {
+    cluster: Cluster,
+    endpoint: Endpoint,
+    /// How long a host that is connected may take over one call.
+    pub timeout: Duration,
+}
+
+impl Operator {
+    /// `bind` overrides the cluster file's local address.
+    pub fn new(
+        cluster: &Cluster,
+        credential: Credential,
+        bind: Option<SocketAddr>,
+    ) -> Result<Self, OperatorError> {
+        if credential.identity() != Identity::Operator {
+            return Err(OperatorError::NotAnOperator(credential.identity()));
+        }
+        let endpoint = Endpoint::bind(cluster.caller(bind, credential))?;
+        Ok(Self { cluster: cluster.clone(), endpoint, timeout: Duration::from_secs(30) })
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn call(&mut self, host: HostId, call: &Call) -> Result<Reply, OperatorError> {
+        self.call_each(&[host], call).pop().expect("one answer for each host")
+    }
+
+    /// Asks the hosts at once. The answers are in the order of `hosts`.
+    pub fn status_of(&mut self, hosts: &[HostId]) -> Vec<Result<HostStatus, OperatorError>> {
+        let replies = self.call_each(hosts, &Call::Node(Request::Status));
+        let status = |(host, reply): (&HostId, Result<_, _>)| match reply? {
+            Reply::Node(Response::Status(status)) => Ok(status),
+            _ => Err(OperatorError::Garbled(*host)),
+        };
+        hosts.iter().zip(replies).map(status).collect()
+    }
+
+    /// Asks every host in the address book.
+    pub fn status(&mut self) -> Vec<(HostId, Result<HostStatus, OperatorError>)> {
+        let hosts = self.cluster.file.book.host_ids();
+        let answers = self.status_of(&hosts);
+        hosts.into_iter().zip(answers).collect()
+    }
+
+    /// Finds a session's source, which is in range of some site unless the session is in trouble.
+    pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
+        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
+        let hosts = self.cluster.file.book.host_ids();
+        let (likely, others): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| overhead.contains(host));
+        for hosts in [likely, others] {
+            let statuses = self.status_of(&hosts).into_iter().flatten();
+            let source = statuses
+                .flat_map(|status| status.sessions.into_iter().map(move |held| (status.host, held)))
+                .filter(|(_, held)| held.session == session && matches!(held.role, Role::Source { .. }))
+                .max_by_key(|(_, held)| held.term);
+            if let Some(source) = source {
+                return Ok(source);
+            }
+        }
+        Err(OperatorError::NoSource(session))
+    }
+
+    /// Starts a move to `to`, or to whichever host suits. Returns the source that agreed to it.
+    pub fn move_session(&mut self, session: SessionId, to: Option<HostId>) -> Result<HostId, OperatorError> {
+        self.tell_source(session, &Request::Move { session, to })
+    }
+
+    /// Ends a session for good. Returns the source that agreed to it.
+    pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
+        self.tell_source(session, &Request::Close { session })
+    }
+
+    /// Makes a host hand its sessions on and decline new ones, or stop doing so.
+    pub fn drain(&mut self, host: HostId, draining: bool) -> Result<(), OperatorError> {
+        done(host, self.call(host, &Call::Node(Request::Drain(draining))))
+    }
+
+    /// The source can change between being found and being told, so a failure gets a few more tries.
+    fn tell_source(&mut self, session: SessionId, request: &Request) -> Result<HostId, OperatorError> {
+        let mut attempt = || {
+            let (source, _) = self.source_of(session)?;
+            done(source, self.call(source, &Call::Node(request.clone()))).map(|()| source)
+        };
+        attempt().or_else(|_| attempt()).or_else(|_| attempt())
+    }
+}
+
+fn done(host: HostId, reply: Result<Reply, OperatorError>) -> Result<(), OperatorError> {
+    match reply? {
+        Reply::Done | Reply::Node(Response::Done) => Ok(()),
+        _ => Err(OperatorError::Garbled(host)),
+    }
+}
