@@ -14,6 +14,8 @@ use crate::keys::{Authority, Credential};
 use crate::lanes::Lane;
 
 const CONNECTION_ID_BYTES: usize = 8;
+/// A handshake's first packet is padded to full size, and `quinn` gives its length 14 bits.
+const MAX_MTU: u16 = 16_000;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,7 +26,8 @@ pub struct Config {
     pub authority: Authority,
     /// Only an endpoint with a host's credential accepts connections.
     pub credential: Credential,
-    /// The largest IP packet that every path carries, at least 1,280. It is not probed.
+    /// The largest IP packet that every path carries, at least 1,280. It is not probed, and no
+    /// packet exceeds 16,000 bytes.
     pub mtu: u16,
     /// How many bytes may wait in one lane to one peer.
     pub queue_bytes: usize,
@@ -62,7 +65,7 @@ impl Config {
 
     /// The largest UDP payload.
     pub(crate) fn packet_size(&self) -> u16 {
-        self.mtu - if self.bind.is_ipv4() { 28 } else { 48 }
+        self.mtu.min(MAX_MTU) - if self.bind.is_ipv4() { 28 } else { 48 }
     }
 
     /// A key that the same endpoint derives again after a restart, and nobody else can.

@@ -1,0 +1,143 @@
+//! Measures the transport on loopback: `cargo run --release -p statite-net --example transport`.
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use common::*;
+use nix::time::{ClockId, clock_gettime};
+use statite_net::*;
+
+const HOP: Duration = Duration::from_micros(3600);
+
+fn main() {
+    let (key, began) = (ClusterKey::generate(), Instant::now());
+    (0..1600).for_each(|host| drop(key.host(HostId(host))));
+    println!("1,600 credentials: {:.0?}", began.elapsed());
+    for (delay, loss) in [(HOP, 0), (HOP, 1), (8 * HOP, 0), (8 * HOP, 1)] {
+        bulk(delay, loss);
+    }
+    for clients in [1, 12] {
+        live(clients);
+    }
+    for fault in [Fault::Partition, Fault::Restart, Fault::Rise] {
+        let mut times: Vec<_> = thread::scope(|scope| {
+            let outages = (0..16).map(|n| Duration::from_millis(500 + 270 * n));
+            let runs: Vec<_> = outages.map(|outage| scope.spawn(move || recovery(fault, outage))).collect();
+            runs.into_iter().map(|run| run.join().unwrap()).collect()
+        });
+        times.sort();
+        println!(
+            "{fault:?} of 0.5 to 4.6 s: talking again after {:.0?}, at worst {:.0?}",
+            times[8], times[15]
+        );
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap().into()
+}
+
+/// One base at the default rate of 2.5 Gbit/s.
+fn bulk(delay: Duration, loss: u32) {
+    const CHUNKS: usize = 1024;
+    let mut pair = Pair::new(Identity::Host(A), delay, |config| config.plane = Plane::Bulk);
+    pair.connect();
+    pair.path.lose(loss);
+    let Pair { caller: Party { endpoint: sender, .. }, host: Party { endpoint: receiver, .. }, .. } =
+        &mut pair;
+    let (chunk, began, used) = (numbered(0, 256 << 10), Instant::now(), thread_time());
+    let (took, receiving) = thread::scope(|scope| {
+        let receiving = scope.spawn(|| {
+            let (mut events, mut received) = (Vec::new(), 0);
+            while received < CHUNKS {
+                receiver.wait(None);
+                receiver.receive(&mut events);
+                receiver.flush();
+                received += events.drain(..).filter(|event| matches!(event, Event::Message { .. })).count();
+            }
+            (began.elapsed(), thread_time())
+        });
+        let mut sent = 0;
+        while !receiving.is_finished() {
+            while sent < CHUNKS && sender.send(B, Lane(0), chunk.clone()).is_ok() {
+                sent += 1;
+            }
+            sender.flush();
+            sender.wait(Some(Instant::now() + Duration::from_millis(5)));
+            sender.receive(&mut Vec::new());
+        }
+        receiving.join().unwrap()
+    });
+    let gbit = (CHUNKS * chunk.len() * 8) as f64 / took.as_secs_f64() / 1e9;
+    let sending = thread_time() - used;
+    println!(
+        "256 MiB, {delay:?} one way, {loss}% loss: {gbit:.2} Gbit/s; processor {sending:.0?} to send, {receiving:.0?} to receive"
+    );
+}
+
+/// Each client sends 900 bytes every millisecond, and the host answers each with 200.
+fn live(count: u32) {
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Endpoint::bind(config(&key, key.host(B), address, &[])).unwrap();
+    let bind = |client| config(&key, key.token(Grant { client, ..GRANT }), any_port(), &[(B, address)]);
+    let mut clients: Vec<_> = (0..count).map(|client| Endpoint::bind(bind(client)).unwrap()).collect();
+    let end = Instant::now() + Duration::from_secs(3);
+    let load = thread::spawn(move || {
+        while Instant::now() < end {
+            for client in &mut clients {
+                client.receive(&mut Vec::new());
+                let _ = client.send_datagram(B, &[0; 900]);
+                client.flush();
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    let (mut events, mut exchanges, mut turns, used) = (Vec::new(), 0, 0, thread_time());
+    while Instant::now() < end {
+        host.wait(Some(end));
+        host.receive(&mut events);
+        for event in events.drain(..) {
+            if let Event::Datagram { from, .. } = event {
+                exchanges += u32::from(host.send_datagram(from, &[0; 200]).is_ok());
+            }
+        }
+        host.flush();
+        turns += 1;
+    }
+    load.join().unwrap();
+    let cost = (thread_time() - used) / exchanges;
+    println!("{count} clients: {cost:.1?} of the host per datagram and answer; {exchanges} in {turns} turns");
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Partition,
+    Restart,
+    Rise,
+}
+
+/// The time from the end of an outage until a message arrives, with one sent every 20 ms.
+fn recovery(fault: Fault, outage: Duration) -> Duration {
+    let mut pair = Pair::new(Identity::Host(A), HOP, |_| ());
+    if fault != Fault::Rise {
+        pair.connect();
+    }
+    if fault == Fault::Restart {
+        pair.restart_host();
+    }
+    pair.path.lose(100);
+    let Pair { caller, host, path, .. } = &mut pair;
+    let (mut next, healed) = (Instant::now(), Instant::now() + outage);
+    run([caller, host], |[caller, host]| {
+        if Instant::now() >= next {
+            next += Duration::from_millis(20);
+            let _ = caller.endpoint.send(B, Lane(0), numbered(0, 100));
+        }
+        path.lose(if Instant::now() < healed { 100 } else { 0 });
+        !host.messages(Lane(0)).is_empty()
+    });
+    healed.elapsed()
+}

@@ -1,0 +1,157 @@
+//! Who gets in, and as whom.
+
+mod common;
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use common::*;
+use quinn_proto::crypto::rustls::QuicClientConfig;
+use statite_net::*;
+
+fn rejected(party: &Party) -> bool {
+    party.events.iter().any(|event| matches!(event, Event::Rejected { .. }))
+}
+
+/// Calls `B` with everything it has, and shows that the host heard none of it.
+fn assert_gets_nothing(mut stranger: Party, host: &mut Party) {
+    run([&mut stranger, host], |[stranger, _]| {
+        let _ = stranger.endpoint.send(B, Lane(0), numbered(0, 10));
+        let _ = stranger.endpoint.send_datagram(B, b"let me in");
+        rejected(stranger)
+    });
+    drop(stranger);
+    run([host], |[host]| host.endpoint.connections() == 0);
+    assert_eq!(host.events, []);
+}
+
+#[test]
+fn every_message_names_its_sender() {
+    let cases = [
+        (Identity::Host(A), Peer::Host(A)),
+        (Identity::Operator, Peer::Operator(1)),
+        (Identity::Client(GRANT), Peer::Client(GRANT)),
+    ];
+    for (identity, from) in cases {
+        let mut pair = Pair::connected(identity);
+        pair.caller.endpoint.send_datagram(B, b"hello").unwrap();
+        run(pair.both(), |[_, host]| !host.datagrams().is_empty());
+        assert_eq!(
+            pair.host.events,
+            [Event::Connected(from), Event::Datagram { from, bytes: "hello".into() }]
+        );
+    }
+}
+
+#[test]
+fn another_clusters_credentials_get_nothing() {
+    let (key, other, address) = (ClusterKey::generate(), ClusterKey::generate(), own_address());
+    let mut host = Party::new(config(&key, key.host(B), address, &[]));
+    for forged in [other.host(A), other.operator(), other.token(GRANT)] {
+        assert_gets_nothing(Party::new(config(&key, forged, any_port(), &[(B, address)])), &mut host);
+    }
+}
+
+#[test]
+fn a_token_edited_to_name_another_session_gets_nothing() {
+    use base64::Engine;
+    let base64 = base64::engine::general_purpose::URL_SAFE_NO_PAD;
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut bytes = base64.decode(key.token(GRANT).to_string().split_once('.').unwrap().1).unwrap();
+    let at = bytes.windows(5).position(|window| window == b"x0707").unwrap();
+    bytes[at + 1] = b'f';
+    let edited: Credential = format!("statite1.{}", base64.encode(bytes)).parse().unwrap();
+    assert_ne!(edited.grant(), Some(GRANT));
+    let mut host = Party::new(config(&key, key.host(B), address, &[]));
+    assert_gets_nothing(Party::new(config(&key, edited, any_port(), &[(B, address)])), &mut host);
+}
+
+#[test]
+fn a_host_cannot_answer_for_another_or_for_another_cluster() {
+    let (key, other) = (ClusterKey::generate(), ClusterKey::generate());
+    for impostor in [key.host(HostId(9)), other.host(B)] {
+        let address = own_address();
+        let mut impostor = Party::new(config(&key, impostor, address, &[]));
+        assert_gets_nothing(
+            Party::new(config(&key, key.host(A), any_port(), &[(B, address)])),
+            &mut impostor,
+        );
+    }
+}
+
+#[test]
+fn a_peer_without_a_certificate_gets_nothing() {
+    use base64::Engine;
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Party::new(config(&key, key.host(B), address, &[]));
+    let authority = key.authority().to_string();
+    let authority =
+        base64::engine::general_purpose::URL_SAFE_NO_PAD.decode(authority.split_once('.').unwrap().1);
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(authority.unwrap().into()).unwrap();
+    #[allow(deprecated, reason = "there is only one provider")]
+    let mut tls = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    tls.alpn_protocols = vec![b"statite/1".to_vec()];
+    let config = quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    let mut quic = quinn_proto::Endpoint::new(Arc::default(), None, false, None);
+    let (_, mut connection) = quic.connect(Instant::now(), config, address, "h2.host.statite").unwrap();
+
+    let socket = UdpSocket::bind(any_port()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut ending = None;
+    run([&mut host], |_| {
+        let (now, mut packet, mut out) = (Instant::now(), [0; 2048], Vec::new());
+        while let Ok(size) = socket.recv(&mut packet) {
+            let event = quic.handle(now, address, None, None, packet[..size].into(), &mut Vec::new());
+            if let Some(quinn_proto::DatagramEvent::ConnectionEvent(_, event)) = event {
+                connection.handle_event(event);
+            }
+        }
+        let _ = connection.datagrams().send("\x01let me in".into(), true);
+        while connection.poll_transmit(now, 1, &mut out).is_some() {
+            socket.send_to(&std::mem::take(&mut out), address).unwrap();
+        }
+        ending = std::iter::from_fn(|| connection.poll()).find_map(|event| match event {
+            quinn_proto::Event::ConnectionLost { reason } => Some(reason.to_string()),
+            _ => None,
+        });
+        ending.is_some()
+    });
+    assert!(ending.as_ref().unwrap().contains("no certificates"), "{ending:?}");
+    assert_eq!(host.events, []);
+}
+
+#[test]
+fn a_token_opens_neither_a_lane_nor_the_bulk_port() {
+    for plane in [Plane::Live, Plane::Bulk] {
+        let mut pair = Pair::new(Identity::Client(GRANT), Duration::ZERO, |config| config.plane = plane);
+        pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
+        run(pair.both(), |[caller, _]| caller.was_disconnected());
+        assert!(pair.host.messages(Lane(0)).is_empty());
+        assert!(plane == Plane::Live || pair.host.events.is_empty());
+    }
+}
+
+#[test]
+fn unfinished_handshakes_and_garbage_are_bounded_and_keep_nobody_out() {
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Party::new(Config { max_handshakes: 8, ..config(&key, key.host(B), address, &[]) });
+    let caller = || Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    let mut abandoned: Vec<_> = (0..40).map(|_| caller()).collect();
+    for party in &mut abandoned {
+        party.endpoint.connect(B).unwrap();
+        party.endpoint.flush();
+    }
+    let noise = UdpSocket::bind(any_port()).unwrap();
+    for size in 0..300 {
+        noise.send_to(&(0..size * 5).map(|_| rand::random()).collect::<Vec<u8>>(), address).unwrap();
+    }
+    run([&mut caller(), &mut host], |[honest, host]| {
+        assert!(host.endpoint.connections() <= 9);
+        let _ = honest.endpoint.send_datagram(B, b"honest");
+        !host.datagrams().is_empty()
+    });
+    assert!(host.endpoint.connections() > 1);
+    run([&mut host], |[host]| host.endpoint.connections() == 0);
+}
