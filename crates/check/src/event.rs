@@ -1,0 +1,112 @@
+//! What can be seen of a session from outside. `docs/record.md` describes the same for other tools.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_protocol::wire::{HostMessage, Refusal};
+use statite_protocol::{ClientId, HostId, Seq, Term};
+use statite_sky::SkyTime;
+
+use crate::record::{base64, micros};
+
+/// Each client's events must come in the order in which they happened. The sink's and the faults'
+/// may lag behind them a little.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The application offered an input. Its latency counts from `due`, however late that was done.
+    Offered {
+        client: ClientId,
+        input: Seq,
+        #[serde(rename = "due_us", with = "micros")]
+        due: SkyTime,
+        #[serde(with = "base64")]
+        payload: Bytes,
+    },
+    /// An emission reached a client, which has not yet filtered out duplicates and stale terms.
+    Arrived {
+        client: ClientId,
+        host: HostId,
+        term: Term,
+        acknowledged: Seq,
+        first: Seq,
+        #[serde(with = "base64::each")]
+        outputs: Vec<Bytes>,
+    },
+    /// A member named the crew. This only chooses the floor that latency is compared with.
+    Crew { term: Term, hosts: Vec<HostId> },
+    /// The application was told that its inputs are saved this far.
+    Acknowledged { client: ClientId, through: Seq },
+    /// The application was given an output.
+    Delivered {
+        client: ClientId,
+        output: Seq,
+        #[serde(with = "base64")]
+        payload: Bytes,
+        /// The input of this client that the output is the receipt for. Every input has one.
+        receipt_for: Option<Seq>,
+    },
+    /// The application was told of a refusal.
+    Refused { client: ClientId, refusal: Refusal },
+    /// An effect reached the sink, which applied it, or else knew its key or rejected its term.
+    Effect {
+        term: Term,
+        effect: Seq,
+        #[serde(with = "base64")]
+        body: Bytes,
+        applied: bool,
+    },
+    /// A fault hit this session's hosts, links or client.
+    Fault(Fault),
+    /// The load has stopped and has had time to drain. A record without this was cut.
+    End {
+        /// How many inputs the schedule made due, over all the session's clients.
+        inputs_due: u64,
+    },
+}
+
+impl Event {
+    /// The event for a message that reached a client. Refusals count once the application is told.
+    pub fn arrival(client: ClientId, host: HostId, message: &HostMessage) -> Option<Self> {
+        match message {
+            HostMessage::Emit(emit) => Some(Self::Arrived {
+                client,
+                host,
+                term: emit.term,
+                acknowledged: emit.acknowledged,
+                first: emit.first,
+                outputs: emit.outputs.clone(),
+            }),
+            HostMessage::Crew { term, hosts, .. } => Some(Self::Crew { term: *term, hosts: hosts.clone() }),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// For people; no checker reads it.
+    pub kind: String,
+    /// How long it goes on acting. A kill is over at once, unless the session must wait for the restart.
+    #[serde(rename = "lasts_us", with = "micros")]
+    pub lasts: Duration,
+    pub severity: Severity,
+    /// It can make a packet arrive long after it was meant to: a freeze, or packets held, repeated or reordered.
+    pub delays_packets: bool,
+}
+
+/// What a fault is allowed to do to a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// One host, or noise on links. The session must carry on if the sky offers a standby.
+    Single,
+    /// No majority is left, the client can reach no crew, or no capable host is in range. The
+    /// session may refuse, and must reopen.
+    Outage,
+    /// The client itself is away, so nothing can be served or refused until it is back.
+    Absence,
+    /// Every copy of some data is destroyed, or the app is made to fail. The session may end.
+    Fatal,
+}

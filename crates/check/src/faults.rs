@@ -1,0 +1,48 @@
+//! The faults that have hit one session, and which times they account for.
+
+use statite_sky::SkyTime;
+
+use crate::limits::AFTERMATH;
+use crate::{Fault, Severity};
+
+pub(crate) struct Hit {
+    pub began: SkyTime,
+    pub ended: SkyTime,
+    pub fault: Fault,
+}
+
+impl Hit {
+    pub fn new(began: SkyTime, fault: &Fault) -> Self {
+        Self { began, ended: began.saturating_add(fault.lasts), fault: fault.clone() }
+    }
+
+    /// Whether the fault or its aftermath overlaps this time.
+    pub fn touches(&self, from: SkyTime, until: SkyTime) -> bool {
+        self.began <= until && from <= self.ended.saturating_add(AFTERMATH)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Faults(Vec<Hit>);
+
+impl Faults {
+    pub fn add(&mut self, at: SkyTime, fault: &Fault) {
+        self.0.push(Hit::new(at, fault));
+    }
+
+    pub fn touching(&self, from: SkyTime, until: SkyTime) -> impl Iterator<Item = &Hit> {
+        self.0.iter().filter(move |hit| hit.touches(from, until))
+    }
+
+    pub fn touch(&self, from: SkyTime, until: SkyTime) -> bool {
+        self.touching(from, until).next().is_some()
+    }
+
+    pub fn delay_packets(&self, at: SkyTime) -> bool {
+        self.touching(at, at).any(|hit| hit.fault.delays_packets || hit.fault.severity == Severity::Absence)
+    }
+
+    pub fn fatal_by(&self, at: SkyTime) -> bool {
+        self.0.iter().any(|hit| hit.began <= at && hit.fault.severity == Severity::Fatal)
+    }
+}

@@ -1,0 +1,58 @@
+//! What is left of the record once it has been checked: small enough to send between machines.
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::SiteId;
+
+use crate::{Distribution, Handover, Latencies, Seeding, Spread, Usage, Violation};
+
+/// Of one session, one machine or a whole run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    pub sessions: Vec<SessionFindings>,
+    pub handovers: Vec<Handover>,
+    pub controls: Distribution,
+    pub latencies: Latencies,
+    pub violations: Vec<Violation>,
+    /// Added by whoever watches the hosts.
+    pub seedings: Vec<Seeding>,
+    /// Added by whoever watches the hosts: one series for each machine, in order of time.
+    pub usage: Vec<Vec<Usage>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SessionFindings {
+    pub session: u32,
+    pub site: SiteId,
+    pub offered: u64,
+    pub served: u64,
+    pub duration_s: f64,
+    pub latency_ms: Spread,
+    pub above_floor_ms: Spread,
+    pub stalls: u64,
+    pub longest_gap_ms: f64,
+    /// One for each fault that hit it.
+    pub resumes_s: Vec<f64>,
+    pub refusals: u64,
+}
+
+impl Findings {
+    pub fn merge(&mut self, other: Findings) {
+        self.controls.merge(&other.controls);
+        self.latencies.merge(&other.latencies);
+        self.sessions.extend(other.sessions);
+        self.sessions.sort_by_key(|session| session.session);
+        self.handovers.extend(other.handovers);
+        self.handovers.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        self.violations.extend(other.violations);
+        self.seedings.extend(other.seedings);
+        self.usage.extend(other.usage);
+    }
+}
+
+impl FromIterator<Findings> for Findings {
+    fn from_iter<I: IntoIterator<Item = Findings>>(parts: I) -> Self {
+        let mut whole = Self::default();
+        parts.into_iter().for_each(|part| whole.merge(part));
+        whole
+    }
+}

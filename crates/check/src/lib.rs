@@ -1,0 +1,32 @@
+//! One checker for each promise, over what clients, the sink and the operating system recorded.
+//!
+//! Give each session a [`SessionCheck`] and feed it that session's [`Event`]s as they happen. It
+//! keeps a few seconds of them, and ends in small [`Findings`]. Those of all sessions and machines
+//! merge into one, which [`Findings::judge`] turns into the run's [`Verdict`].
+//!
+//! [`Safety`] is the first seven promises alone. It needs no sky, and the simulator uses it too.
+//!
+//! This crate must not believe what a host says of itself. The one exception is when a successor
+//! became hot ([`Seeding`]), which nothing outside a host can see.
+
+mod event;
+mod faults;
+mod findings;
+mod limits;
+pub mod record;
+mod safety;
+mod service;
+mod session;
+mod statistics;
+mod verdict;
+mod violation;
+
+pub use event::{Event, Fault, Severity};
+pub use findings::{Findings, SessionFindings};
+pub use limits::Limits;
+pub use safety::{Oracle, Safety};
+pub use service::{Growth, Handover, Latencies, Seeding, Usage};
+pub use session::{SessionCheck, Subject};
+pub use statistics::{Distribution, Spread};
+pub use verdict::{Figures, Handovers, Inputs, Latency, Verdict};
+pub use violation::{Promise, Violation};

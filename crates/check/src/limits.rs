@@ -1,0 +1,58 @@
+//! The numbers in the promises.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// After a fault has ended, this much more time is still put down to it.
+pub(crate) const AFTERMATH: Duration = Duration::from_secs(5);
+
+/// The defaults are the promises. A scenario may tighten them to state a target.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Links have injected loss: the pause is judged against the control, and latency is only published.
+    pub lossy: bool,
+    pub pause_p95_ms: f64,
+    pub above_floor_p50_ms: f64,
+    pub above_floor_p999_ms: f64,
+    /// The orbit time for each planned move, on average, where windows allow it.
+    pub stay_s: f64,
+    pub resume_s: f64,
+    /// How soon after its cause has ended a refusal must have.
+    pub reopen_s: f64,
+    pub catch_up_s: f64,
+    /// The most that late may be to early, as a ratio.
+    pub growth: f64,
+    pub pause_growth_ms: f64,
+    /// A run with fewer planned handovers, or fewer controls, than this has shown too little.
+    pub least_handovers: usize,
+    /// How much longer one host's packet may take to reach a client than another's, without a fault.
+    /// Zero suits a record whose arrivals carry their times of sending.
+    pub flight_spread_ms: f64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            lossy: false,
+            pause_p95_ms: 10.0,
+            above_floor_p50_ms: 3.0,
+            above_floor_p999_ms: 20.0,
+            stay_s: 60.0,
+            resume_s: 2.0,
+            reopen_s: 10.0,
+            catch_up_s: 4.0,
+            growth: 1.1,
+            pause_growth_ms: 2.0,
+            least_handovers: 0,
+            flight_spread_ms: 100.0,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn flight_spread(&self) -> Duration {
+        Duration::try_from_secs_f64(self.flight_spread_ms / 1e3).unwrap_or_default()
+    }
+}

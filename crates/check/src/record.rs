@@ -1,0 +1,118 @@
+//! One session's raw record as a file of JSON lines: its [`Subject`], then each [`Event`] with its time.
+
+use std::io::{self, BufRead, Write};
+
+use serde::{Deserialize, Serialize};
+use statite_sky::SkyTime;
+
+use crate::{Event, Subject};
+
+const FORMAT: &str = "statite-record/1";
+
+#[derive(Serialize, Deserialize)]
+struct Heading {
+    format: String,
+    #[serde(flatten)]
+    subject: Subject,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Line<E> {
+    #[serde(rename = "at_us", with = "micros")]
+    at: SkyTime,
+    #[serde(flatten)]
+    event: E,
+}
+
+/// Give it a buffered `out`.
+pub struct Writer<W> {
+    out: W,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W, subject: Subject) -> io::Result<Self> {
+        let mut writer = Self { out };
+        writer.line(&Heading { format: FORMAT.to_owned(), subject })?;
+        Ok(writer)
+    }
+
+    pub fn write(&mut self, at: SkyTime, event: &Event) -> io::Result<()> {
+        self.line(&Line { at, event })
+    }
+
+    pub fn finish(mut self) -> io::Result<W> {
+        self.out.flush()?;
+        Ok(self.out)
+    }
+
+    fn line(&mut self, value: &impl Serialize) -> io::Result<()> {
+        serde_json::to_writer(&mut self.out, value)?;
+        self.out.write_all(b"\n")
+    }
+}
+
+/// Reads a record back, one event at a time.
+pub fn read(
+    input: impl BufRead,
+) -> io::Result<(Subject, impl Iterator<Item = io::Result<(SkyTime, Event)>>)> {
+    let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidData, problem);
+    let mut lines = input.lines();
+    let heading: Heading = serde_json::from_str(&lines.next().transpose()?.unwrap_or_default())?;
+    if heading.format != FORMAT {
+        return Err(invalid(format!(
+            "the record's format is {}; this version reads {FORMAT}",
+            heading.format
+        )));
+    }
+    let events = lines.zip(2u64..).map(move |(line, number)| {
+        let Line { at, event } =
+            serde_json::from_str(&line?).map_err(|e| invalid(format!("line {number}: {e}")))?;
+        Ok((at, event))
+    });
+    Ok((heading.subject, events))
+}
+
+pub(crate) mod micros {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(span: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(span.as_micros().try_into().unwrap_or(u64::MAX))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        u64::deserialize(deserializer).map(Duration::from_micros)
+    }
+}
+
+pub(crate) mod base64 {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        decode(String::deserialize(deserializer)?)
+    }
+
+    fn decode<E: Error>(text: String) -> Result<Bytes, E> {
+        BASE64_STANDARD.decode(text).map(Bytes::from).map_err(E::custom)
+    }
+
+    pub mod each {
+        use super::*;
+
+        pub fn serialize<S: Serializer>(all: &[Bytes], serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(all.iter().map(|bytes| BASE64_STANDARD.encode(bytes)))
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Bytes>, D::Error> {
+            Vec::<String>::deserialize(deserializer)?.into_iter().map(decode).collect()
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Promise 6: the session behaves as the same module would, run once and never moved.
+
+use bytes::Bytes;
+use statite_protocol::{ClientId, Seq};
+
+use crate::Event;
+use crate::violation::Check;
+
+/// That unmoved run. An error says how the session differs from it.
+///
+/// Only the app's author knows how to read host-call results out of outputs, so each app brings its
+/// own. It must also see to it that the app's monotonic clock never goes back.
+pub trait Oracle {
+    fn offered(&mut self, client: ClientId, input: Seq, payload: &Bytes);
+
+    /// An output that was delivered.
+    fn output(&mut self, client: ClientId, output: Seq, payload: &Bytes) -> Result<(), String>;
+
+    /// An effect that was applied. It may come before or after the outputs of its turn.
+    fn effect(&mut self, effect: Seq, body: &Bytes) -> Result<(), String>;
+
+    /// The last effect that the sink must have applied by the end of the record.
+    fn effects_expected(&self) -> Seq;
+
+    /// Fails unless the final state was seen and is right. Not asked of a session that stands refused.
+    fn finish(&mut self) -> Result<(), String>;
+}
+
+/// Holds the oracle until the first difference. After that everything differs.
+pub(super) struct Divergence<O>(Option<O>);
+
+impl<O: Oracle> Divergence<O> {
+    pub fn new(oracle: O) -> Self {
+        Self(Some(oracle))
+    }
+
+    pub fn observe(&mut self, event: &Event) -> Check {
+        let Some(oracle) = &mut self.0 else { return Ok(()) };
+        let check = match *event {
+            Event::Offered { client, input, ref payload, .. } => {
+                oracle.offered(client, input, payload);
+                Ok(())
+            }
+            Event::Delivered { client, output, ref payload, .. } => {
+                oracle.output(client, output, payload).map_err(|how| format!("output {output}: {how}"))
+            }
+            Event::Effect { effect, ref body, applied: true, .. } => {
+                oracle.effect(effect, body).map_err(|how| format!("effect {effect}: {how}"))
+            }
+            _ => Ok(()),
+        };
+        check.inspect_err(|_| self.0 = None)
+    }
+
+    pub fn effects_expected(&self) -> Seq {
+        self.0.as_ref().map_or(Seq(0), O::effects_expected)
+    }
+
+    pub fn finish(&mut self) -> Check {
+        self.0.as_mut().map_or(Ok(()), O::finish)
+    }
+}

@@ -1,0 +1,67 @@
+//! Promise 7: a refusal tells the truth, and a session never carries on from older or empty state.
+
+use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::{Ending, Seq};
+
+use crate::violation::{Check, require};
+
+#[derive(Default)]
+pub(super) struct HonestRefusal {
+    acknowledged: Seq,
+    receipts: Seq,
+    /// The last refusal, until something new is served.
+    standing: Option<Refusal>,
+}
+
+impl HonestRefusal {
+    pub fn stands(&self) -> bool {
+        self.standing.is_some()
+    }
+
+    pub fn refused(&mut self, refusal: &Refusal, offered: Seq) -> Check {
+        let earlier = self.standing.replace(refusal.clone());
+        let (saved, acknowledged) = (refusal.saved_through, self.acknowledged);
+        require!(
+            saved <= offered,
+            "a refusal calls inputs saved to {saved}, but only {offered} were offered"
+        );
+        require!(
+            saved >= acknowledged || refusal.reason == Reason::Ended(Ending::Lost),
+            "a refusal calls inputs saved to {saved}, though {acknowledged} were acknowledged, and admits no loss"
+        );
+        require!(
+            !refusal.can_reopen() || earlier.is_none_or(|earlier| earlier.can_reopen()),
+            "a refusal for good was followed by one that promises reopening"
+        );
+        Ok(())
+    }
+
+    pub fn acknowledged(&mut self, through: Seq) -> Check {
+        if through <= self.acknowledged {
+            return Ok(());
+        }
+        self.acknowledged = through;
+        self.served(through)
+    }
+
+    pub fn receipt(&mut self, input: Seq) -> Check {
+        let last = std::mem::replace(&mut self.receipts, input);
+        require!(input > last, "the session carried on from before input {input}, having run input {last}");
+        self.served(input)
+    }
+
+    fn served(&mut self, input: Seq) -> Check {
+        match &self.standing {
+            // What was saved before a final refusal may still be reported after it.
+            Some(refusal) if !refusal.can_reopen() => {
+                require!(
+                    input <= refusal.saved_through,
+                    "input {input} was served after \"{}\"",
+                    refusal.reason
+                );
+            }
+            _ => self.standing = None,
+        }
+        Ok(())
+    }
+}

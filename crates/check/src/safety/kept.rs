@@ -1,0 +1,61 @@
+//! Promise 4: an acknowledged input is in the session's history once, in order.
+//!
+//! Receipts are that history as a client sees it. That the input was on a second disk shows when
+//! the source and its disk are destroyed: its receipt must still come, and later ones agree with it.
+
+use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::{Ending, Seq};
+
+use crate::violation::{Check, require};
+
+#[derive(Default)]
+pub(super) struct Kept {
+    offered: Seq,
+    acknowledged: Seq,
+    receipts: Seq,
+}
+
+impl Kept {
+    pub fn last_offered(&self) -> Seq {
+        self.offered
+    }
+
+    pub fn offered(&mut self, input: Seq) -> Check {
+        let last = std::mem::replace(&mut self.offered, input);
+        require!(input == last.next(), "input {input} follows input {last} in the record");
+        Ok(())
+    }
+
+    pub fn acknowledged(&mut self, through: Seq) -> Check {
+        require!(through <= self.offered, "input {through} was acknowledged before it was offered");
+        self.acknowledged = self.acknowledged.max(through);
+        Ok(())
+    }
+
+    pub fn receipt(&mut self, input: Seq) -> Check {
+        let last = std::mem::replace(&mut self.receipts, input);
+        require!(input == last.next(), "the session ran input {input} after input {last}");
+        require!(input <= self.offered, "the session ran input {input} before it was offered");
+        Ok(())
+    }
+
+    pub fn refused(&mut self, refusal: &Refusal, data_destroyed: bool) -> Check {
+        let lost = refusal.reason == Reason::Ended(Ending::Lost);
+        require!(
+            !lost || data_destroyed,
+            "the session reports its data lost, though no fault destroyed every copy"
+        );
+        // What a refusal calls saved is as good as acknowledged.
+        self.acknowledged = self.acknowledged.max(refusal.saved_through.min(self.offered));
+        Ok(())
+    }
+
+    pub fn finish(&self) -> Check {
+        let Self { acknowledged, receipts, .. } = self;
+        require!(
+            receipts >= acknowledged,
+            "inputs were acknowledged to {acknowledged}, but receipts end at {receipts}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Promises 1 to 7, which hold under any fault.
+
+mod complete;
+mod divergence;
+mod effects_once;
+mod honest_refusal;
+mod kept;
+mod one_emitter;
+mod one_value;
+mod order;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::ClientId;
+use statite_sky::SkyTime;
+
+use self::complete::Complete;
+use self::divergence::Divergence;
+pub use self::divergence::Oracle;
+use self::effects_once::EffectsOnce;
+use self::honest_refusal::HonestRefusal;
+use self::kept::Kept;
+use self::one_emitter::OneEmitter;
+use self::one_value::OneValue;
+use self::order::Order;
+use crate::faults::Faults;
+use crate::violation::Violations;
+use crate::{Event, Promise, Violation};
+
+/// The safety checkers of one session.
+pub struct Safety<O> {
+    complete: Complete,
+    emitter: OneEmitter,
+    clients: BTreeMap<ClientId, Client>,
+    effect_values: OneValue,
+    effects: EffectsOnce,
+    divergence: Divergence<O>,
+    pub(crate) faults: Faults,
+    pub(crate) violations: Violations,
+    latest: SkyTime,
+}
+
+#[derive(Default)]
+struct Client {
+    values: OneValue,
+    order: Order,
+    kept: Kept,
+    refusal: HonestRefusal,
+}
+
+impl<O: Oracle> Safety<O> {
+    /// See [`Limits::flight_spread_ms`](crate::Limits::flight_spread_ms).
+    pub fn new(session: u32, flight_spread: Duration, oracle: O) -> Self {
+        Self {
+            complete: Complete::default(),
+            emitter: OneEmitter::new(flight_spread),
+            clients: BTreeMap::new(),
+            effect_values: OneValue::default(),
+            effects: EffectsOnce::default(),
+            divergence: Divergence::new(oracle),
+            faults: Faults::default(),
+            violations: Violations::new(session),
+            latest: SkyTime::ZERO,
+        }
+    }
+
+    pub fn observe(&mut self, at: SkyTime, event: &Event) {
+        self.latest = self.latest.max(at);
+        let mut note = |promise, check| self.violations.note(promise, at, check);
+        note(Promise::CompleteRecord, self.complete.observe(event));
+        note(Promise::NoDivergence, self.divergence.observe(event));
+        match *event {
+            Event::Offered { client, input, .. } => {
+                note(Promise::CompleteRecord, self.clients.entry(client).or_default().kept.offered(input));
+            }
+            Event::Arrived { client, host, term, acknowledged, first, ref outputs } => {
+                let client = self.clients.entry(client).or_default();
+                note(Promise::OneEmitter, self.emitter.arrived(at, host, term, &self.faults));
+                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(acknowledged));
+                for (offset, output) in (0..).zip(outputs) {
+                    note(Promise::OneValue, client.values.arrived("output", first + offset, output));
+                }
+            }
+            Event::Acknowledged { client, through } => {
+                let client = self.clients.entry(client).or_default();
+                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(through));
+                note(Promise::HonestRefusal, client.refusal.acknowledged(through));
+            }
+            Event::Delivered { client, output, ref payload, receipt_for } => {
+                let client = self.clients.entry(client).or_default();
+                note(Promise::CompleteRecord, client.values.has_arrived(output));
+                note(Promise::OneValue, client.values.arrived("output", output, payload));
+                note(Promise::Order, client.order.delivered(output));
+                if let Some(input) = receipt_for {
+                    note(Promise::AcknowledgedMeansKept, client.kept.receipt(input));
+                    note(Promise::HonestRefusal, client.refusal.receipt(input));
+                }
+            }
+            Event::Refused { client, ref refusal } => {
+                let client = self.clients.entry(client).or_default();
+                note(Promise::HonestRefusal, client.refusal.refused(refusal, client.kept.last_offered()));
+                note(Promise::AcknowledgedMeansKept, client.kept.refused(refusal, self.faults.fatal_by(at)));
+            }
+            Event::Effect { term, effect, ref body, applied } => {
+                note(Promise::OneValue, self.effect_values.arrived("effect", effect, body));
+                note(Promise::EffectsOnce, self.effects.arrived(term, effect, applied));
+            }
+            Event::Fault(ref fault) => self.faults.add(at, fault),
+            Event::Crew { .. } | Event::End { .. } => {}
+        }
+    }
+
+    /// What has been found so far.
+    pub fn violations(&self) -> &[Violation] {
+        &self.violations.kept
+    }
+
+    /// Adds what only the end of the record can show.
+    pub fn finish(mut self) -> Vec<Violation> {
+        let mut note = |promise, check| self.violations.note(promise, self.latest, check);
+        note(Promise::CompleteRecord, self.complete.finish());
+        // A session that stands refused has told its clients that it owes them, and has no final state to show.
+        let serving = self.clients.values().filter(|client| !client.refusal.stands());
+        if self.complete.ended() {
+            serving.clone().for_each(|client| note(Promise::AcknowledgedMeansKept, client.kept.finish()));
+            if serving.count() == self.clients.len() {
+                note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected()));
+                note(Promise::NoDivergence, self.divergence.finish());
+            }
+        }
+        self.violations.kept
+    }
+}

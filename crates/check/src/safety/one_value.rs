@@ -1,0 +1,36 @@
+//! Promise 2: two outputs or effects with the same number have the same bytes.
+
+use statite_protocol::Seq;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::violation::{Check, require};
+
+/// How many numbers back a repeat is compared: half a minute at the reference load, in 2 MiB.
+const REMEMBERED: u64 = 1 << 17;
+
+/// The hashes of one numbered stream, in a ring.
+#[derive(Default)]
+pub(super) struct OneValue(Vec<(Seq, u64)>);
+
+impl OneValue {
+    pub fn arrived(&mut self, what: &str, number: Seq, bytes: &[u8]) -> Check {
+        require!(number > Seq(0), "an {what} has the number zero");
+        let index = (number.0 % REMEMBERED) as usize;
+        if index >= self.0.len() {
+            self.0.resize(index + 1, (Seq(0), 0));
+        }
+        let (slot, hash) = (&mut self.0[index], xxh3_64(bytes));
+        if slot.0 < number {
+            *slot = (number, hash);
+        }
+        require!(slot.0 > number || slot.1 == hash, "{what} {number} came with two different contents");
+        Ok(())
+    }
+
+    /// Without raw arrivals this promise and the first would pass for want of evidence.
+    pub fn has_arrived(&self, output: Seq) -> Check {
+        let known = self.0.get((output.0 % REMEMBERED) as usize).is_some_and(|slot| slot.0 >= output);
+        require!(known, "output {output} was delivered, but its arrival is not in the record");
+        Ok(())
+    }
+}

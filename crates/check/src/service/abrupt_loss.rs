@@ -1,0 +1,96 @@
+//! Promise 10: within 2 s of a fault, the session has served a new input or told its client of a refusal.
+//!
+//! A fault need not bite at the instant it is recorded, and packets in flight still arrive. So the
+//! time to resume is the longer of two: until an input that fell due after the fault is served, and
+//! the longest silence that began while the fault or its aftermath lasted.
+
+use std::time::Duration;
+
+use statite_sky::SkyTime;
+
+use crate::faults::Hit;
+use crate::violation::{Check, require};
+use crate::{Fault, Limits, Severity};
+
+/// A silence that begins this soon after a fault counts from the fault. Shorter ones are not silences.
+const IN_FLIGHT: Duration = Duration::from_millis(100);
+
+struct Watch {
+    hit: Hit,
+    /// When an input that was due after the fault was served, or a refusal given.
+    answered: Option<SkyTime>,
+    /// The session was already behind, so working through its backlog counts as resuming.
+    behind: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct AbruptLoss {
+    watches: Vec<Watch>,
+    /// The first of the `watches` that may be unanswered.
+    open: usize,
+    /// Times in which inputs waited and the clients were told nothing.
+    silences: Vec<(SkyTime, SkyTime)>,
+    last_answer: SkyTime,
+    refused: bool,
+}
+
+impl AbruptLoss {
+    pub fn fault(&mut self, at: SkyTime, fault: &Fault, waiting_since: Option<SkyTime>) {
+        let behind =
+            fault.severity == Severity::Absence || waiting_since.is_some_and(|due| due + IN_FLIGHT < at);
+        self.watches.push(Watch { hit: Hit::new(at, fault), answered: self.refused.then_some(at), behind });
+    }
+
+    pub fn served(&mut self, at: SkyTime, due: SkyTime) {
+        self.answer(at, Some(due), |watch| watch.behind || due >= watch.hit.began);
+        self.refused = false;
+    }
+
+    pub fn refused(&mut self, at: SkyTime, waiting_since: Option<SkyTime>) {
+        self.answer(at, waiting_since, |_| true);
+        self.refused = true;
+    }
+
+    fn answer(&mut self, at: SkyTime, waiting_since: Option<SkyTime>, answers: impl Fn(&Watch) -> bool) {
+        let since = waiting_since.map(|due| due.max(self.last_answer)).filter(|_| !self.refused);
+        self.silences.extend(since.filter(|&since| since + IN_FLIGHT < at).map(|since| (since, at)));
+        self.last_answer = self.last_answer.max(at);
+        for watch in &mut self.watches[self.open..] {
+            if watch.answered.is_none() && at >= watch.hit.began && answers(watch) {
+                watch.answered = Some(at);
+            }
+        }
+        self.open += self.watches[self.open..].iter().take_while(|watch| watch.answered.is_some()).count();
+    }
+
+    /// Returns each fault with the time that the session took to resume, if any input depended on it.
+    pub fn finish(mut self, end: SkyTime, waiting_since: Option<SkyTime>) -> Vec<(Hit, Duration)> {
+        self.answer(end, waiting_since, |_| waiting_since.is_some());
+        let resumed = |watch: &Watch| {
+            let (began, answered) = (watch.hit.began, watch.answered?);
+            let silences = self.silences.iter().filter(|&&(from, until)| watch.hit.touches(from, until));
+            let silences =
+                silences.map(|&(from, until)| (if from < began + IN_FLIGHT { began } else { from }, until));
+            silences.chain([(began, answered)]).map(|span| self.present_during(span)).max()
+        };
+        let times: Vec<_> = self.watches.iter().map(resumed).collect();
+        self.watches.into_iter().zip(times).filter_map(|(watch, time)| Some((watch.hit, time?))).collect()
+    }
+
+    /// The clock starts again when an absent client comes back.
+    fn present_during(&self, (from, until): (SkyTime, SkyTime)) -> Duration {
+        let hits = self.watches.iter().map(|watch| &watch.hit);
+        let absences = hits.filter(|hit| hit.fault.severity == Severity::Absence && hit.began <= until);
+        until.saturating_sub(absences.map(|hit| hit.ended).fold(from, SkyTime::max))
+    }
+}
+
+pub(crate) fn judge(fault: &Fault, resume: Duration, limits: &Limits) -> Check {
+    require!(
+        resume.as_secs_f64() <= limits.resume_s,
+        "after \"{}\" nothing was served or refused for {resume:.2?}; the limit is {} s",
+        fault.kind,
+        limits.resume_s
+    );
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! Promise 13: a successor is hot in good time.
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::HostId;
+
+use crate::Limits;
+use crate::violation::{Check, require};
+
+/// The building of one projection. Times are seconds of the sky's schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seeding {
+    pub session: u32,
+    pub host: HostId,
+    /// When it had the whole base.
+    pub based_s: f64,
+    /// When it was first hot; `None` if it never was, though it was needed.
+    pub hot_s: Option<f64>,
+    /// For a successor that was seeded early and slowly, when its source's window ended.
+    /// `None` if it was seeded at full speed.
+    pub source_sets_s: Option<f64>,
+}
+
+impl Seeding {
+    pub fn catch_up_s(&self) -> Option<f64> {
+        Some(self.hot_s? - self.based_s)
+    }
+
+    pub(crate) fn judge(&self, limits: &Limits) -> Check {
+        let (host, limit) = (self.host.0, limits.catch_up_s);
+        let Some(hot) = self.hot_s else {
+            return Err(format!("host {host} had its base and never became hot"));
+        };
+        match self.source_sets_s {
+            None => {
+                let took = hot - self.based_s;
+                require!(
+                    took <= limit,
+                    "host {host} was hot {took:.2} s after it had its base; the limit is {limit} s"
+                );
+            }
+            Some(sets) => {
+                let spare = sets - hot;
+                require!(
+                    spare >= limit,
+                    "host {host} was hot only {spare:.2} s before its source set, not {limit} s"
+                );
+            }
+        }
+        Ok(())
+    }
+}

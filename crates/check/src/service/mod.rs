@@ -1,0 +1,18 @@
+//! Promises 8 to 14, which are about time and cost.
+//!
+//! Each has two halves: one watches a session as it runs, and one judges the whole run's findings.
+
+pub(crate) mod abrupt_loss;
+pub(crate) mod catch_up;
+pub(crate) mod flat_cost;
+pub(crate) mod floor;
+pub(crate) mod latency;
+pub(crate) mod no_hiding;
+pub(crate) mod overhead;
+pub(crate) mod pause;
+pub(crate) mod rare_refusal;
+
+pub use catch_up::Seeding;
+pub use flat_cost::{Growth, Usage};
+pub use no_hiding::Latencies;
+pub use pause::Handover;

@@ -1,0 +1,110 @@
+//! Promise 9: a short pause is not bought with high latency, stalls elsewhere or a crowd of easy moves.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::SiteId;
+use statite_sky::{Sky, SkyTime};
+
+use super::latency::Sample;
+use crate::faults::Faults;
+use crate::violation::{Check, require};
+use crate::{Distribution, Limits, Spread};
+
+/// An input this far above the floor has stalled.
+const STALL: Duration = Duration::from_millis(10);
+/// Stalled inputs that were due closer together than this are one stall.
+const SAME_STALL: Duration = Duration::from_millis(100);
+
+/// Latencies of served inputs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latencies {
+    pub all: Distribution,
+    pub floor: Distribution,
+    /// Latency less floor, leaving out inputs that waited during a fault or the 5 s after it.
+    pub above_floor: Distribution,
+}
+
+impl Latencies {
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.all.merge(&other.all);
+        self.floor.merge(&other.floor);
+        self.above_floor.merge(&other.above_floor);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct NoHiding {
+    pub latencies: Latencies,
+    pub stalls: u64,
+    pub longest_gap: Duration,
+    last_stalled: Option<SkyTime>,
+    last_output: Option<SkyTime>,
+}
+
+impl NoHiding {
+    /// Samples come seconds after they were served, so that a fault reported late still counts.
+    pub fn served(&mut self, Sample { due, latency, floor }: Sample, faults: &Faults) {
+        let above = latency.saturating_sub(floor);
+        self.latencies.all.add(latency);
+        self.latencies.floor.add(floor);
+        if !faults.touch(due, due + latency) {
+            self.latencies.above_floor.add(above);
+        }
+        if above > STALL {
+            self.stalls += u64::from(self.last_stalled.is_none_or(|last| due > last + SAME_STALL));
+            self.last_stalled = self.last_stalled.max(Some(due));
+        }
+    }
+
+    /// An output was delivered. Only the time for which an input was waiting counts as a gap.
+    pub fn delivered(&mut self, at: SkyTime, waiting_since: Option<SkyTime>) {
+        if let Some((last, waiting)) = self.last_output.replace(at).zip(waiting_since) {
+            self.longest_gap = self.longest_gap.max(at.saturating_sub(last.max(waiting)));
+        }
+    }
+}
+
+/// Judges one session's number of planned moves during the time that it ran.
+pub(crate) fn judge_moves(
+    moves: usize,
+    site: SiteId,
+    ran: (SkyTime, SkyTime),
+    sky: &Sky,
+    limits: &Limits,
+) -> Check {
+    let orbit_s = ran.1.saturating_sub(ran.0).as_secs_f64() * sky.speedup();
+    // One more than the windows force, because the first host need not have had the longest window.
+    let allowed = ((orbit_s / limits.stay_s).ceil() as usize).max(forced_moves(site, ran, sky) + 1);
+    require!(
+        moves <= allowed,
+        "{moves} planned moves in {orbit_s:.0} s of orbit time, where {allowed} are allowed"
+    );
+    Ok(())
+}
+
+/// The moves of a session that always takes the longest window and stays to its end.
+fn forced_moves(site: SiteId, (from, until): (SkyTime, SkyTime), sky: &Sky) -> usize {
+    let windows = sky.windows(site, from, until);
+    let stay_from = |&now: &SkyTime| {
+        let open = windows.iter().filter(|window| window.set > now);
+        let start = open.clone().map(|window| window.rise.max(now)).min()?;
+        open.filter(|window| window.rise <= start).map(|window| window.set).max()
+    };
+    std::iter::successors(stay_from(&from), stay_from).take_while(|&set| set < until).count()
+}
+
+pub(crate) fn judge(above_floor: Spread, limits: &Limits) -> Check {
+    let quantiles = [
+        ("median", above_floor.p50, limits.above_floor_p50_ms),
+        ("p99.9", above_floor.p999, limits.above_floor_p999_ms),
+    ];
+    for (name, value, limit) in quantiles {
+        let value = value.filter(|_| !limits.lossy).unwrap_or(0.0);
+        require!(
+            value <= limit,
+            "{name} latency is {value:.2} ms above the floor, over the limit of {limit} ms"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Promise 11: a refusal needs a cause, and ends when its cause does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::wire::Refusal;
+use statite_protocol::{ClientId, SiteId};
+use statite_sky::{Sky, SkyTime};
+
+use crate::faults::{Faults, Hit};
+use crate::violation::{Check, require};
+use crate::{Limits, Severity};
+
+/// The sky is looked at in steps of this.
+const STEP: Duration = Duration::from_millis(20);
+/// A client may take this long to report a gap in coverage.
+const DETECTION: Duration = Duration::from_secs(2);
+
+/// The time for which one client stood refused.
+pub(crate) struct Episode {
+    pub began: SkyTime,
+    reopened: Option<SkyTime>,
+    /// The last one given, since a refusal can harden.
+    refusal: Refusal,
+}
+
+#[derive(Default)]
+pub(crate) struct RareRefusal {
+    standing: BTreeMap<ClientId, Episode>,
+    past: Vec<Episode>,
+}
+
+impl RareRefusal {
+    pub fn refused(&mut self, at: SkyTime, client: ClientId, refusal: &Refusal) {
+        let began = self.standing.get(&client).map_or(at, |episode| episode.began);
+        self.standing.insert(client, Episode { began, reopened: None, refusal: refusal.clone() });
+    }
+
+    pub fn served(&mut self, at: SkyTime, client: ClientId) {
+        if self.standing.get(&client).is_some_and(|episode| episode.refusal.can_reopen()) {
+            self.past.extend(self.standing.remove(&client).map(|it| Episode { reopened: Some(at), ..it }));
+        }
+    }
+
+    pub fn stands(&self) -> bool {
+        !self.standing.is_empty()
+    }
+
+    pub fn episodes(&self) -> impl Iterator<Item = &Episode> {
+        self.past.iter().chain(self.standing.values())
+    }
+}
+
+impl Episode {
+    pub fn judge(&self, end: SkyTime, site: SiteId, sky: &Sky, faults: &Faults, limits: &Limits) -> Check {
+        let (began, until, reason) = (self.began, self.reopened.unwrap_or(end), &self.refusal.reason);
+        let in_range = |at| sky.in_range(site, at).len();
+        let hits: Vec<&Hit> = faults.touching(began, began).collect();
+        let grave = |hit: &Hit| hit.fault.severity > Severity::Single || in_range(hit.began) < 2;
+        let gap = backwards(began.saturating_sub(DETECTION), began + STEP).any(|at| in_range(at) == 0);
+        require!(
+            gap || hits.len() > 1 || hits.iter().any(|hit| grave(hit)),
+            "\"{reason}\", {}",
+            if hits.is_empty() {
+                "with no fault"
+            } else {
+                "after a single fault and with a standby in range"
+            }
+        );
+        if faults.fatal_by(until) {
+            return Ok(());
+        }
+        require!(self.refusal.can_reopen(), "\"{reason}\" is final, though the session's data survives");
+
+        let last_gap = backwards(began, until).find(|&at| in_range(at) == 0);
+        let cause_ended =
+            faults.touching(began, until).map(|hit| hit.ended).chain(last_gap).fold(began, SkyTime::max);
+        let overdue = until.saturating_sub(cause_ended);
+        require!(
+            overdue.as_secs_f64() <= limits.reopen_s,
+            "\"{reason}\" still stood {overdue:.1?} after its cause ended"
+        );
+        Ok(())
+    }
+}
+
+fn backwards(from: SkyTime, until: SkyTime) -> impl Iterator<Item = SkyTime> {
+    std::iter::successors(Some(until), |at| at.checked_sub(STEP)).take_while(move |&at| at >= from)
+}

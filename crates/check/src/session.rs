@@ -1,0 +1,240 @@
+//! All the checkers of one session, fed one event at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::{ClientId, HostId, Seq, SiteId, Term};
+use statite_sky::{Sky, SkyTime};
+
+use crate::service::abrupt_loss::{self, AbruptLoss};
+use crate::service::floor::Floor;
+use crate::service::latency::{Sample, Waiting};
+use crate::service::no_hiding::{self, NoHiding};
+use crate::service::overhead::{self, Overhead};
+use crate::service::pause::Pauses;
+use crate::service::rare_refusal::RareRefusal;
+use crate::statistics::millis;
+use crate::{Event, Findings, Handover, Limits, Oracle, Promise, Safety, SessionFindings, Violation};
+
+/// How often finished spans are measured and old samples let go.
+const SWEEP: Duration = Duration::from_millis(100);
+
+/// Which session a record is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subject {
+    /// Its number in the run, from zero.
+    pub session: u32,
+    pub site: SiteId,
+    /// The run's seed, which places the controls.
+    pub seed: u64,
+}
+
+pub struct SessionCheck<O> {
+    subject: Subject,
+    sky: Arc<Sky>,
+    limits: Limits,
+    safety: Safety<O>,
+
+    waiting: Waiting,
+    floor: Floor,
+    /// Served inputs, for as long as a span may need them: about three seconds.
+    samples: VecDeque<Sample>,
+    /// The highest output that has reached each client.
+    arrived: BTreeMap<ClientId, Seq>,
+    offered: u64,
+    served: u64,
+    inputs_due: u64,
+    first_due: Option<SkyTime>,
+    latest: SkyTime,
+    next_sweep: SkyTime,
+
+    pauses: Pauses,
+    no_hiding: NoHiding,
+    abrupt_loss: AbruptLoss,
+    refusals: RareRefusal,
+    overhead: Overhead,
+}
+
+impl<O: Oracle> SessionCheck<O> {
+    pub fn new(subject: Subject, sky: Arc<Sky>, limits: Limits, oracle: O) -> Self {
+        Self {
+            safety: Safety::new(subject.session, limits.flight_spread(), oracle),
+            subject,
+            sky,
+            limits,
+            waiting: Waiting::default(),
+            floor: Floor::default(),
+            samples: VecDeque::new(),
+            arrived: BTreeMap::new(),
+            offered: 0,
+            served: 0,
+            inputs_due: 0,
+            first_due: None,
+            latest: SkyTime::ZERO,
+            next_sweep: SkyTime::ZERO,
+            pauses: Pauses::new(subject),
+            no_hiding: NoHiding::default(),
+            abrupt_loss: AbruptLoss::default(),
+            refusals: RareRefusal::default(),
+            overhead: Overhead::default(),
+        }
+    }
+
+    /// `at` is when the event happened, so checking may run behind on a thread of its own.
+    pub fn observe(&mut self, at: SkyTime, event: &Event) {
+        self.safety.observe(at, event);
+        match *event {
+            Event::Offered { client, due, .. } => {
+                self.offered += 1;
+                self.first_due.get_or_insert(due);
+                self.safety.violations.note(Promise::CompleteRecord, at, self.waiting.offered(client, due));
+            }
+            Event::Arrived { client, host, term, first, ref outputs, .. } if !outputs.is_empty() => {
+                self.outputs_arrived(at, client, host, term, first + (outputs.len() as u64 - 1));
+            }
+            Event::Crew { term, ref hosts } => self.floor.crew(term, hosts),
+            Event::Acknowledged { client, through } => {
+                self.waiting.acknowledged(client, through);
+                self.serve(at, client);
+            }
+            Event::Delivered { client, receipt_for, .. } => {
+                self.no_hiding.delivered(at, self.waiting.oldest());
+                if let Some(input) = receipt_for {
+                    self.waiting.receipt(client, input);
+                    self.serve(at, client);
+                }
+            }
+            Event::Refused { client, ref refusal } => {
+                self.abrupt_loss.refused(at, self.waiting.oldest());
+                self.refusals.refused(at, client, refusal);
+            }
+            // A fault may be declared ahead of its time, and so does not move the clock.
+            Event::Fault(ref fault) => {
+                let waiting_since = self.waiting.oldest().filter(|_| at <= self.latest + SWEEP);
+                return self.abrupt_loss.fault(at, fault, waiting_since);
+            }
+            Event::End { inputs_due } => self.inputs_due = inputs_due,
+            Event::Arrived { .. } | Event::Effect { .. } => {}
+        }
+        self.latest = self.latest.max(at);
+        if at >= self.next_sweep {
+            self.next_sweep = at + SWEEP;
+            self.sweep();
+        }
+    }
+
+    fn outputs_arrived(&mut self, at: SkyTime, client: ClientId, host: HostId, term: Term, last: Seq) {
+        let highest = self.arrived.entry(client).or_default();
+        self.pauses.outputs(at, host, term, last > *highest);
+        *highest = last.max(*highest);
+        let in_range =
+            self.overhead.arrived(at, host, self.subject.site, self.limits.flight_spread(), &self.sky);
+        if in_range.is_err() && !self.safety.faults.delay_packets(at) {
+            self.safety.violations.note(Promise::Overhead, at, in_range);
+        }
+    }
+
+    fn serve(&mut self, at: SkyTime, client: ClientId) {
+        while let Some(due) = self.waiting.take_served(client) {
+            self.served += 1;
+            let floor = self.floor.at(at, self.source().map(|(host, _)| host), self.subject.site, &self.sky);
+            self.samples.push_back(Sample { due, latency: at.saturating_sub(due), floor });
+            self.abrupt_loss.served(at, due);
+            self.refusals.served(at, client);
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.pauses.measure(self.waiting.settled(), &self.samples, &self.sky, &self.safety.faults);
+        let needed = self.pauses.needs_from();
+        while let Some(sample) = self.samples.pop_front_if(|sample| sample.due < needed) {
+            self.no_hiding.served(sample, &self.safety.faults);
+        }
+    }
+
+    /// How many inputs have been offered, and how many served.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.offered, self.served)
+    }
+
+    /// The host that the latest outputs came from.
+    pub fn source(&self) -> Option<(HostId, Term)> {
+        self.pauses.source()
+    }
+
+    /// The latency of the input that was served last.
+    pub fn latest_latency(&self) -> Option<Duration> {
+        self.samples.back().map(|sample| sample.latency)
+    }
+
+    /// The handovers so far. Each appears about half a second after it happened.
+    pub fn handovers(&self) -> &[Handover] {
+        self.pauses.handovers()
+    }
+
+    /// What has been found so far. Promises about time are judged only at the end.
+    pub fn violations(&self) -> &[Violation] {
+        self.safety.violations()
+    }
+
+    pub fn finish(mut self) -> Findings {
+        let (end, Subject { session, site, .. }) = (self.latest, self.subject);
+        let Safety { faults, violations, .. } = &mut self.safety;
+        self.samples.iter().for_each(|&sample| self.no_hiding.served(sample, faults));
+        // An input that was never served stays in its handover's span, with the time that it has waited.
+        let unserved = |due| Sample { due, latency: end.saturating_sub(due), floor: Duration::ZERO };
+        self.samples.extend(self.waiting.unserved().map(unserved));
+        self.pauses.measure(SkyTime::MAX, &self.samples, &self.sky, faults);
+        let (handovers, controls) = self.pauses.finish(faults);
+
+        let ran = (self.first_due.unwrap_or(end), end);
+        let planned = handovers.iter().filter(|handover| handover.planned).count();
+        violations.note(
+            Promise::NoHiding,
+            end,
+            no_hiding::judge_moves(planned, site, ran, &self.sky, &self.limits),
+        );
+        let resumes = self.abrupt_loss.finish(end, self.waiting.oldest());
+        for (hit, resume) in &resumes {
+            violations.note(
+                Promise::AbruptLoss,
+                hit.began,
+                abrupt_loss::judge(&hit.fault, *resume, &self.limits),
+            );
+        }
+        for episode in self.refusals.episodes() {
+            let check = episode.judge(end, site, &self.sky, faults, &self.limits);
+            violations.note(Promise::RefusalIsRare, episode.began, check);
+        }
+        let offered = self.offered.max(self.inputs_due);
+        violations.note(
+            Promise::Overhead,
+            end,
+            overhead::judge(offered, self.served, self.refusals.stands()),
+        );
+
+        let summary = SessionFindings {
+            session,
+            site,
+            offered,
+            served: self.served,
+            duration_s: ran.1.saturating_sub(ran.0).as_secs_f64(),
+            latency_ms: self.no_hiding.latencies.all.spread_ms(),
+            above_floor_ms: self.no_hiding.latencies.above_floor.spread_ms(),
+            stalls: self.no_hiding.stalls,
+            longest_gap_ms: millis(self.no_hiding.longest_gap),
+            resumes_s: resumes.iter().map(|(_, resume)| resume.as_secs_f64()).collect(),
+            refusals: self.refusals.episodes().count() as u64,
+        };
+        Findings {
+            sessions: vec![summary],
+            handovers,
+            controls,
+            latencies: self.no_hiding.latencies,
+            violations: self.safety.finish(),
+            ..Findings::default()
+        }
+    }
+}
