@@ -1,12 +1,15 @@
 //! The `[sky]` table of a scenario or of a host's configuration.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::Geometry;
 use crate::hosts::{HostClass, Roster};
+use crate::orbital::{ElementSets, Orbital, Shell};
+use crate::sites::{self, Place, SiteList};
 use crate::sky::Sky;
 use crate::written::{Topology, Train, Written, WrittenLink, WrittenPass};
 
@@ -22,8 +25,13 @@ pub struct SkyConfig {
     pub speedup: f64,
     /// The orbit time at which the schedule begins.
     pub start_s: f64,
-    /// The names of the sites, numbered from zero in this order.
+    /// A built-in list of sites. Sites are numbered from zero: these, then `sites`, then `places`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_list: Option<SiteList>,
+    /// Sites by name. Under orbits each is one of `places` or a built-in wind farm.
     pub sites: Vec<String>,
+    /// Sites by name and position.
+    pub places: Vec<Place>,
     /// The capacity of a link between hosts, each way.
     pub link_mbit: f64,
     /// The capacity between one host and one site, each way.
@@ -31,7 +39,13 @@ pub struct SkyConfig {
     /// The speeds and engines of hosts.
     pub classes: Vec<HostClass>,
 
-    /// Passes written out one by one.
+    /// Hosts in Walker shells.
+    pub shells: Vec<Shell>,
+    /// Hosts from TLE or OMM element sets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub elements: Option<ElementSets>,
+
+    /// Passes written out one by one, instead of orbits.
     pub passes: Vec<WrittenPass>,
     /// Passes generated from a few numbers, instead of `passes`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,10 +72,14 @@ impl Default for SkyConfig {
         Self {
             speedup: 1.0,
             start_s: 0.0,
+            site_list: None,
             sites: Vec::new(),
+            places: Vec::new(),
             link_mbit: 2500.0,
             ground_mbit: 2500.0,
             classes: Vec::new(),
+            shells: Vec::new(),
+            elements: None,
             passes: Vec::new(),
             train: None,
             period_s: None,
@@ -82,26 +100,51 @@ impl SkyConfig {
         within("start_s", self.start_s, 0.0..=1e8)?;
         within("link_mbit", self.link_mbit, CAPACITY_MBIT)?;
         within("ground_mbit", self.ground_mbit, CAPACITY_MBIT)?;
-        let sites = self.site_names()?;
-        let geometry: Box<dyn Geometry> = match (!self.passes.is_empty(), self.train.is_some()) {
-            (true, false) | (false, true) => Box::new(Written::new(self, &sites)?),
-            _ => return Err(ConfigError::new("passes", "give exactly one of `passes` and `train`")),
+        let sites = sites::names(self)?;
+        let orbits = !self.shells.is_empty() || self.elements.is_some();
+        let geometry: Box<dyn Geometry> = match (!self.passes.is_empty(), self.train.is_some(), orbits) {
+            (true, false, false) | (false, true, false) => Box::new(Written::new(self, &sites)?),
+            (false, false, true) => {
+                self.refuse_written_keys()?;
+                Box::new(Orbital::new(self, &sites::locate(self, &sites)?)?)
+            }
+            _ => {
+                let problem =
+                    "describe the sky in exactly one way: `passes`, `train`, or `shells` and `elements`";
+                return Err(ConfigError::new("passes", problem));
+            }
         };
         let roster = Roster::new(geometry.host_count(), &self.classes, &self.passes)?;
         Ok(Sky::new(self, sites, roster, geometry))
     }
 
-    fn site_names(&self) -> Result<Vec<String>, ConfigError> {
-        let names = self.sites.clone();
-        if names.is_empty() {
-            return Err(ConfigError::new(
-                "sites",
-                "there is no site; name at least one, as in sites = [\"north\"]",
-            ));
+    /// Replaces the name of a file of element sets, relative to `directory`, with its contents. The
+    /// configuration then means the same in any directory and on any machine.
+    pub fn embed_files(&mut self, directory: &Path) -> Result<(), ConfigError> {
+        if let Some(sets) = &mut self.elements {
+            sets.text = Some(sets.read(directory).map_err(|error| error.under("elements"))?);
+            sets.file = None;
         }
-        match (1..names.len()).find(|&i| names[..i].contains(&names[i])) {
-            Some(i) => Err(ConfigError::new("sites", format!("\"{}\" is named twice; remove one", names[i]))),
-            None => Ok(names),
+        Ok(())
+    }
+
+    /// Under orbits these keys would be ignored, which whoever set them would not expect.
+    fn refuse_written_keys(&self) -> Result<(), ConfigError> {
+        let unset = Self::default();
+        let keys = [
+            ("period_s", self.period_s != unset.period_s),
+            ("topology", self.topology != unset.topology),
+            ("links", self.links != unset.links),
+            ("hop_ms", self.hop_ms != unset.hop_ms),
+            ("ground_ms", self.ground_ms != unset.ground_ms),
+            ("reach_before_s", self.reach_before_s != unset.reach_before_s),
+            ("reach_after_s", self.reach_after_s != unset.reach_after_s),
+        ];
+        match keys.into_iter().find(|&(_, set)| set) {
+            Some((key, _)) => {
+                Err(ConfigError::new(key, "with orbits this follows from the geometry; remove it"))
+            }
+            None => Ok(()),
         }
     }
 }
@@ -119,6 +162,11 @@ pub struct ConfigError {
 impl ConfigError {
     pub(crate) fn new(key: impl Into<String>, problem: impl Into<String>) -> Self {
         Self { key: key.into(), problem: problem.into() }
+    }
+
+    /// The same error, for a key inside `table`.
+    pub(crate) fn under(self, table: &str) -> Self {
+        Self { key: format!("{table}.{}", self.key), ..self }
     }
 }
 

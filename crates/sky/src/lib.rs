@@ -9,17 +9,22 @@
 
 mod advice;
 mod config;
+pub mod forecast;
 mod geometry;
 mod hosts;
+mod orbital;
 mod placement;
 mod routing;
 mod salt;
+mod sites;
 mod sky;
 mod written;
 
 pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
 pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};
+pub use orbital::{ElementSets, Shell};
 pub use routing::{Link, Route};
+pub use sites::{Place, SiteList};
 pub use sky::{Sky, Window};
 pub use written::{Topology, Train, WrittenLink, WrittenPass};

@@ -8,6 +8,7 @@ use super::successor::{Handover, cheapest, taste};
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
 use crate::geometry::Span;
+use crate::salt::scatter;
 
 /// Of the hosts that merely could vote, only the cheapest few are paired up.
 const SPARES: usize = 6;
@@ -49,23 +50,7 @@ impl Planner<'_> {
         let mut chosen = best.map_or(candidates.clone(), Vec::from);
 
         let standby = self.standby(situation, &chosen);
-        let seats_filled = self.seats_filled_until(situation, &candidates);
-        let standby_ends =
-            self.standby_until(candidates.iter().filter(|c| situation.members.contains(&c.host)));
-        let base_due = |candidate: &Candidate| {
-            let mut hot_by = seats_filled;
-            if let Some(window) = candidate.window.filter(|window| window.end > standby_ends) {
-                hot_by = hot_by.min(window.start.max(standby_ends));
-            }
-            match handover.filter(|h| h.to.host == candidate.host) {
-                Some(handover) => {
-                    let source_sets = view.pass.map_or(self.now, |pass| pass.set);
-                    hot_by = hot_by.min(handover.fence).min(source_sets - self.timing.hot_before_set);
-                }
-                None => hot_by = hot_by.min(self.now + self.timing.replace),
-            }
-            hot_by - self.timing.catch_up
-        };
+        let base_due = |seat: &Candidate| self.base_due(situation, view, handover, seat, &candidates);
         chosen.sort_by_key(|candidate| {
             (Some(candidate.host) != successor, Some(candidate.host) != standby, candidate.host)
         });
@@ -185,12 +170,35 @@ impl Planner<'_> {
         until
     }
 
-    /// Until when two of the present members can still be reached.
-    fn seats_filled_until(&self, situation: &Situation, candidates: &[Candidate]) -> f64 {
-        let members = candidates.iter().filter(|candidate| situation.members.contains(&candidate.host));
-        let mut ends: Vec<f64> = members.map(|member| member.reach_end).collect();
-        ends.sort_by(|a, b| b.total_cmp(a));
-        ends.get(1).map_or(self.now, |end| end - self.timing.retry)
+    /// When `seat` needs its base: in time for the first role that the other members stop filling.
+    fn base_due(
+        &self,
+        situation: &Situation,
+        view: &View,
+        handover: Option<&Handover>,
+        seat: &Candidate,
+        candidates: &[Candidate],
+    ) -> f64 {
+        let others = candidates.iter().filter(|c| c.host != seat.host && situation.members.contains(&c.host));
+        let mut reach_ends: Vec<f64> = others.clone().map(|member| member.reach_end).collect();
+        reach_ends.sort_by(|a, b| b.total_cmp(a));
+        let as_voter = reach_ends.get(1).map_or(self.now, |end| end - self.timing.retry);
+
+        let uncovered = self.standby_until(others);
+        let covering = seat.window.filter(|window| window.end > uncovered);
+        let as_standby = covering.map_or(f64::INFINITY, |window| window.start.max(uncovered));
+
+        let in_any_case = match handover.filter(|handover| handover.to.host == seat.host) {
+            Some(handover) => {
+                handover.fence.min(view.pass.map_or(self.now, |pass| pass.set) - self.timing.hot_before_set)
+            }
+            None => {
+                // A deadline counted from now would recede for ever, so take the session's next beat.
+                let (beat, offset) = (self.timing.replace, scatter(situation.salt, u64::from(seat.host.0)));
+                ((self.now / beat - offset).ceil() + offset) * beat
+            }
+        };
+        as_voter.min(as_standby).min(in_any_case) - self.timing.catch_up
     }
 
     /// The member in range that stays longest, preferring one that already has its base.

@@ -89,8 +89,7 @@ impl Written {
         let links = links::Links::new(config, host_count)?;
         let mut sky = Self { hosts: vec![Host::default(); host_count as usize], period, links };
         for (i, pass) in passes.iter().enumerate() {
-            sky.add(pass, config, sites)
-                .map_err(|e| ConfigError::new(format!("passes[{i}].{}", e.key), e.problem))?;
+            sky.add(pass, config, sites).map_err(|error| error.under(&format!("passes[{i}]")))?;
         }
         Ok(sky)
     }

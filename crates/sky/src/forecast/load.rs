@@ -1,0 +1,146 @@
+//! What hosts hold and links carry as a rehearsal goes on, and the peaks of both.
+
+use std::collections::BTreeMap;
+
+use super::{Demand, HostPeak, LinkPeak, Resources, SessionDemand};
+use crate::advice::{HostId, SkyTime};
+use crate::routing::Link;
+use crate::sky::Sky;
+
+/// Routes change slowly, and finding them is the dearest part of a forecast. In orbit time.
+const ROUTE_LIFETIME_S: f64 = 30.0;
+
+/// What a source sends to one member.
+pub(super) struct Flow {
+    pub from: HostId,
+    pub to: HostId,
+    pub live_mbit: f64,
+    pub base_mbit: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    copies: usize,
+    used: Resources,
+}
+
+pub(super) struct Load<'a> {
+    sky: &'a Sky,
+    limit: Resources,
+    held: BTreeMap<HostId, Holding>,
+    routes: BTreeMap<(HostId, HostId), Vec<Link>>,
+    routes_expire: SkyTime,
+    /// What was asked of each link in the last step.
+    carried: BTreeMap<(HostId, HostId), LinkPeak>,
+    hosts: BTreeMap<HostId, HostPeak>,
+    links: BTreeMap<(HostId, HostId), LinkPeak>,
+    fleet: Resources,
+}
+
+impl<'a> Load<'a> {
+    pub fn new(sky: &'a Sky, demand: &Demand) -> Self {
+        Self {
+            sky,
+            limit: demand.host_limit,
+            held: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            routes_expire: SkyTime::ZERO,
+            carried: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+            links: BTreeMap::new(),
+            fleet: Resources::default(),
+        }
+    }
+
+    /// A copy runs on one thread, so a host on which it needs more than a core cannot keep up.
+    pub fn has_room(&self, host: HostId, session: &SessionDemand) -> bool {
+        let copy = self.copy_on(host, session);
+        copy.cores < 1.0 && (self.held.get(&host).copied().unwrap_or_default().used + copy).fits(self.limit)
+    }
+
+    pub fn hold(&mut self, host: HostId, session: &SessionDemand) {
+        let copy = self.copy_on(host, session);
+        let holding = self.held.entry(host).or_default();
+        *holding = Holding { copies: holding.copies + 1, used: holding.used + copy };
+    }
+
+    pub fn release(&mut self, host: HostId, session: &SessionDemand) {
+        if let Some(Holding { copies: copies @ 2.., used }) = self.held.remove(&host) {
+            self.held.insert(host, Holding { copies: copies - 1, used: used - self.copy_on(host, session) });
+        }
+    }
+
+    fn copy_on(&self, host: HostId, session: &SessionDemand) -> Resources {
+        Resources { cores: session.copy.cores / self.sky.traits(host).speed, ..session.copy }
+    }
+
+    /// The rate that a base asks for and the rate that it gets, if it would like `wanted_mbit`. Each
+    /// link is shared in proportion to what was asked of it in the step before.
+    pub fn base_rate(&mut self, from: HostId, to: HostId, wanted_mbit: f64, now: SkyTime) -> (f64, f64) {
+        let links = self.route(from, to, now).to_vec();
+        let narrowest = links.iter().map(|link| link.bits_per_second).min().unwrap_or(0) as f64 / 1e6;
+        let asked = wanted_mbit.min(narrowest);
+        let shares = links.iter().filter_map(|link| self.carried.get(&(link.from, link.to))).map(|link| {
+            (link.capacity_mbit - link.live_mbit).max(0.0) / (link.total_mbit - link.live_mbit).max(1e-9)
+        });
+        (asked, asked * shares.fold(1.0, f64::min))
+    }
+
+    fn route(&mut self, from: HostId, to: HostId, now: SkyTime) -> &[Link] {
+        if now >= self.routes_expire {
+            self.routes.clear();
+            self.routes_expire = now + self.sky.timing.real(ROUTE_LIFETIME_S);
+        }
+        let links = self.routes.entry((from, to)).or_default();
+        if links.is_empty() {
+            *links = self.sky.route(from, to, now).unwrap_or_default().links;
+        }
+        links
+    }
+
+    pub fn note_hosts(&mut self, now: SkyTime, sources: impl Iterator<Item = HostId>) {
+        let mut led: BTreeMap<HostId, usize> = BTreeMap::new();
+        sources.for_each(|host| *led.entry(host).or_default() += 1);
+        let mut fleet = Resources::default();
+        for (&host, holding) in &self.held {
+            let peak = self.hosts.entry(host).or_insert_with(|| HostPeak { host, ..HostPeak::default() });
+            if holding.copies > peak.copies {
+                (peak.copies, peak.at) = (holding.copies, now);
+            }
+            peak.sources = peak.sources.max(led.get(&host).copied().unwrap_or(0));
+            peak.needs = peak.needs.max(holding.used);
+            fleet = fleet + holding.used;
+        }
+        self.fleet = self.fleet.max(fleet);
+    }
+
+    pub fn note_links(&mut self, now: SkyTime, flows: impl Iterator<Item = Flow>) {
+        let mut carried: BTreeMap<(HostId, HostId), LinkPeak> = BTreeMap::new();
+        for flow in flows {
+            for &Link { from, to, bits_per_second, .. } in self.route(flow.from, flow.to, now) {
+                let capacity_mbit = bits_per_second as f64 / 1e6;
+                let idle = LinkPeak { from, to, capacity_mbit, at: now, ..LinkPeak::default() };
+                let link = carried.entry((from, to)).or_insert(idle);
+                link.live_mbit += flow.live_mbit;
+                link.total_mbit += flow.live_mbit + flow.base_mbit;
+            }
+        }
+        for (&ends, link) in &carried {
+            let peak = self.links.entry(ends).or_insert_with(|| link.clone());
+            peak.live_mbit = peak.live_mbit.max(link.live_mbit);
+            if link.total_mbit > peak.total_mbit {
+                (peak.total_mbit, peak.at) = (link.total_mbit, now);
+            }
+        }
+        self.carried = carried;
+    }
+
+    /// Hosts and links, busiest first, and the peak of the whole fleet.
+    pub fn peaks(self) -> (Vec<HostPeak>, Vec<LinkPeak>, Resources) {
+        let mut hosts: Vec<_> = self.hosts.into_values().collect();
+        hosts.sort_by_key(|host| std::cmp::Reverse(host.copies));
+        let mut links: Vec<_> = self.links.into_values().collect();
+        links.sort_by(|a, b| (b.total_mbit / b.capacity_mbit).total_cmp(&(a.total_mbit / a.capacity_mbit)));
+        (hosts, links, self.fleet)
+    }
+}

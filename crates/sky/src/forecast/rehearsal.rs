@@ -1,0 +1,269 @@
+//! Sessions that do exactly as they are advised, stepped through time together.
+
+use std::time::Duration;
+
+use super::load::{Flow, Load};
+use super::{Demand, Forecast, Hop, SessionDemand, SiteOutlook, Stay};
+use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
+use crate::sky::Sky;
+
+/// In orbit time. Fences fall between steps, at their advised instants.
+const STEP_S: f64 = 2.0;
+/// How long a session stays away from a host that declined it, in orbit time.
+const SHUN_S: f64 = 30.0;
+/// As promised, in real time.
+const HOT_BEFORE_SET: Duration = Duration::from_secs(4);
+
+pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
+    let step = sky.timing.real(STEP_S);
+    let mut stage =
+        Stage { sky, step, now: Duration::ZERO, load: Load::new(sky, demand), forecast: Forecast::default() };
+    let mut sites: Vec<_> = sky.sites().map(|site| SiteOutlook { site, ..SiteOutlook::default() }).collect();
+    let known =
+        demand.sessions.iter().enumerate().filter(|(_, session)| sky.site_name(session.site).is_some());
+    let mut sessions: Vec<_> = known.map(|(index, demand)| Session::new(index, demand)).collect();
+
+    while stage.now < demand.duration {
+        for session in &mut sessions {
+            let outlook = &mut sites[session.demand.site.0 as usize];
+            outlook.session_s += step.as_secs_f64();
+            session.step(&mut stage, outlook);
+        }
+        stage
+            .load
+            .note_hosts(stage.now, sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)));
+        stage.load.note_links(stage.now, sessions.iter().flat_map(Session::flows));
+        stage.now += step;
+    }
+
+    for session in &sessions {
+        sites[session.demand.site.0 as usize].sessions += 1;
+        stage
+            .forecast
+            .stays
+            .extend(session.crew.as_ref().map(|crew| session.stay(crew, demand.duration, None)));
+    }
+    sites.retain(|outlook| outlook.sessions > 0);
+    sites.iter_mut().for_each(|outlook| outlook.gaps = gaps(sky, outlook.site, demand.duration));
+    stage.forecast.stays.sort_by_key(|stay| (stay.session, stay.from));
+    let (hosts, links, fleet_peak) = stage.load.peaks();
+    Forecast {
+        duration: demand.duration,
+        speedup: sky.speedup(),
+        sites,
+        hosts,
+        links,
+        fleet_peak,
+        ..stage.forecast
+    }
+}
+
+fn gaps(sky: &Sky, site: SiteId, duration: Duration) -> Vec<(SkyTime, SkyTime)> {
+    let mut windows = sky.windows(site, Duration::ZERO, duration);
+    windows.sort_by_key(|window| window.rise);
+    let (mut gaps, mut covered) = (Vec::new(), Duration::ZERO);
+    for (rise, set) in windows.iter().map(|window| (window.rise, window.set)).chain([(duration, duration)]) {
+        if rise > covered {
+            gaps.push((covered, rise));
+        }
+        covered = covered.max(set);
+    }
+    gaps
+}
+
+/// What all sessions share.
+struct Stage<'a> {
+    sky: &'a Sky,
+    step: Duration,
+    now: SkyTime,
+    load: Load<'a>,
+    forecast: Forecast,
+}
+
+struct Session<'a> {
+    index: usize,
+    demand: &'a SessionDemand,
+    /// There is none until hosts have been found to create it on.
+    crew: Option<Crew>,
+    shunned: Vec<(HostId, SkyTime)>,
+}
+
+struct Crew {
+    source: HostId,
+    since: SkyTime,
+    voters: Vec<HostId>,
+    learners: Vec<Learner>,
+    successor: Option<HostId>,
+}
+
+struct Learner {
+    host: HostId,
+    missing_mbit: f64,
+    rate_mbit: f64,
+}
+
+impl<'a> Session<'a> {
+    fn new(index: usize, demand: &'a SessionDemand) -> Self {
+        Self { index, demand, crew: None, shunned: Vec::new() }
+    }
+
+    fn step(&mut self, stage: &mut Stage, outlook: &mut SiteOutlook) {
+        self.shunned.retain(|&(_, until)| until > stage.now);
+        let Some(mut crew) = self.crew.take().or_else(|| self.create(stage)) else { return };
+        let advice = loop {
+            let advice = stage.sky.advise(&self.situation(&crew, stage.now), stage.now);
+            let mut joining =
+                advice.crew.iter().filter(|&&host| !crew.members().any(|member| member == host));
+            match joining.find(|&&host| !stage.load.has_room(host, self.demand)) {
+                Some(&full) => self.shun(full, stage),
+                None => break advice,
+            }
+        };
+        crew.successor = advice.next.map(|next| next.to);
+        self.seed(&mut crew, &advice, stage);
+        crew.account(&advice, stage, outlook);
+        self.fence(&mut crew, &advice, stage);
+        self.crew = Some(crew);
+    }
+
+    fn create(&mut self, stage: &mut Stage) -> Option<Crew> {
+        loop {
+            let hosts = stage.sky.first_crew(self.demand.site, self.demand.salt, &self.avoid(), stage.now)?;
+            if let Some(&full) = hosts.iter().find(|&&host| !stage.load.has_room(host, self.demand)) {
+                self.shun(full, stage);
+                continue;
+            }
+            hosts.iter().for_each(|&host| stage.load.hold(host, self.demand));
+            let [source, voters @ ..] = hosts;
+            return Some(Crew {
+                source,
+                since: stage.now,
+                voters: voters.into(),
+                learners: Vec::new(),
+                successor: None,
+            });
+        }
+    }
+
+    /// Brings the crew towards the advised one. A voter leaves only when a learner can take its seat.
+    fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
+        for dropped in crew.learners.extract_if(.., |learner| !advice.crew.contains(&learner.host)) {
+            stage.load.release(dropped.host, self.demand);
+        }
+        let step_s = stage.step.as_secs_f64();
+        for &(host, within) in &advice.seed_within {
+            if !crew.members().any(|member| member == host) {
+                crew.learners.push(Learner {
+                    host,
+                    missing_mbit: self.demand.base_mib * 8.388_608,
+                    rate_mbit: 0.0,
+                });
+                stage.load.hold(host, self.demand);
+                stage.forecast.bases += 1;
+            }
+            if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
+                let paced = learner.missing_mbit / within.as_secs_f64().max(step_s);
+                let (asked, granted) = stage.load.base_rate(crew.source, host, paced, stage.now);
+                learner.rate_mbit = asked;
+                learner.missing_mbit -= granted * step_s;
+            }
+        }
+        for seeded in crew.learners.extract_if(.., |learner| learner.missing_mbit < 1e-6) {
+            let source_sets = advice.in_range.iter().find(|&&(host, _)| host == crew.source);
+            if crew.successor == Some(seeded.host)
+                && source_sets.is_none_or(|&(_, left)| left < HOT_BEFORE_SET)
+            {
+                stage.forecast.late_successors += 1;
+            }
+            // Of two voters that are on their way out, one that is still in range goes last.
+            let leaving = crew.voters.iter_mut().filter(|voter| !advice.crew.contains(voter));
+            let seat = leaving.min_by_key(|voter| advice.in_range.iter().any(|(host, _)| host == *voter));
+            let retired = seat.map_or(seeded.host, |seat| std::mem::replace(seat, seeded.host));
+            stage.load.release(retired, self.demand);
+        }
+    }
+
+    fn fence(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
+        let Some(next) = advice.next.filter(|next| next.after < stage.step) else { return };
+        let Some(seat) = crew.voters.iter().position(|&voter| voter == next.to) else { return };
+        let at = stage.now + next.after;
+        let Some(route) = stage.sky.route(crew.source, next.to, at) else { return };
+        let third = crew.voters[1 - seat];
+        // From a source, to its nearest voter and back, and down to the site.
+        let answer = |source| {
+            let voter =
+                stage.sky.route(source, third, at).map_or(route.delay, |far| far.delay.min(route.delay));
+            Some(2 * voter + stage.sky.ground_delay(source, self.demand.site, at)?)
+        };
+        // The worst-served input reaches the old source just after the fence, and is forwarded.
+        let pause = answer(crew.source)
+            .zip(answer(next.to))
+            .map(|(old, new)| (route.delay + new).saturating_sub(old));
+        let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause };
+        stage.forecast.stays.push(self.stay(crew, at, Some(hop)));
+        std::mem::swap(&mut crew.voters[seat], &mut crew.source);
+        (crew.since, crew.successor) = (at, None);
+    }
+
+    fn situation(&self, crew: &Crew, now: SkyTime) -> Situation {
+        Situation {
+            site: self.demand.site,
+            salt: self.demand.salt,
+            source: crew.source,
+            tenure: now.saturating_sub(crew.since),
+            members: crew.members().collect(),
+            successor: crew.successor,
+            avoid: self.avoid(),
+            pinned: None,
+        }
+    }
+
+    fn avoid(&self) -> Vec<HostId> {
+        self.shunned.iter().map(|&(host, _)| host).collect()
+    }
+
+    fn shun(&mut self, host: HostId, stage: &mut Stage) {
+        self.shunned.push((host, stage.now + stage.sky.timing.real(SHUN_S)));
+        stage.forecast.declined += 1;
+    }
+
+    fn stay(&self, crew: &Crew, until: SkyTime, hop: Option<Hop>) -> Stay {
+        let (session, site) = (self.index, self.demand.site);
+        Stay { session, site, host: crew.source, from: crew.since, until: until.max(crew.since), hop }
+    }
+
+    /// Bases are taken to come from the source, which is as near to a successor as any donor.
+    fn flows(&self) -> impl Iterator<Item = Flow> {
+        self.crew.iter().flat_map(|crew| {
+            let voters = crew.voters.iter().map(|&host| (host, 0.0));
+            let learners = crew.learners.iter().map(|learner| (learner.host, learner.rate_mbit));
+            let live_mbit = self.demand.log_mbit;
+            voters.chain(learners).map(move |(to, base_mbit)| Flow {
+                from: crew.source,
+                to,
+                live_mbit,
+                base_mbit,
+            })
+        })
+    }
+}
+
+impl Crew {
+    fn members(&self) -> impl Iterator<Item = HostId> {
+        self.voters.iter().copied().chain(self.learners.iter().map(|learner| learner.host))
+    }
+
+    fn account(&self, advice: &Advice, stage: &Stage, outlook: &mut SiteOutlook) {
+        let in_range = |host: &HostId| advice.in_range.iter().any(|(seen, _)| seen == host);
+        let step_if = |condition: bool| if condition { stage.step.as_secs_f64() } else { 0.0 };
+        outlook.covered_s += step_if(!advice.in_range.is_empty());
+        outlook.served_s += step_if(in_range(&self.source));
+        outlook.standby_s += step_if(in_range(&self.source) && self.voters.iter().any(in_range));
+        outlook.standby_offered_s += step_if(advice.in_range.len() >= 2);
+
+        let planes = || self.voters.iter().chain([&self.source]).map(|&host| stage.sky.plane(host));
+        let together =
+            planes().map(|plane| planes().filter(|&other| other == plane).count()).max().unwrap_or(1);
+        outlook.plane_s[together - 1] += stage.step.as_secs_f64();
+    }
+}
