@@ -7,6 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_net::Lane;
 use statite_protocol::wire::{Request, Response};
+use statite_protocol::{Entry, Index, Position, SessionId};
+
+use super::{Cursor, Page, Topic};
 
 pub const LANE: Lane = Lane(0);
 
@@ -17,6 +20,14 @@ pub enum Call {
     HasBundle([u8; 32]),
     /// Answered with `Done` once the host has checked the bundle and has it on disk.
     PutBundle(Bytes),
+    /// The records that follow a cursor, of one session or of all. Answered with `Feed`.
+    Feed { topic: Topic, session: Option<SessionId>, after: Option<Cursor> },
+    /// Answered with `Bytes`.
+    GetBundle([u8; 32]),
+    /// Part of a base's file. Answered with `Bytes`, which are empty at its end.
+    ReadBase { session: SessionId, base: Position, offset: u64 },
+    /// Answered with `Entries`: at least one, or a refusal.
+    ReadLog { session: SessionId, from: Index },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,4 +36,7 @@ pub enum Reply {
     HasBundle(bool),
     Done,
     Refused(String),
+    Feed(Page),
+    Bytes(Bytes),
+    Entries(Vec<Entry>),
 }

@@ -27,9 +27,18 @@ impl Operator {
     /// Makes the same call to each host. The answers are in the order of `hosts`, and a refusal is an error.
     pub fn call_each(&mut self, hosts: &[HostId], call: &Call) -> Vec<Answer> {
         let call = wire::encode(call);
-        let mut answers: Vec<Answer> =
-            hosts.iter().map(|&host| Err(OperatorError::Unreachable(host))).collect();
-        let mut waiting = hosts.iter().copied().enumerate().peekable();
+        self.exchange(&hosts.iter().map(|&host| (host, call.clone())).collect::<Vec<_>>())
+    }
+
+    /// Like [`call_each`](Self::call_each), with each host's own call.
+    pub fn call_all(&mut self, calls: impl IntoIterator<Item = (HostId, Call)>) -> Vec<Answer> {
+        self.exchange(&calls.into_iter().map(|(host, call)| (host, wire::encode(&call))).collect::<Vec<_>>())
+    }
+
+    fn exchange(&mut self, calls: &[(HostId, Bytes)]) -> Vec<Answer> {
+        let hosts = calls.iter().map(|(host, _)| *host);
+        let mut answers: Vec<Answer> = hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
+        let mut waiting = hosts.enumerate().peekable();
         let mut outstanding = BTreeMap::<HostId, Outstanding>::new();
         let mut events = Vec::new();
 
@@ -45,7 +54,7 @@ impl Operator {
             {
                 let may_repeat = self.endpoint.is_connected(host);
                 let deadline = Instant::now() + self.timeout;
-                match self.endpoint.send(host, LANE, call.clone()) {
+                match self.endpoint.send(host, LANE, calls[at].1.clone()) {
                     Ok(()) => drop(outstanding.insert(host, Outstanding { at, deadline, may_repeat })),
                     Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),
                 }
@@ -57,7 +66,7 @@ impl Operator {
             for (host, answer) in events.drain(..).filter_map(answer_in) {
                 let Some(mut pending) = outstanding.remove(&host) else { continue };
                 let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
-                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &call) {
+                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1) {
                     outstanding.insert(host, pending);
                 } else {
                     answers[pending.at] = answer;

@@ -3,6 +3,7 @@
 mod calls;
 mod create;
 mod exchange;
+mod feed;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use statite_protocol::{HostId, SessionId};
 
 pub use self::calls::*;
 pub use self::create::NewSession;
+pub use self::feed::*;
 use crate::Cluster;
 
 #[derive(Debug, thiserror::Error)]

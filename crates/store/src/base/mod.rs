@@ -70,6 +70,14 @@ impl Bases {
         Ok(reader)
     }
 
+    /// Up to `len` bytes of a base's file, unverified, for a [`BaseReader`] somewhere else.
+    pub fn read_part(&self, session: SessionId, position: Position, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut part = vec![0; len];
+        let read = self.disk.open(&self.path(session, position))?.read_at(offset, &mut part)?;
+        part.truncate(read);
+        Ok(part)
+    }
+
     /// Deletes one base, if it is there. A load of it that is under way will fail.
     pub fn remove(&self, session: SessionId, position: Position) -> io::Result<()> {
         match self.shredder.shred(&self.path(session, position)) {
