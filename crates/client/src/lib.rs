@@ -1,9 +1,38 @@
 //! Sockets and threads around the protocol's client, the operator's client, and the cluster file
 //! from which both start.
+//!
+//! Most programs want a [`Session`], which runs on a thread of its own:
+//!
+//! ```no_run
+//! use statite_client::{ClientEvent, Cluster, Options, Session};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let cluster = Cluster::load("cluster.toml".as_ref())?;
+//! let token = std::env::var("STATITE_TOKEN")?.parse()?;
+//! let session = Session::open(&cluster, token, Options::default())?;
+//! let number = session.send("torque 412")?;
+//! session.wait_until_saved(number)?;
+//! while let Some(event) = session.next_event() {
+//!     if let ClientEvent::Output { number, payload } = event {
+//!         println!("output {number}: {payload:?}");
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A [`Driver`] is the same client without the thread, for a caller that has a loop already.
 
 mod cluster;
+mod driver;
+mod ground;
 pub mod operator;
+mod session;
 
 pub use cluster::{Cluster, ClusterFile, FileError, read_secret, write_secret};
+pub use driver::{Driver, wait_any};
+pub use ground::{OpenError, Options};
 pub use operator::Operator;
+pub use session::{Refused, Session};
 pub use statite_net::{ClusterKey, Credential, Grant};
+pub use statite_protocol::{ClientEvent, ClientSettings, OfferError, Seq, Start};

@@ -249,6 +249,15 @@ impl Client {
         deadline
     }
 
+    pub fn acknowledged(&self) -> Seq {
+        self.acknowledged
+    }
+
+    /// The refusal that is in force, if any.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref()
+    }
+
     fn offered(&self) -> Seq {
         self.acknowledged + self.unacknowledged.len() as u64
     }
@@ -286,6 +295,8 @@ impl Client {
             }
             self.acknowledged = self.acknowledged + saved;
             self.waiting = !self.unacknowledged.is_empty();
+            // A caller that only sends must not make the queue grow.
+            self.events.pop_back_if(|event| matches!(event, ClientEvent::Acknowledged(_)));
             self.events.push_back(ClientEvent::Acknowledged(self.acknowledged));
         }
         if std::mem::replace(&mut self.congested, emit.congested) != emit.congested {

@@ -1,6 +1,6 @@
 //! Sleeping until there is something to do.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Instant;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -15,6 +15,20 @@ impl Endpoint {
         wait_any(&mut [self], until);
     }
 
+    /// As `wait`, but also ends when `readable` can be read or `writable` written.
+    pub fn wait_beside(
+        &mut self,
+        readable: Option<BorrowedFd<'_>>,
+        writable: Option<BorrowedFd<'_>>,
+        until: Option<Instant>,
+    ) {
+        let others = [
+            readable.map(|fd| PollFd::new(fd, PollFlags::POLLIN)),
+            writable.map(|fd| PollFd::new(fd, PollFlags::POLLOUT)),
+        ];
+        sleep(&mut [self], others, until);
+    }
+
     /// When `receive` and `flush` must next be called even if no packet comes.
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
@@ -24,6 +38,10 @@ impl Endpoint {
 
 /// [`Endpoint::wait`] for a thread that drives several endpoints.
 pub fn wait_any(endpoints: &mut [&mut Endpoint], until: Option<Instant>) {
+    sleep(endpoints, [None, None], until);
+}
+
+fn sleep(endpoints: &mut [&mut Endpoint], others: [Option<PollFd<'_>>; 2], until: Option<Instant>) {
     let until = endpoints.iter().filter_map(|endpoint| endpoint.next_deadline()).chain(until).min();
     let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
     // With one socket, `receive` finds out as cheaply as a poll would whether anything is there.
@@ -34,6 +52,7 @@ pub fn wait_any(endpoints: &mut [&mut Endpoint], until: Option<Instant>) {
     let mut fds: Vec<_> = (endpoints.iter())
         .flat_map(|endpoint| [endpoint.socket.as_fd(), endpoint.waker.bell()])
         .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
+        .chain(others.into_iter().flatten())
         .collect();
     // The one error to expect is a signal, and returning early is allowed.
     let polled = ppoll(&mut fds, timeout.map(TimeSpec::from_duration), None).is_ok();

@@ -1,0 +1,102 @@
+//! A client that its caller's loop drives: wait, receive, take events and offer inputs, flush.
+
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+use std::time::Instant;
+
+use bytes::Bytes;
+use statite_net::{BindError, Credential, PathStats, Waker};
+use statite_protocol::wire::HostMessage;
+use statite_protocol::{Client, ClientEvent, HostId, OfferError, Seq};
+
+use crate::Cluster;
+use crate::ground::{Ground, OpenError, Options};
+
+/// One client of one session, with a socket of its own. No method but the waits blocks.
+pub struct Driver {
+    ground: Ground,
+    client: Client,
+}
+
+impl Driver {
+    /// Opening never creates a session. One that does not exist shows as a refusal.
+    pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
+        Ground::open(cluster, token, options).map(|(ground, client)| Self { ground, client })
+    }
+
+    /// Sleeps until there is something to receive or flush, or `until`. It may return early.
+    pub fn wait(&mut self, until: Option<Instant>) {
+        wait_any(&mut [self], until);
+    }
+
+    /// As `wait`, but also ends when `readable` can be read or `writable` written.
+    pub fn wait_beside(
+        &mut self,
+        readable: Option<BorrowedFd<'_>>,
+        writable: Option<BorrowedFd<'_>>,
+        until: Option<Instant>,
+    ) {
+        let until = until.into_iter().chain([self.ground.deadline(&self.client)]).min();
+        self.ground.endpoint.wait_beside(readable, writable, until);
+    }
+
+    pub fn receive(&mut self) {
+        self.receive_tapped(|_, _, _| ());
+    }
+
+    /// Shows `tap` each message as it arrives, before duplicates and stale terms are filtered out.
+    pub fn receive_tapped(&mut self, tap: impl FnMut(Instant, HostId, &HostMessage)) {
+        self.ground.receive(&mut self.client, tap);
+    }
+
+    pub fn next_event(&mut self) -> Option<ClientEvent> {
+        self.client.next_event()
+    }
+
+    /// Numbers an input and keeps it until it is acknowledged.
+    pub fn offer(&mut self, payload: Bytes) -> Result<Seq, OfferError> {
+        self.client.offer(payload)
+    }
+
+    /// Lets the session forget outputs up to `through`. Needed only without `confirm_on_delivery`.
+    pub fn confirm(&mut self, through: Seq) {
+        self.client.confirm(through);
+    }
+
+    /// Runs the timers and sends what is due.
+    pub fn flush(&mut self) {
+        self.ground.flush(&mut self.client);
+    }
+
+    /// When `receive` and `flush` must next be called even if nothing arrives.
+    pub fn deadline(&self) -> Instant {
+        let own = self.ground.deadline(&self.client);
+        self.ground.endpoint.next_deadline().map_or(own, |transport| transport.min(own))
+    }
+
+    /// Carries on from another local address.
+    pub fn rebind(&mut self, address: SocketAddr) -> Result<(), BindError> {
+        self.ground.endpoint.rebind(address)
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.ground.endpoint.waker()
+    }
+
+    pub fn path(&self, host: HostId) -> Option<PathStats> {
+        self.ground.endpoint.path(host)
+    }
+
+    /// Why hosts turn the token down, if they do. The events then say only that none is reachable.
+    pub fn rejection(&self) -> Option<&str> {
+        self.ground.rejection.as_deref()
+    }
+}
+
+/// [`Driver::wait`] for a thread that drives several. Afterwards `receive` costs a system call only
+/// for those that have something.
+pub fn wait_any(drivers: &mut [&mut Driver], until: Option<Instant>) {
+    let until = drivers.iter().map(|driver| driver.ground.deadline(&driver.client)).chain(until).min();
+    let mut endpoints: Vec<_> = drivers.iter_mut().map(|driver| &mut driver.ground.endpoint).collect();
+    statite_net::wait_any(&mut endpoints, until);
+}

@@ -1,0 +1,136 @@
+//! What joins the protocol's client to the world: a socket, a clock and the ephemeris.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_net::{BindError, Credential, Endpoint, Event, Identity, Peer, SendError};
+use statite_protocol::wire::{self, ClientMessage, HostMessage};
+use statite_protocol::{Client, ClientSettings, HostId, SiteId, Start, Time};
+
+use crate::Cluster;
+
+/// How far ahead the sky is searched for the next rise or set.
+const LOOK_AHEAD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub start: Start,
+    pub settings: ClientSettings,
+    /// The local address, if not the cluster file's.
+    pub bind: Option<SocketAddr>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("opening a session takes a client's token, and this is the credential of {0}")]
+    NotAToken(Identity),
+    #[error("the token is for site {}, which this cluster does not have; check the cluster file", .0.0)]
+    NoSuchSite(SiteId),
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("cannot start the session's thread: {0}")]
+    Thread(std::io::Error),
+}
+
+pub(crate) struct Ground {
+    pub endpoint: Endpoint,
+    /// Why a host last turned the token down, unless one has spoken since.
+    pub rejection: Option<String>,
+    cluster: Cluster,
+    site: SiteId,
+    origin: Instant,
+    sky_changes_at: Instant,
+    in_range: Vec<HostId>,
+    /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
+    greetings: Vec<(HostId, Bytes)>,
+    events: Vec<Event>,
+    outgoing: Vec<(HostId, ClientMessage)>,
+}
+
+impl Ground {
+    pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
+        let site = token.grant().ok_or(OpenError::NotAToken(token.identity()))?.site;
+        cluster.sky.site_name(site).ok_or(OpenError::NoSuchSite(site))?;
+        let origin = Instant::now();
+        let ground = Self {
+            endpoint: Endpoint::bind(cluster.caller(options.bind, token))?,
+            rejection: None,
+            cluster: cluster.clone(),
+            site,
+            origin,
+            sky_changes_at: origin,
+            in_range: Vec::new(),
+            greetings: Vec::new(),
+            events: Vec::new(),
+            outgoing: Vec::new(),
+        };
+        Ok((ground, Client::new(options.start, options.settings, Time::ZERO)))
+    }
+
+    pub fn receive(&mut self, client: &mut Client, mut tap: impl FnMut(Instant, HostId, &HostMessage)) {
+        self.endpoint.receive(&mut self.events);
+        if self.events.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        for event in self.events.drain(..) {
+            match event {
+                Event::Datagram { from: Peer::Host(host), bytes } => match wire::decode(&bytes) {
+                    Ok(message) => {
+                        self.rejection = None;
+                        tap(now, host, &message);
+                        client.handle(Time::at(now - self.origin), host, message);
+                    }
+                    Err(error) => tracing::warn!(host = host.0, %error, "ignored a host's message"),
+                },
+                Event::Connected(Peer::Host(host)) => {
+                    for (_, hello) in self.greetings.extract_if(.., |(to, _)| *to == host) {
+                        let _ = self.endpoint.send_datagram(host, &hello);
+                    }
+                }
+                Event::Rejected { host, reason } => {
+                    let problem = format!("host {} and this token belong to different clusters", host.0);
+                    self.rejection = Some(format!("{problem} ({reason})"));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn flush(&mut self, client: &mut Client) {
+        let now = Instant::now();
+        if now >= self.sky_changes_at {
+            self.look_up(now);
+            client.set_hosts_in_range(&self.in_range);
+        }
+        client.poll(Time::at(now - self.origin), &mut self.outgoing);
+        for (host, message) in self.outgoing.drain(..) {
+            let bytes = wire::encode(&message);
+            // Any other failure is a loss, which the protocol repairs.
+            if let (Err(SendError::NotConnected), ClientMessage::Hello(_)) =
+                (self.endpoint.send_datagram(host, &bytes), message)
+            {
+                self.greetings.retain(|(to, _)| *to != host);
+                self.greetings.push((host, bytes));
+            }
+        }
+        self.endpoint.flush();
+    }
+
+    /// When `flush` is next due on account of the client or the sky. The endpoint minds its own timers.
+    pub fn deadline(&self, client: &Client) -> Instant {
+        let sky = self.sky_changes_at - self.origin;
+        self.origin + client.deadline().since(Time::ZERO).min(sky)
+    }
+
+    fn look_up(&mut self, now: Instant) {
+        let time = self.cluster.sky_time(now);
+        let windows = self.cluster.sky.windows(self.site, time, time + LOOK_AHEAD);
+        let changes = windows.iter().flat_map(|window| [window.rise, window.set]).filter(|at| *at > time);
+        self.sky_changes_at = now + changes.map(|at| at - time).fold(LOOK_AHEAD, Duration::min);
+        let open = windows.iter().filter(|window| (window.rise..window.set).contains(&time));
+        self.in_range = open.map(|window| window.host).collect();
+        self.greetings.retain(|(host, _)| self.in_range.contains(host));
+    }
+}

@@ -1,0 +1,155 @@
+//! A client on a thread of its own, behind a blocking handle.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use statite_net::{Credential, Waker};
+use statite_protocol::wire::Refusal;
+use statite_protocol::{Client, ClientEvent, OfferError, Seq};
+
+use crate::Cluster;
+use crate::ground::{Ground, OpenError, Options};
+
+/// One client of one session. It follows the session from host to host by itself.
+///
+/// Every method takes `&self`, so one thread can send while another takes events. Keep taking them:
+/// a session pushes back on a client that leaves its outputs lying.
+pub struct Session {
+    shared: Arc<Shared>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// A refusal as an error.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("refused because {}; inputs are saved through number {}", .0.reason, .0.saved_through)]
+pub struct Refused(pub Refusal);
+
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    client: Client,
+    rejection: Option<String>,
+    closing: bool,
+}
+
+impl Session {
+    /// Returns at once, and inputs can be sent at once. Opening never creates a session: one that does
+    /// not exist, like one that cannot be reached, shows as [`ClientEvent::Refused`] within two seconds.
+    pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
+        let (ground, client) = Ground::open(cluster, token, options)?;
+        let state = Mutex::new(State { client, rejection: None, closing: false });
+        let (shared, waker) = (Arc::new(Shared { state, changed: Condvar::new() }), ground.endpoint.waker());
+        let theirs = shared.clone();
+        let thread = thread::Builder::new().name("statite-client".into()).spawn(move || run(ground, &theirs));
+        Ok(Self { shared, waker, thread: Some(thread.map_err(OpenError::Thread)?) })
+    }
+
+    /// Numbers an input and keeps it until it is acknowledged. Blocks while too many are kept.
+    pub fn send(&self, payload: impl Into<Bytes>) -> Result<Seq, OfferError> {
+        let (payload, mut state) = (payload.into(), self.shared.state.lock());
+        loop {
+            match state.client.offer(payload.clone()) {
+                Err(OfferError::Full) => self.shared.changed.wait(&mut state),
+                offered => {
+                    drop(state);
+                    self.waker.wake();
+                    return offered;
+                }
+            }
+        }
+    }
+
+    /// As `send`, but fails with [`OfferError::Full`] instead of blocking.
+    pub fn try_send(&self, payload: impl Into<Bytes>) -> Result<Seq, OfferError> {
+        let offered = self.shared.state.lock().client.offer(payload.into());
+        self.waker.wake();
+        offered
+    }
+
+    /// Blocks until inputs up to `number` can no longer be lost, or the session is refused.
+    /// After a refusal that can reopen they are still kept, and this can be called again.
+    pub fn wait_until_saved(&self, number: Seq) -> Result<(), Refused> {
+        let mut state = self.shared.state.lock();
+        while state.client.acknowledged() < number {
+            if let Some(refusal) = state.client.refusal() {
+                return Err(Refused(refusal.clone()));
+            }
+            self.shared.changed.wait(&mut state);
+        }
+        Ok(())
+    }
+
+    /// Blocks for the next event. There is none after a refusal that cannot reopen.
+    pub fn next_event(&self) -> Option<ClientEvent> {
+        self.next_event_by(None)
+    }
+
+    /// As `next_event`, but also gives `None` once `timeout` has passed.
+    pub fn next_event_within(&self, timeout: Duration) -> Option<ClientEvent> {
+        self.next_event_by(Instant::now().checked_add(timeout))
+    }
+
+    fn next_event_by(&self, deadline: Option<Instant>) -> Option<ClientEvent> {
+        let mut state = self.shared.state.lock();
+        loop {
+            let event = state.client.next_event();
+            if event.is_some() || state.client.refusal().is_some_and(|refusal| !refusal.can_reopen()) {
+                return event;
+            }
+            match deadline {
+                Some(deadline) if Instant::now() >= deadline => return None,
+                Some(deadline) => drop(self.shared.changed.wait_until(&mut state, deadline)),
+                None => self.shared.changed.wait(&mut state),
+            }
+        }
+    }
+
+    /// Lets the session forget outputs up to `through`. Needed only without `confirm_on_delivery`.
+    pub fn confirm(&self, through: Seq) {
+        self.shared.state.lock().client.confirm(through);
+    }
+
+    /// The refusal that is in force, if any.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.shared.state.lock().client.refusal().cloned()
+    }
+
+    /// Why hosts turn the token down, if they do. The refusal then says only that none is reachable.
+    pub fn rejection(&self) -> Option<String> {
+        self.shared.state.lock().rejection.clone()
+    }
+}
+
+/// Inputs that are not yet acknowledged may or may not have been saved.
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.shared.state.lock().closing = true;
+        self.waker.wake();
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
+    }
+}
+
+fn run(mut ground: Ground, shared: &Shared) {
+    loop {
+        let mut state = shared.state.lock();
+        ground.receive(&mut state.client, |_, _, _| ());
+        ground.flush(&mut state.client);
+        state.rejection.clone_from(&ground.rejection);
+        if state.closing {
+            return;
+        }
+        let deadline = ground.deadline(&state.client);
+        drop(state);
+        shared.changed.notify_all();
+        ground.endpoint.wait(Some(deadline));
+    }
+}
