@@ -1,0 +1,79 @@
+//! Version 1 of the interface between app and host, as `docs/app-interface.md` describes it.
+
+use wasmparser::ValType::{self, I32, I64};
+
+use crate::Capability::{self, *};
+
+/// The module from which apps import host calls. An incompatible interface gets a new name.
+pub(crate) const MODULE: &str = "statite_v1";
+pub(crate) const WASI_MODULE: &str = "wasi_snapshot_preview1";
+
+pub(crate) struct Function {
+    pub name: &'static str,
+    pub params: &'static [ValType],
+    pub results: &'static [ValType],
+    pub needs: Option<Capability>,
+}
+
+pub(crate) const fn function(
+    name: &'static str,
+    params: &'static [ValType],
+    results: &'static [ValType],
+    needs: Option<Capability>,
+) -> Function {
+    Function { name, params, results, needs }
+}
+
+pub(crate) const INITIALIZE: Function = function("_initialize", &[], &[], None);
+pub(crate) const START: Function = function("statite_start", &[I32], &[], None);
+pub(crate) const JOINED: Function = function("statite_joined", &[I32], &[], None);
+pub(crate) const INPUT: Function = function("statite_input", &[I32, I32], &[], None);
+pub(crate) const TIMER: Function = function("statite_timer", &[I64], &[], None);
+pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32], &[], None);
+pub(crate) const HANDLERS: [Function; 5] = [START, JOINED, INPUT, TIMER, ANSWER];
+
+pub(crate) const HOST_CALLS: &[Function] = &[
+    function("payload", &[I32, I32], &[I32], None),
+    function("abort", &[I32, I32], &[], None),
+    function("send", &[I32, I32, I32], &[I32], Some(Output)),
+    function("broadcast", &[I32, I32], &[I32], Some(Output)),
+    function("clock", &[], &[I64], Some(Clock)),
+    function("wall_clock", &[], &[I64], Some(WallClock)),
+    function("random", &[I32, I32], &[], Some(Random)),
+    function("probe", &[], &[I64], Some(Probe)),
+    function("timer_set", &[I64, I64], &[I32], Some(Timers)),
+    function("timer_cancel", &[I64], &[], Some(Timers)),
+    function("log", &[I32, I32, I32], &[], Some(Log)),
+    function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
+    function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
+];
+
+/// Why a host call declined. Each depends only on the app's state, so every copy is told the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(i32)]
+pub(crate) enum Declined {
+    TooLarge = -1,
+    TooMany = -2,
+    Invalid = -3,
+    NotFound = -4,
+}
+
+/// The bounds on what an app can ask of its host.
+pub mod limits {
+    /// Bytes in one output or one effect's body.
+    pub const MESSAGE_BYTES: usize = statite_protocol::MAX_PAYLOAD;
+    /// Outputs and effects in one turn.
+    pub const TURN_EMISSIONS: usize = 1024;
+    /// Their bytes, taken together.
+    pub const TURN_EMITTED_BYTES: usize = 1 << 20;
+    /// Bytes of clock readings, probes and randomness in one turn, which all go into its log entry.
+    pub const TURN_TAPE_BYTES: usize = 64 << 10;
+    /// Bytes of log lines in one turn. The rest are dropped.
+    pub const TURN_LOG_BYTES: usize = 64 << 10;
+    /// Bytes in an effect's path, or in that of an open asset.
+    pub const PATH_BYTES: usize = 1024;
+    pub const UNANSWERED_EFFECTS: u64 = 256;
+    pub const TIMERS: usize = 1024;
+    /// Assets open through WASI.
+    pub const OPEN_FILES: usize = 64;
+}

@@ -1,0 +1,50 @@
+//! What a host binds an app's capabilities to. Replay never touches any of it.
+
+use std::time::SystemTime;
+
+use rand::RngCore;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LogLevel {
+    Error,
+    Warn,
+    Info,
+    Debug,
+}
+
+pub trait Bindings: Send + 'static {
+    /// A value that differs from host to host.
+    fn probe(&mut self) -> u64;
+
+    /// One line from the app. A turn that is never committed may still have logged.
+    fn log(&mut self, level: LogLevel, line: &str);
+
+    fn wall_clock(&mut self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn random(&mut self, bytes: &mut [u8]) {
+        rand::rng().fill_bytes(bytes);
+    }
+}
+
+/// The system's own clock and randomness, a fixed probe, and logs that go to `tracing`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemBindings {
+    pub probe: u64,
+}
+
+impl Bindings for SystemBindings {
+    fn probe(&mut self) -> u64 {
+        self.probe
+    }
+
+    fn log(&mut self, level: LogLevel, line: &str) {
+        match level {
+            LogLevel::Error => tracing::error!(target: "app", "{line}"),
+            LogLevel::Warn => tracing::warn!(target: "app", "{line}"),
+            LogLevel::Info => tracing::info!(target: "app", "{line}"),
+            LogLevel::Debug => tracing::debug!(target: "app", "{line}"),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The calls of `statite_v1`. They only move bytes across; the membrane decides what happens.
+
+use statite_protocol::ClientId;
+use wasmtime::{Linker, Result};
+
+use super::{Caller, reading, write_part, writing};
+use crate::{
+    LogLevel,
+    abi::{Declined, MODULE},
+    failure::Failure,
+    membrane::Membrane,
+};
+
+const LONGEST_ABORT_MESSAGE: u32 = 512;
+
+pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
+    linker
+        .func_wrap(MODULE, "payload", payload)?
+        .func_wrap(MODULE, "abort", abort)?
+        .func_wrap(MODULE, "send", |caller: Caller, to, at, len| output(caller, Some(ClientId(to)), at, len))?
+        .func_wrap(MODULE, "broadcast", |caller: Caller, at, len| output(caller, None, at, len))?
+        .func_wrap(MODULE, "clock", |mut caller: Caller| Result::<u64>::Ok(caller.data_mut().clock()?))?
+        .func_wrap(MODULE, "wall_clock", |mut caller: Caller| {
+            Result::<u64>::Ok(caller.data_mut().wall_clock()?)
+        })?
+        .func_wrap(MODULE, "probe", |mut caller: Caller| Result::<u64>::Ok(caller.data_mut().probe()?))?
+        .func_wrap(MODULE, "random", random)?
+        .func_wrap(MODULE, "timer_set", timer_set)?
+        .func_wrap(MODULE, "timer_cancel", timer_cancel)?
+        .func_wrap(MODULE, "log", log)?
+        .func_wrap(MODULE, "asset_read", asset_read)?
+        .func_wrap(MODULE, "effect", effect)?;
+    Ok(())
+}
+
+fn status(result: Result<(), Declined>) -> i32 {
+    result.map_or_else(|declined| declined as i32, |()| 0)
+}
+
+fn payload(mut caller: Caller, at: u32, capacity: u32) -> Result<u32> {
+    let len = caller.data().turn.payload.len() as u32;
+    let (target, membrane) = writing(&mut caller, at, capacity.min(len))?;
+    target.copy_from_slice(&membrane.turn.payload[..target.len()]);
+    Ok(len)
+}
+
+fn abort(mut caller: Caller, at: u32, len: u32) -> Result<()> {
+    let (guest, _) = reading(&mut caller);
+    let message = String::from_utf8_lossy(guest.read(at, len.min(LONGEST_ABORT_MESSAGE))?);
+    Err(Failure::Aborted(message.replace(char::is_control, " ")).into())
+}
+
+fn output(mut caller: Caller, to: Option<ClientId>, at: u32, len: u32) -> Result<i32> {
+    let (guest, membrane) = reading(&mut caller);
+    Ok(status(membrane.output(to, guest.read(at, len)?)))
+}
+
+fn random(mut caller: Caller, at: u32, len: u32) -> Result<()> {
+    let (target, membrane) = writing(&mut caller, at, len)?;
+    Ok(membrane.random(target)?)
+}
+
+fn timer_set(mut caller: Caller, id: u64, deadline: u64) -> i32 {
+    status(caller.data_mut().state.timers.set(id, deadline))
+}
+
+fn timer_cancel(mut caller: Caller, id: u64) {
+    caller.data_mut().state.timers.clear(id);
+}
+
+fn log(mut caller: Caller, level: u32, at: u32, len: u32) -> Result<()> {
+    let level = match level {
+        0 => LogLevel::Error,
+        1 => LogLevel::Warn,
+        2 => LogLevel::Info,
+        _ => LogLevel::Debug,
+    };
+    let (guest, membrane) = reading(&mut caller);
+    membrane.log(level, guest.read(at, len)?);
+    membrane.end_line();
+    Ok(())
+}
+
+/// Assets are under the bundle's hash, so every copy reads the same bytes and nothing needs recording.
+fn asset_read(
+    mut caller: Caller,
+    name: u32,
+    name_len: u32,
+    offset: u32,
+    at: u32,
+    capacity: u32,
+) -> Result<i32> {
+    let (guest, membrane) = reading(&mut caller);
+    let name = str::from_utf8(guest.read(name, name_len)?).ok();
+    let Some(asset) = name.and_then(|name| membrane.bundle.assets().get(name)).cloned() else {
+        return Ok(Declined::NotFound as i32);
+    };
+    write_part(&mut caller, at, capacity, &asset, offset.into())?;
+    Ok(asset.len() as i32)
+}
+
+fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32) -> Result<i64> {
+    let (guest, membrane) = reading(&mut caller);
+    let number = membrane.effect(guest.read(path, path_len)?, guest.read(body, body_len)?);
+    Ok(number.map_or_else(|declined| declined as i64, |number| number as i64))
+}

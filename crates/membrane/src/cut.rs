@@ -1,0 +1,128 @@
+//! Taking an image of an app that keeps running.
+//!
+//! Another thread copies the memory while turns change it. Meanwhile the app runs the variant of its code
+//! that marks a card for each page it writes. Between turns, the cards are collected: if many are marked
+//! the other thread copies those pages again, and if few, they are copied on the spot and the image is
+//! exact. Cards are only ever read between turns on the app's own thread, so no ordering between the two
+//! threads matters beyond that of handing the cut back and forth.
+
+use std::{
+    mem,
+    sync::{Arc, Weak},
+};
+
+use crate::{
+    Image, ImageError, PAGE,
+    load::OVERHANG,
+    region::{Lent, Region},
+};
+
+/// The most pages that are copied while the app waits: about a quarter of a millisecond's worth.
+const PAGES_IN_STOP: usize = 256;
+
+/// An app that writes more than that during even the shortest round would never be cut. After this
+/// many rounds it is stopped for as long as its remaining pages take.
+const MOST_ROUNDS: u32 = 32;
+
+/// A cut under way. Dropping it abandons it.
+pub struct Cut {
+    source: Lent,
+    /// Made by the first round, so that the app's thread does not wait for the kernel.
+    copy: Option<Region>,
+    /// Pages whose copy is out of date.
+    stale: Vec<u32>,
+    rounds: u32,
+    token: Arc<()>,
+}
+
+#[must_use]
+pub enum Finish {
+    Done(Image),
+    /// Call [`Cut::copy`] and try again.
+    Again(Cut),
+}
+
+impl Cut {
+    /// One round of copying, for any thread but the app's. The first takes all of memory.
+    pub fn copy(&mut self) -> Result<(), ImageError> {
+        let copy = match &mut self.copy {
+            Some(copy) => copy,
+            none => none.insert(Region::new(0)?),
+        };
+        let added = copy.len()..self.source.size();
+        copy.resize(added.end)?;
+        self.source.copy_to(copy, added);
+        refresh(&self.source, copy, &mem::take(&mut self.stale));
+        self.rounds += 1;
+        Ok(())
+    }
+}
+
+fn refresh(source: &Lent, copy: &mut Region, pages: &[u32]) {
+    for &page in pages {
+        let start = page as usize * PAGE;
+        source.copy_to(copy, start..copy.len().min(start + PAGE + OVERHANG));
+    }
+}
+
+/// The app's side of its cuts.
+#[derive(Default)]
+pub(crate) struct Cuts(Vec<Watch>);
+
+struct Watch {
+    cut: Weak<()>,
+    /// Pages written since the cut was last here, in order.
+    written: Vec<u32>,
+}
+
+impl Cuts {
+    pub fn any_under_way(&mut self) -> bool {
+        self.0.retain(|watch| watch.cut.strong_count() > 0);
+        !self.0.is_empty()
+    }
+
+    pub fn begin(&mut self, cards: &mut [u8], source: &Lent) -> Cut {
+        self.collect(cards);
+        let token = Arc::new(());
+        self.0.push(Watch { cut: Arc::downgrade(&token), written: Vec::new() });
+        Cut { source: source.clone(), copy: None, stale: Vec::new(), rounds: 0, token }
+    }
+
+    pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {
+        self.collect(cards);
+        let watch = self.0.iter_mut().find(|watch| watch.cut.as_ptr() == Arc::as_ptr(&cut.token));
+        merge(&mut cut.stale, &mem::take(&mut watch.expect("a cut is finished where it began").written));
+
+        let is_quick = cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS;
+        // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.
+        match cut.copy.take_if(|copy| is_quick && copy.len() == cut.source.size()) {
+            Some(mut memory) => {
+                refresh(&cut.source, &mut memory, &cut.stale);
+                Finish::Done(Image { header, memory })
+            }
+            None => Finish::Again(cut),
+        }
+    }
+
+    /// Tells every cut which cards are marked, and clears them.
+    fn collect(&mut self, cards: &mut [u8]) {
+        // Memory grows by sixteen pages at a time, so there is no remainder.
+        let (groups, _) = cards.as_chunks_mut::<16>();
+        let mut written = Vec::new();
+        for (number, group) in groups.iter_mut().enumerate().filter(|(_, group)| **group != [0; 16]) {
+            let pages = (number as u32 * 16..).zip(mem::take(group));
+            written.extend(pages.filter(|&(_, card)| card != 0).map(|(page, _)| page));
+        }
+        self.0.iter_mut().for_each(|watch| merge(&mut watch.written, &written));
+    }
+}
+
+fn merge(pages: &mut Vec<u32>, more: &[u32]) {
+    let was_empty = pages.is_empty();
+    pages.extend_from_slice(more);
+    if !was_empty {
+        // The stable sort finds the two sorted runs and merges them in linear time.
+        pages.sort();
+        pages.dedup();
+    }
+}

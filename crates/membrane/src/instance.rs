@@ -1,0 +1,123 @@
+//! One variant of a program, instantiated around a memory: its handlers and its globals.
+
+use statite_protocol::Event;
+use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams};
+
+use crate::{
+    Program, abi,
+    failure::Failure,
+    load::{STACK_BUDGET, names},
+    membrane::Membrane,
+};
+
+type Handler<Params> = Option<TypedFunc<Params, ()>>;
+
+pub(crate) struct Instance {
+    /// The module's start function and `_initialize`, which belong to the session's first turn.
+    initializers: [Handler<()>; 2],
+    start: Handler<u32>,
+    joined: Handler<u32>,
+    input: Handler<(u32, u32)>,
+    timer: Handler<u64>,
+    answer: Handler<(u64, u32, u32)>,
+    globals: Vec<Global>,
+    depth: Global,
+}
+
+impl Instance {
+    pub fn new(
+        store: &mut Store<Membrane>,
+        program: &Program,
+        linker: &Linker<Membrane>,
+        module: &Module,
+    ) -> Result<Self> {
+        let instance = linker.instantiate(&mut *store, module)?;
+        let mut global = |name: &str| instance.get_global(&mut *store, name).expect("rewriting exported it");
+        let globals =
+            program.outline.mutable_globals.iter().map(|&index| global(&names::global(index))).collect();
+        let depth = global(names::DEPTH);
+        Ok(Self {
+            initializers: [
+                handler(store, instance, names::START)?,
+                handler(store, instance, abi::INITIALIZE.name)?,
+            ],
+            start: handler(store, instance, abi::START.name)?,
+            joined: handler(store, instance, abi::JOINED.name)?,
+            input: handler(store, instance, abi::INPUT.name)?,
+            timer: handler(store, instance, abi::TIMER.name)?,
+            answer: handler(store, instance, abi::ANSWER.name)?,
+            globals,
+            depth,
+        })
+    }
+
+    /// An event for which the app has no handler is ignored.
+    pub fn handle(&self, store: &mut Store<Membrane>, event: &Event) -> Result<()> {
+        match event {
+            Event::Start { args } => {
+                self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
+                self.call(store, &self.start, args.len() as u32)
+            }
+            Event::Joined { client } => self.call(store, &self.joined, client.0),
+            Event::Input { client, payload } => {
+                self.call(store, &self.input, (client.0, payload.len() as u32))
+            }
+            Event::Timer { id } => self.call(store, &self.timer, *id),
+            Event::Answer { effect, status, body } => {
+                self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
+            }
+        }
+    }
+
+    fn call<P: WasmParams>(
+        &self,
+        store: &mut Store<Membrane>,
+        handler: &Handler<P>,
+        params: P,
+    ) -> Result<()> {
+        let Some(handler) = handler else { return Ok(()) };
+        self.depth.set(&mut *store, Val::I32(0))?;
+        handler.call(&mut *store, params).map_err(|error| {
+            let overflowed = self.depth.get(store).unwrap_i32() as u32 > STACK_BUDGET;
+            if overflowed { error.context(Failure::StackOverflow) } else { error }
+        })
+    }
+
+    pub fn globals(&self, store: &mut Store<Membrane>) -> Vec<u128> {
+        let bits = |global: &Global| match global.get(&mut *store) {
+            Val::I32(value) => u128::from(value as u32),
+            Val::I64(value) => u128::from(value as u64),
+            Val::F32(bits) => u128::from(bits),
+            Val::F64(bits) => u128::from(bits),
+            Val::V128(value) => value.as_u128(),
+            _ => unreachable!("inspection refuses mutable references"),
+        };
+        self.globals.iter().map(bits).collect()
+    }
+
+    pub fn set_globals(&self, store: &mut Store<Membrane>, values: &[u128]) {
+        for (global, &bits) in self.globals.iter().zip(values) {
+            let value = match global.get(&mut *store) {
+                Val::I32(_) => Val::I32(bits as i32),
+                Val::I64(_) => Val::I64(bits as i64),
+                Val::F32(_) => Val::F32(bits as u32),
+                Val::F64(_) => Val::F64(bits as u64),
+                Val::V128(_) => Val::V128(bits.into()),
+                _ => unreachable!("inspection refuses mutable references"),
+            };
+            global.set(&mut *store, value).expect("the global is mutable and keeps its type");
+        }
+    }
+}
+
+fn handler<P: WasmParams>(
+    store: &mut Store<Membrane>,
+    instance: wasmtime::Instance,
+    name: &str,
+) -> Result<Handler<P>> {
+    instance
+        .get_export(&mut *store, name)
+        .and_then(Extern::into_func)
+        .map(|func| func.typed(&*store))
+        .transpose()
+}

@@ -1,0 +1,38 @@
+//! The membrane: the only boundary between an app and its host.
+//!
+//! A [`Bundle`] is loaded into a [`Program`], or rejected if it could not be moved. A [`Wasm`] is one copy
+//! of a session's app. On the source it runs turns against the host's [`Bindings`] and records what they
+//! returned; on a projection it replays them with nothing bound. Its whole state is an [`Image`], which a
+//! [`Cut`] takes while turns continue, and around which any host can put a new `Wasm`, on any [`Engine`].
+//!
+//! This crate knows nothing of networks, disks or orbits.
+
+mod abi;
+mod bindings;
+mod bundle;
+mod calls;
+mod clock;
+mod cut;
+mod engine;
+mod failure;
+mod image;
+mod instance;
+mod load;
+mod manifest;
+mod membrane;
+mod patience;
+mod region;
+mod state;
+mod tape;
+mod wasm;
+
+pub use abi::limits;
+pub use bindings::{Bindings, LogLevel, SystemBindings};
+pub use bundle::{Assets, Bundle, BundleError};
+pub use cut::{Cut, Finish};
+pub use engine::{Engine, THREAD_STACK};
+pub use image::{Image, ImageError, PAGE, page_hash};
+pub use load::{Program, Reason, Rejection, Summary, check};
+pub use manifest::{Capabilities, Capability, Limits, Manifest, ManifestError};
+pub use tape::Reading;
+pub use wasm::Wasm;

@@ -1,0 +1,289 @@
+//! Decides whether all of a module's state can be captured, and whether it behaves the same everywhere.
+//!
+//! A base holds one memory and the mutable globals. A module passes if nothing else in it can change.
+
+use std::ops::Range;
+
+use wasmparser::{
+    DataKind, ExternalKind, FuncToValidate, FunctionBody, Import, Operator, Parser, Payload, TypeRef,
+    ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures, types::TypesRef,
+};
+
+use super::{
+    Summary,
+    instrument::{Frame, STACK_BUDGET},
+    rejection::{Reason, Rejection},
+};
+use crate::{Bundle, Manifest, abi, calls::wasi, engine::FEATURES, region::WASM_PAGE};
+
+const MAX_MUTABLE_GLOBALS: u64 = 1024;
+/// Tables live outside the memory limit, so they need their own.
+const MAX_TABLE_ELEMENTS: u64 = 1 << 20;
+
+/// Proposals that are left out on purpose, and why.
+const UNMOVABLE: &[(WasmFeatures, &str, &str)] = &[
+    (WasmFeatures::THREADS, "threads or atomics", "whose interleaving cannot be replayed"),
+    (WasmFeatures::RELAXED_SIMD, "relaxed SIMD", "whose results differ between processors"),
+    (WasmFeatures::GC, "garbage-collected types", "whose heap is not in linear memory"),
+    (WasmFeatures::GC_TYPES, "`externref` or other managed references", "which have no portable form"),
+    (WasmFeatures::EXCEPTIONS, "exception handling", "which not every engine supports"),
+    (WasmFeatures::LEGACY_EXCEPTIONS, "exception handling", "which not every engine supports"),
+    (WasmFeatures::TAIL_CALL, "tail calls", "which not every engine supports"),
+    (WasmFeatures::MULTI_MEMORY, "several memories", "of which a base holds only one"),
+    (WasmFeatures::MEMORY64, "64-bit memory", "which a base cannot hold"),
+];
+
+/// What rewriting and instantiation need to know about a module.
+pub(crate) struct Outline {
+    pub summary: Summary,
+    pub imported_functions: u32,
+    pub globals: u32,
+    pub mutable_globals: Vec<u32>,
+    pub start: Option<u32>,
+    /// The active data segments: an address, and where the bytes are in the module.
+    pub data: Vec<(usize, Range<usize>)>,
+    /// One for each function that the module defines.
+    pub frames: Vec<Frame>,
+}
+
+pub(crate) fn inspect(bundle: &Bundle) -> Result<Outline, Rejection> {
+    let module = bundle.module();
+    if Parser::is_component(module) {
+        return Err(Reason::Component.into());
+    }
+    let types = Validator::new_with_features(FEATURES)
+        .validate_all(module)
+        .map_err(|error| explain_invalid(module, error))?;
+    let types = types.as_ref();
+    let mut inspection = Inspection::new(bundle.manifest(), types);
+    inspection.sections(module)?;
+    inspection.state();
+    if inspection.reasons.is_empty() { Ok(inspection.outline) } else { Err(Rejection(inspection.reasons)) }
+}
+
+/// Names the proposals without which the module stops being valid.
+fn explain_invalid(module: &[u8], error: wasmparser::BinaryReaderError) -> Rejection {
+    let valid = |features| Validator::new_with_features(features).validate_all(module).is_ok();
+    let everything = WasmFeatures::all().difference(WasmFeatures::SHARED_EVERYTHING_THREADS);
+    let mut reasons = Vec::new();
+    if valid(everything) {
+        let needed = UNMOVABLE.iter().filter(|(feature, ..)| !valid(everything.difference(*feature)));
+        reasons.extend(needed.map(|&(_, name, why)| Reason::Feature { name, why }));
+        reasons.dedup();
+    }
+    if reasons.is_empty() { Reason::from(error).into() } else { Rejection(reasons) }
+}
+
+struct Inspection<'a> {
+    manifest: &'a Manifest,
+    types: TypesRef<'a>,
+    outline: Outline,
+    reasons: Vec<Reason>,
+    is_command: bool,
+}
+
+impl<'a> Inspection<'a> {
+    fn new(manifest: &'a Manifest, types: TypesRef<'a>) -> Self {
+        let memory = (types.memory_count() > 0).then(|| types.memory_at(0));
+        let bytes = |pages: u64| pages * WASM_PAGE as u64;
+        let declared_max = memory.and_then(|memory| memory.maximum).map_or(u64::MAX, bytes);
+        let summary = Summary {
+            handlers: Vec::new(),
+            capabilities: Vec::new(),
+            unsupported_wasi: Vec::new(),
+            initial_memory: memory.map_or(0, |memory| bytes(memory.initial)),
+            max_memory: declared_max.min(manifest.limits.memory_bytes()),
+        };
+        let globals = types.global_count();
+        let outline = Outline {
+            summary,
+            imported_functions: 0,
+            globals,
+            mutable_globals: (0..globals).filter(|&index| types.global_at(index).mutable).collect(),
+            start: None,
+            data: Vec::new(),
+            frames: Vec::new(),
+        };
+        Self { manifest, types, outline, reasons: Vec::new(), is_command: false }
+    }
+
+    fn sections(&mut self, module: &[u8]) -> Result<(), Reason> {
+        // Validating again is how the height of each function's operand stack becomes known.
+        let mut validator = Validator::new_with_features(FEATURES);
+        for payload in Parser::new(0).parse_all(module) {
+            let payload = payload?;
+            if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
+                self.function(function, &body)?;
+            }
+            match payload {
+                Payload::ImportSection(imports) => {
+                    imports.into_imports().try_for_each(|import| import.map(|import| self.import(import)))?
+                }
+                Payload::ExportSection(exports) => {
+                    exports.into_iter().try_for_each(|export| export.map(|export| self.export(export)))?
+                }
+                Payload::DataSection(segments) => {
+                    segments.into_iter().try_for_each(|segment| self.data(segment?))?
+                }
+                Payload::StartSection { func, .. } => self.outline.start = Some(func),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn import(&mut self, import: Import) {
+        let name = format!("{}.{}", import.module, import.name);
+        let TypeRef::Func(_) = import.ty else {
+            let is_memory = matches!(import.ty, TypeRef::Memory(_));
+            return self.reasons.push(if is_memory { Reason::NoMemory } else { Reason::UnknownImport(name) });
+        };
+        let index = self.outline.imported_functions;
+        self.outline.imported_functions += 1;
+        let provided = match import.module {
+            abi::MODULE => abi::HOST_CALLS,
+            abi::WASI_MODULE => wasi::FUNCTIONS,
+            _ => &[],
+        };
+        if let Some(function) = provided.iter().find(|function| function.name == import.name) {
+            self.signature(index, function);
+            match function.needs {
+                Some(capability) if !self.manifest.capabilities.grants(capability) => {
+                    self.reasons.push(Reason::NotGranted { import: name, capability })
+                }
+                Some(capability) if !self.outline.summary.capabilities.contains(&capability) => {
+                    self.outline.summary.capabilities.push(capability)
+                }
+                _ => {}
+            }
+        } else if import.module == abi::WASI_MODULE && self.function_type(index).results() == [ValType::I32] {
+            // C libraries import much that they never call, so this is left to fail when it is called.
+            self.outline.summary.unsupported_wasi.push(import.name.to_owned());
+        } else {
+            self.reasons.push(Reason::UnknownImport(name));
+        }
+    }
+
+    fn export(&mut self, export: wasmparser::Export) {
+        let is_function = export.kind == ExternalKind::Func;
+        match abi::HANDLERS.iter().find(|handler| handler.name == export.name) {
+            Some(handler) if is_function => {
+                self.signature(export.index, handler);
+                self.outline.summary.handlers.push(handler.name);
+            }
+            _ if export.name.starts_with("statite_") || export.name.starts_with("statite:") => {
+                self.reasons.push(Reason::UnknownHandler(export.name.to_owned()))
+            }
+            _ if is_function && export.name == abi::INITIALIZE.name => {
+                self.signature(export.index, &abi::INITIALIZE)
+            }
+            _ => self.is_command |= export.name == "_start",
+        }
+    }
+
+    fn function_type(&self, index: u32) -> &wasmparser::FuncType {
+        self.types[self.types.core_function_at(index)].unwrap_func()
+    }
+
+    fn signature(&mut self, index: u32, expected: &abi::Function) {
+        let found = self.function_type(index);
+        if found.params() != expected.params || found.results() != expected.results {
+            let list =
+                |types: &[ValType]| types.iter().map(ValType::to_string).collect::<Vec<_>>().join(", ");
+            self.reasons.push(Reason::Signature {
+                name: expected.name.to_owned(),
+                expected: format!("({}) -> ({})", list(expected.params), list(expected.results)),
+            });
+        }
+    }
+
+    fn data(&mut self, segment: wasmparser::Data) -> Result<(), Reason> {
+        let DataKind::Active { offset_expr, .. } = segment.kind else { return Ok(()) };
+        let mut offset = offset_expr.get_operators_reader();
+        let len = segment.data.len();
+        match (offset.read()?, offset.read()?) {
+            (Operator::I32Const { value }, Operator::End)
+                if u64::from(value as u32) + len as u64 <= self.outline.summary.initial_memory =>
+            {
+                self.outline.data.push((value as u32 as usize, segment.range.end - len..segment.range.end))
+            }
+            _ => self.reject_once(Reason::DataSegment),
+        }
+        Ok(())
+    }
+
+    fn function(
+        &mut self,
+        function: FuncToValidate<ValidatorResources>,
+        body: &FunctionBody,
+    ) -> Result<(), Reason> {
+        let index = function.index;
+        let mut validator = function.into_validator(Default::default());
+        validator.read_locals(&mut body.get_binary_reader())?;
+        let mut operators = body.get_operators_reader()?;
+        let (mut operands, mut calls) = (0, false);
+        while !operators.eof() {
+            let (operator, offset) = operators.read_with_offset()?;
+            validator.op(offset, &operator)?;
+            operands = operands.max(validator.operand_stack_height());
+            calls |= super::instrument::deepens(&operator, self.outline.imported_functions);
+            if let Some(instruction) = changes_hidden_state(&operator) {
+                self.reject_once(Reason::HiddenState { function: index, instruction });
+            }
+        }
+        let frame = Frame::new(validator.len_locals(), operands, calls);
+        if frame.bytes > STACK_BUDGET / 4 {
+            self.reject_once(Reason::Frame { function: index, bytes: frame.bytes });
+        }
+        self.outline.frames.push(frame);
+        Ok(())
+    }
+
+    fn state(&mut self) {
+        let Self { types, outline, reasons, .. } = self;
+        let Summary { initial_memory, max_memory, .. } = outline.summary;
+        if types.memory_count() == 0 {
+            reasons.push(Reason::NoMemory);
+        } else if initial_memory > max_memory {
+            reasons.push(Reason::MemoryLimit { needed_mib: initial_memory.div_ceil(1 << 20) });
+        }
+        let is_reference = |index: &&u32| types.global_at(**index).content_type.is_reference_type();
+        reasons
+            .extend(outline.mutable_globals.iter().find(is_reference).map(|&at| Reason::ReferenceGlobal(at)));
+        let elements = (0..types.table_count()).map(|index| types.table_at(index).initial).sum();
+        for (what, count, limit) in [
+            ("mutable globals", outline.mutable_globals.len() as u64, MAX_MUTABLE_GLOBALS),
+            ("table elements", elements, MAX_TABLE_ELEMENTS),
+        ] {
+            if count > limit {
+                reasons.push(Reason::TooMany { what, count, limit });
+            }
+        }
+        if self.is_command {
+            reasons.push(Reason::Command);
+        } else if outline.summary.handlers.is_empty() {
+            reasons.push(Reason::NoHandler);
+        }
+    }
+
+    /// One example of each kind of fault is enough; a large module could give thousands.
+    fn reject_once(&mut self, reason: Reason) {
+        let kind = std::mem::discriminant(&reason);
+        if !self.reasons.iter().any(|known| std::mem::discriminant(known) == kind) {
+            self.reasons.push(reason);
+        }
+    }
+}
+
+fn changes_hidden_state(operator: &Operator) -> Option<&'static str> {
+    Some(match operator {
+        Operator::TableSet { .. } => "table.set",
+        Operator::TableGrow { .. } => "table.grow",
+        Operator::TableFill { .. } => "table.fill",
+        Operator::TableCopy { .. } => "table.copy",
+        Operator::TableInit { .. } => "table.init",
+        Operator::ElemDrop { .. } => "elem.drop",
+        Operator::DataDrop { .. } => "data.drop",
+        _ => return None,
+    })
+}

@@ -1,0 +1,123 @@
+//! Loading: decide whether a module can be moved ([`inspect`]), rewrite it so that all of its state is
+//! within the membrane's reach ([`rewrite`], [`instrument`]), and compile it once per process.
+
+mod inspect;
+mod instrument;
+mod rejection;
+mod rewrite;
+
+use std::{
+    sync::{Arc, Weak},
+    thread,
+};
+
+use parking_lot::Mutex;
+use wasmtime::{Linker, Module};
+
+pub use self::rejection::{Reason, Rejection};
+pub(crate) use self::{
+    inspect::{Outline, inspect},
+    instrument::{CARD_BYTES, OVERHANG, STACK_BUDGET, Variant},
+    rewrite::names,
+};
+use crate::{Bundle, Engine, calls, membrane::Membrane};
+
+/// Programs that stay compiled with no session using them, because hosts come round again.
+const KEPT: usize = 8;
+
+/// A bundle compiled for one engine. All sessions of an app in a process share it.
+pub struct Program {
+    bundle: Bundle,
+    engine: Engine,
+    pub(crate) outline: Outline,
+    pub(crate) plain: Module,
+    pub(crate) marking: Module,
+    pub(crate) linker: Linker<Membrane>,
+}
+
+/// Locked while its program compiles, so that sessions arriving together compile it once.
+type Slot = Arc<Mutex<Weak<Program>>>;
+
+struct Cache {
+    slots: Vec<(([u8; 32], Engine), Slot)>,
+    recent: Vec<Arc<Program>>,
+}
+
+static CACHE: Mutex<Cache> = Mutex::new(Cache { slots: Vec::new(), recent: Vec::new() });
+
+impl Cache {
+    fn slot(&mut self, key: ([u8; 32], Engine)) -> Slot {
+        // A slot that nobody else holds cannot be locked, so this never waits for a compilation.
+        self.slots.retain(|(_, slot)| Arc::strong_count(slot) > 1 || slot.lock().strong_count() > 0);
+        if let Some((_, slot)) = self.slots.iter().find(|(known, _)| *known == key) {
+            return slot.clone();
+        }
+        let slot = Slot::default();
+        self.slots.push((key, slot.clone()));
+        slot
+    }
+
+    fn keep(&mut self, program: &Arc<Program>) {
+        self.recent.retain(|kept| !Arc::ptr_eq(kept, program));
+        self.recent.insert(0, program.clone());
+        self.recent.truncate(KEPT);
+    }
+}
+
+impl Program {
+    /// Compiles the bundle, unless this process already has. That can take seconds for a large module.
+    pub fn load(bundle: &Bundle, engine: Engine) -> Result<Arc<Self>, Rejection> {
+        let slot = CACHE.lock().slot((bundle.hash(), engine));
+        let mut compiled = slot.lock();
+        let program = match compiled.upgrade() {
+            Some(program) => program,
+            None => Arc::new(Self::compile(bundle, engine)?),
+        };
+        *compiled = Arc::downgrade(&program);
+        CACHE.lock().keep(&program);
+        Ok(program)
+    }
+
+    fn compile(bundle: &Bundle, engine: Engine) -> Result<Self, Rejection> {
+        let outline = inspect(bundle)?;
+        let refused = |error: wasmtime::Error| Reason::Engine { engine, cause: format!("{error:#}") };
+        let wasmtime = engine.wasmtime().map_err(refused)?;
+        let compile = |variant| {
+            let module = rewrite::rewrite(bundle.module(), &outline, variant)?;
+            Module::from_binary(&wasmtime, &module).map_err(refused)
+        };
+        let (plain, marking) = thread::scope(|scope| {
+            let marking = scope.spawn(|| compile(Variant::Marking));
+            (compile(Variant::Plain), marking.join().expect("compilation does not panic"))
+        });
+        let (plain, marking) = (plain?, marking?);
+        let linker = calls::linker(&plain).map_err(refused)?;
+        Ok(Self { bundle: bundle.clone(), engine, outline, plain, marking, linker })
+    }
+
+    pub fn bundle(&self) -> &Bundle {
+        &self.bundle
+    }
+
+    pub fn engine(&self) -> Engine {
+        self.engine
+    }
+}
+
+/// What a module that can be moved asks of its hosts.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    /// The handlers that it exports.
+    pub handlers: Vec<&'static str>,
+    /// The capabilities behind the host calls that it imports. WASI's are decided call by call.
+    pub capabilities: Vec<crate::Capability>,
+    /// WASI functions that it imports and that always fail with `ENOSYS`.
+    pub unsupported_wasi: Vec<String>,
+    pub initial_memory: u64,
+    pub max_memory: u64,
+}
+
+/// Says whether a bundle's module can be moved, without compiling it.
+pub fn check(bundle: &Bundle) -> Result<Summary, Rejection> {
+    inspect(bundle).map(|outline| outline.summary)
+}

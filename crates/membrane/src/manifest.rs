@@ -1,0 +1,241 @@
+//! The manifest: what an app may do and how much it may use. Nothing is granted by default.
+
+use std::{fmt, path::PathBuf, time::Duration};
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// An app's `statite.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    /// The app's name, as operators see it.
+    pub name: String,
+    /// The WebAssembly module, relative to the manifest.
+    pub module: PathBuf,
+    /// The shell command that builds the module, run beside the manifest by the author's tools. Hosts never run it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build: Option<String>,
+    /// What the app may do. The default is nothing.
+    #[serde(default)]
+    pub capabilities: Capabilities,
+    /// How much the app may use.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Capabilities {
+    /// Read the session's monotonic clock, which never goes back, even across hosts.
+    pub clock: bool,
+    /// Read the source's wall clock, which may jump when the session moves.
+    pub wall_clock: bool,
+    /// Draw cryptographically secure random bytes.
+    pub random: bool,
+    /// Set and cancel timers.
+    pub timers: bool,
+    /// Send outputs to clients.
+    pub output: bool,
+    /// Write to the source's log.
+    pub log: bool,
+    /// Read a value that is local to the source, and so differs from host to host.
+    pub probe: bool,
+    /// A directory, relative to the manifest, whose files are bundled for the app to read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assets: Option<PathBuf>,
+    /// The one HTTP service that the app's effects reach, such as `http://10.0.0.7:8080/orders`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The size, in MiB, beyond which `memory.grow` fails.
+    #[schemars(range(min = 1, max = 4096))]
+    pub memory_mib: u32,
+    /// How long one turn may run before the session is ended, such as `"250ms"`.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub turn_time: Duration,
+    /// How long the first turn, which also initialises the module, may run.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub start_time: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_mib: 64, turn_time: Duration::from_secs(1), start_time: Duration::from_secs(10) }
+    }
+}
+
+impl Limits {
+    const LONGEST_TURN: Duration = Duration::from_secs(300);
+
+    pub fn memory_bytes(&self) -> u64 {
+        u64::from(self.memory_mib) << 20
+    }
+}
+
+/// One thing that a manifest can grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Capability {
+    Clock,
+    WallClock,
+    Random,
+    Timers,
+    Output,
+    Log,
+    Probe,
+    Assets,
+    Service,
+}
+
+impl Capability {
+    /// The line of `[capabilities]` that grants it.
+    pub fn grant(self) -> String {
+        match self {
+            Self::Assets => "assets = \"DIRECTORY\"".into(),
+            Self::Service => "service = \"http://HOST:PORT\"".into(),
+            flag => format!("{flag} = true"),
+        }
+    }
+}
+
+impl fmt::Display for Capability {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Clock => "clock",
+            Self::WallClock => "wall_clock",
+            Self::Random => "random",
+            Self::Timers => "timers",
+            Self::Output => "output",
+            Self::Log => "log",
+            Self::Probe => "probe",
+            Self::Assets => "assets",
+            Self::Service => "service",
+        })
+    }
+}
+
+impl Capabilities {
+    pub fn grants(&self, capability: Capability) -> bool {
+        match capability {
+            Capability::Clock => self.clock,
+            Capability::WallClock => self.wall_clock,
+            Capability::Random => self.random,
+            Capability::Timers => self.timers,
+            Capability::Output => self.output,
+            Capability::Log => self.log,
+            Capability::Probe => self.probe,
+            Capability::Assets => self.assets.is_some(),
+            Capability::Service => self.service.is_some(),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestError {
+    #[error("{0}")]
+    Syntax(#[from] toml::de::Error),
+    #[error("`{key}` is {value}, but must be {expected}")]
+    Value { key: &'static str, value: String, expected: &'static str },
+}
+
+impl Manifest {
+    /// The name under which tools look for a manifest in a project's directory.
+    pub const FILE_NAME: &str = "statite.toml";
+
+    pub fn parse(text: &str) -> Result<Self, ManifestError> {
+        let manifest: Self = toml::from_str(text)?;
+        manifest.validate()?;
+        Ok(manifest)
+    }
+
+    pub fn json_schema() -> schemars::Schema {
+        schemars::schema_for!(Self)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), ManifestError> {
+        fn require(
+            holds: bool,
+            key: &'static str,
+            value: impl fmt::Debug,
+            expected: &'static str,
+        ) -> Result<(), ManifestError> {
+            if holds {
+                Ok(())
+            } else {
+                Err(ManifestError::Value { key, value: format!("{value:?}"), expected })
+            }
+        }
+
+        let Self { name, limits, .. } = self;
+        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        require(
+            plain && (1..=64).contains(&name.len()),
+            "name",
+            name,
+            "1 to 64 letters, digits, `-` or `_`",
+        )?;
+        let memory = limits.memory_mib;
+        require((1..=4096).contains(&memory), "limits.memory_mib", memory, "from 1 to 4096")?;
+        for (key, time) in [("limits.turn_time", limits.turn_time), ("limits.start_time", limits.start_time)]
+        {
+            require(
+                !time.is_zero() && time <= Limits::LONGEST_TURN,
+                key,
+                time,
+                "above zero and at most 300s",
+            )?;
+        }
+        let Capabilities { clock, timers, .. } = self.capabilities;
+        require(clock || !timers, "capabilities.clock", clock, "true, because timers are set by the clock")?;
+        if let Some(service) = &self.capabilities.service {
+            let expected = "an address such as `http://host:port/prefix`, with no query and no final `/`";
+            require(is_service_address(service), "capabilities.service", service, expected)?;
+        }
+        Ok(())
+    }
+}
+
+/// An effect's path is appended to the address, so the address must end where a path can begin.
+fn is_service_address(address: &str) -> bool {
+    let Some(rest) = address.strip_prefix("http://") else { return false };
+    let plain = rest.bytes().all(|byte| byte.is_ascii_graphic() && !b"?#@\\".contains(&byte));
+    plain && !rest.is_empty() && !rest.starts_with('/') && !rest.ends_with('/')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(rest: &str) -> Result<Manifest, ManifestError> {
+        Manifest::parse(&format!("name = 'app'\nmodule = 'app.wasm'\n{rest}"))
+    }
+
+    #[test]
+    fn nothing_is_granted_by_default() {
+        use Capability::*;
+        let granted = parse("").unwrap().capabilities;
+        for capability in [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service] {
+            assert!(!granted.grants(capability), "{capability}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        for (text, key) in [
+            ("[capabilities]\nclocks = true", "clocks"),
+            ("[capabilities]\nservice = 'ftp://host'", "capabilities.service"),
+            ("[capabilities]\nservice = 'http://host/'", "capabilities.service"),
+            ("[limits]\nmemory_mib = 5000", "limits.memory_mib"),
+            ("[limits]\nturn_time = '0s'", "limits.turn_time"),
+        ] {
+            let error = parse(text).unwrap_err().to_string();
+            assert!(error.contains(key), "{error}");
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The host's side of an instance: what each capability does, whichever interface the app calls it through.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use statite_protocol::{ClientId, Effect, Emission};
+use wasmtime::{Memory, ResourceLimiter};
+
+use crate::{
+    Bindings, Bundle, Capability, LogLevel,
+    abi::Declined,
+    clock::Pace,
+    failure::Failure,
+    limits,
+    patience::Patience,
+    state::State,
+    tape::{Kind, Tape},
+};
+
+pub(crate) struct Membrane {
+    pub bundle: Bundle,
+    pub state: State,
+    pub pace: Pace,
+    pub tape: Tape,
+    pub turn: Turn,
+    /// Set as soon as the store exists.
+    pub memory: Option<Memory>,
+    /// Set while writes must be marked.
+    pub cards: Option<Memory>,
+    bindings: Box<dyn Bindings>,
+    /// Text that the app has begun to log but not ended with a newline. Empty between turns.
+    line: Vec<u8>,
+    line_level: LogLevel,
+}
+
+/// What lasts for one turn.
+#[derive(Default)]
+pub(crate) struct Turn {
+    pub payload: Bytes,
+    /// The caller's own vector, which may hold earlier turns' emissions.
+    pub emitted: Vec<Emission>,
+    pub time_limit: Duration,
+    pub patience: Patience,
+    pub refused_growth: Option<u64>,
+    pub spent: Spent,
+}
+
+#[derive(Default)]
+pub(crate) struct Spent {
+    emissions: usize,
+    emitted_bytes: usize,
+    logged_bytes: usize,
+}
+
+impl Membrane {
+    pub fn new(bundle: Bundle, state: State, bindings: Box<dyn Bindings>) -> Self {
+        Self {
+            bundle,
+            pace: Pace::starting_at(state.clock),
+            state,
+            tape: Tape::default(),
+            turn: Turn::default(),
+            memory: None,
+            cards: None,
+            bindings,
+            line: Vec::new(),
+            line_level: LogLevel::Info,
+        }
+    }
+
+    pub fn grants(&self, capability: Capability) -> bool {
+        self.bundle.manifest().capabilities.grants(capability)
+    }
+
+    pub fn clock(&mut self) -> Result<u64, Failure> {
+        let reading = self.tape.number(Kind::Clock, || self.pace.now().max(self.state.clock))?;
+        if reading < self.state.clock {
+            return Err(Failure::Diverged("the recorded monotonic clock went back"));
+        }
+        self.advance_clock(reading);
+        Ok(reading)
+    }
+
+    pub fn advance_clock(&mut self, reached: u64) {
+        self.state.clock = self.state.clock.max(reached);
+        self.pace.observe(reached);
+    }
+
+    /// Nanoseconds since 1970.
+    pub fn wall_clock(&mut self) -> Result<u64, Failure> {
+        self.tape.number(Kind::WallClock, || {
+            self.bindings.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+        })
+    }
+
+    pub fn probe(&mut self) -> Result<u64, Failure> {
+        self.tape.number(Kind::Probe, || self.bindings.probe())
+    }
+
+    pub fn random(&mut self, target: &mut [u8]) -> Result<(), Failure> {
+        self.tape.fill(Kind::Random, target, |target| self.bindings.random(target))
+    }
+
+    pub fn output(&mut self, to: Option<ClientId>, payload: &[u8]) -> Result<(), Declined> {
+        self.charge_emission(payload)?;
+        self.turn.emitted.push(Emission::Output { to, payload: Bytes::copy_from_slice(payload) });
+        Ok(())
+    }
+
+    /// Returns the effect's number.
+    pub fn effect(&mut self, path: &[u8], body: &[u8]) -> Result<u64, Declined> {
+        let path =
+            str::from_utf8(path).ok().filter(|path| stays_in_service(path)).ok_or(Declined::Invalid)?;
+        if self.state.effects_emitted - self.state.effects_answered >= limits::UNANSWERED_EFFECTS {
+            return Err(Declined::TooMany);
+        }
+        self.charge_emission(body)?;
+        let effect = Effect { path: path.to_owned(), body: Bytes::copy_from_slice(body) };
+        self.turn.emitted.push(Emission::Effect(effect));
+        self.state.effects_emitted += 1;
+        Ok(self.state.effects_emitted)
+    }
+
+    fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {
+        let spent = &mut self.turn.spent;
+        if bytes.len() > limits::MESSAGE_BYTES {
+            return Err(Declined::TooLarge);
+        }
+        if spent.emissions == limits::TURN_EMISSIONS
+            || spent.emitted_bytes + bytes.len() > limits::TURN_EMITTED_BYTES
+        {
+            return Err(Declined::TooMany);
+        }
+        spent.emissions += 1;
+        spent.emitted_bytes += bytes.len();
+        Ok(())
+    }
+
+    /// Adds to the log, a line at a time. The app cannot tell whether anything was written.
+    pub fn log(&mut self, level: LogLevel, text: &[u8]) {
+        if self.tape.is_replaying() || !self.grants(Capability::Log) {
+            return;
+        }
+        if level != self.line_level {
+            self.end_line();
+            self.line_level = level;
+        }
+        let logged = &mut self.turn.spent.logged_bytes;
+        let text = &text[..text.len().min(limits::TURN_LOG_BYTES - *logged)];
+        *logged += text.len();
+        for &byte in text {
+            if byte == b'\n' { self.end_line() } else { self.line.push(byte) }
+        }
+    }
+
+    pub fn end_line(&mut self) {
+        if !self.line.is_empty() {
+            // Control characters would let an app forge lines, or drive an operator's terminal.
+            let line = String::from_utf8_lossy(&self.line).replace(char::is_control, " ");
+            self.bindings.log(self.line_level, &line);
+            self.line.clear();
+        }
+    }
+}
+
+/// Whether appending `path` to the granted address names something below that address and nothing else.
+/// The part of a service under `/.statite` is for hosts.
+fn stays_in_service(path: &str) -> bool {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/-._~!$&'()*+,=:@%?".contains(&byte);
+    let route = path.split('?').next().unwrap_or_default().to_ascii_lowercase();
+    let hides_structure = ["%2e", "%2f", "%5c", "%25"].iter().any(|escape| route.contains(escape));
+    path.starts_with('/')
+        && path.len() <= limits::PATH_BYTES
+        && path.bytes().all(plain)
+        && !hides_structure
+        && !route.contains("/.")
+}
+
+/// `memory.grow` must give one answer everywhere. So it fails exactly at the limit, and a host that
+/// cannot supply memory below the limit fails the turn instead of telling the app.
+impl ResourceLimiter for Membrane {
+    fn memory_growing(&mut self, _: usize, desired: usize, maximum: Option<usize>) -> wasmtime::Result<bool> {
+        let refused = maximum.filter(|&maximum| desired > maximum);
+        self.turn.refused_growth = refused.map(|maximum| maximum as u64);
+        Ok(refused.is_none())
+    }
+
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        Err(error)
+    }
+
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        // Only instantiation asks, with a size that inspection has bounded.
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::stays_in_service;
+
+    #[test]
+    fn an_effect_cannot_leave_its_service() {
+        for path in ["/", "/orders/7", "/a.b?next=../x&y=%2F"] {
+            assert!(stays_in_service(path), "{path}");
+        }
+        let escapes = ["", "@evil/", ".evil.com/", "/../admin", "/%2E%2e/admin", "/a%2f..", "/a\\..\\b"];
+        for path in escapes.into_iter().chain(["/.statite/position", "/a HTTP/1.1\r\nHost: evil", "/a#b"]) {
+            assert!(!stays_in_service(path), "{path}");
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The mappings that hold apps' memories. All of the project's `unsafe` code is in this file.
+//!
+//! A [`Region`] is owned like a `Vec<u8>`. Lending it to Wasmtime turns it into a [`Lent`], from which
+//! bytes can only be copied, until the instance is gone and the region is reclaimed. So an image becomes
+//! an instance, and an instance an image, without a byte moving.
+
+#![allow(unsafe_code)]
+
+use std::{
+    cell::Cell,
+    io,
+    ops::{Deref, DerefMut, Range},
+    ptr, slice,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use wasmtime::{AsContextMut, LinearMemory, Memory, MemoryCreator, MemoryType};
+
+/// The unit in which WebAssembly memories grow.
+pub(crate) const WASM_PAGE: usize = 64 << 10;
+/// All that a 32-bit address can reach. Reserving it lets compiled code omit bounds checks.
+pub(crate) const ADDRESS_SPACE: usize = 4 << 30;
+/// Unmapped space after the reservation, which catches an address plus a constant offset.
+pub(crate) const GUARD: usize = 32 << 20;
+
+/// Zeroed memory at a fixed address, followed by inaccessible space into which it can grow.
+pub(crate) struct Region {
+    base: *mut u8,
+    len: AtomicUsize,
+}
+
+// SAFETY: a region owns its mapping, which is tied to no thread.
+unsafe impl Send for Region {}
+// SAFETY: the bytes change only through `&mut Region`, or while it is lent, when no `&Region` escapes this file.
+unsafe impl Sync for Region {}
+
+fn checked(result: libc::c_int) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+impl Region {
+    /// Always a fresh mapping, so that no session can see what another left behind.
+    pub fn new(len: usize) -> io::Result<Self> {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // SAFETY: the kernel chooses an address that nothing else uses.
+        let base =
+            unsafe { libc::mmap(ptr::null_mut(), ADDRESS_SPACE + GUARD, libc::PROT_NONE, flags, -1, 0) };
+        if base == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        let region = Self { base: base.cast(), len: AtomicUsize::new(0) };
+        // Huge pages make first touch and scattered access cheaper. They are only a hint, so failure is fine.
+        #[cfg(target_os = "linux")]
+        // SAFETY: the range is ours, and the advice does not change its contents.
+        unsafe {
+            libc::madvise(base, ADDRESS_SPACE, libc::MADV_HUGEPAGE)
+        };
+        region.grow(len)?;
+        Ok(region)
+    }
+
+    /// Bytes that are added read as zero, even if the region was once longer.
+    pub fn resize(&mut self, len: usize) -> io::Result<()> {
+        let old = self.size();
+        if len >= old {
+            return self.grow(len);
+        }
+        assert!(len.is_multiple_of(WASM_PAGE));
+        *self.len.get_mut() = len;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED;
+        // SAFETY: this replaces the tail of our own mapping, which `&mut self` shows that nobody borrows.
+        let tail = unsafe { libc::mmap(self.base.add(len).cast(), old - len, libc::PROT_NONE, flags, -1, 0) };
+        if tail == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
+    fn size(&self) -> usize {
+        self.len.load(Ordering::Acquire)
+    }
+
+    fn grow(&self, len: usize) -> io::Result<()> {
+        let old = self.size();
+        assert!(old <= len && len <= ADDRESS_SPACE && len.is_multiple_of(WASM_PAGE));
+        if len > old {
+            // SAFETY: the range lies within the reservation, and was inaccessible until now.
+            checked(unsafe {
+                libc::mprotect(self.base.add(old).cast(), len - old, libc::PROT_READ | libc::PROT_WRITE)
+            })?;
+            self.len.store(len, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Makes this region a linear memory of `store`, whose engine must use [`Lender`].
+    pub fn lend(self, store: impl AsContextMut, max_len: u64) -> wasmtime::Result<(Memory, Lent)> {
+        let pages = |bytes: u64| (bytes / WASM_PAGE as u64) as u32;
+        let ty = MemoryType::new(pages(self.size() as u64), Some(pages(max_len)));
+        let region = Arc::new(self);
+        // Wasmtime's hook belongs to the engine and takes no argument, but it runs on this thread.
+        OFFERED.set(Some(region.clone()));
+        let memory = Memory::new(store, ty);
+        OFFERED.take();
+        Ok((memory?, Lent(region)))
+    }
+}
+
+impl Deref for Region {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: that many bytes are mapped, and an owned region is not lent, so nothing else writes to them.
+        unsafe { slice::from_raw_parts(self.base, self.size()) }
+    }
+}
+
+impl DerefMut for Region {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as for `deref`, and the borrow is exclusive.
+        unsafe { slice::from_raw_parts_mut(self.base, self.size()) }
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is ours and nothing refers to it any more. The pages are freed first because
+        // `munmap` would free them under a lock that stalls every other thread's `mmap`.
+        unsafe {
+            libc::madvise(self.base.cast(), self.size(), libc::MADV_DONTNEED);
+            libc::munmap(self.base.cast(), ADDRESS_SPACE + GUARD);
+        }
+    }
+}
+
+/// A region that a running instance may be writing to. It stays mapped for as long as any clone exists.
+#[derive(Clone)]
+pub(crate) struct Lent(Arc<Region>);
+
+impl Lent {
+    /// Never shrinks.
+    pub fn size(&self) -> usize {
+        self.0.size()
+    }
+
+    /// Copies `range` to the same offsets of `target`. Bytes that are being written may arrive torn.
+    pub fn copy_to(&self, target: &mut Region, range: Range<usize>) {
+        assert!(range.end <= self.size());
+        let target = &mut target[range.clone()];
+        // SAFETY: both ranges are mapped and belong to different regions. Rust has no racy bulk copy, so
+        // this is left to the C library, on raw pointers: no reference to the changing bytes is formed, and
+        // every bit pattern is a valid `u8`. Cuts copy again whatever was written in the meantime.
+        unsafe {
+            libc::memcpy(target.as_mut_ptr().cast(), self.0.base.add(range.start).cast(), target.len())
+        };
+    }
+
+    /// Succeeds once the instance and every other clone are gone.
+    pub fn reclaim(self) -> Result<Region, Self> {
+        Arc::try_unwrap(self.0).map_err(Self)
+    }
+}
+
+// SAFETY: the memory is page-aligned, zeroed beyond its initial contents, never moves, and is followed by
+// inaccessible space up to `ADDRESS_SPACE + GUARD`. Wasmtime is its only writer while it is lent.
+unsafe impl LinearMemory for Lent {
+    fn byte_size(&self) -> usize {
+        self.size()
+    }
+
+    fn byte_capacity(&self) -> usize {
+        ADDRESS_SPACE
+    }
+
+    fn grow_to(&mut self, new_size: usize) -> wasmtime::Result<()> {
+        Ok(self.0.grow(new_size)?)
+    }
+
+    fn as_ptr(&self) -> *mut u8 {
+        self.0.base
+    }
+}
+
+thread_local! {
+    static OFFERED: Cell<Option<Arc<Region>>> = const { Cell::new(None) };
+}
+
+/// Gives Wasmtime the region that [`Region::lend`] is offering.
+pub(crate) struct Lender;
+
+// SAFETY: a region is handed over only if it has the size, reservation and guard that Wasmtime asks for.
+// Wasmtime expects zeroes only so as to initialise data segments, and prepared modules have no active ones.
+unsafe impl MemoryCreator for Lender {
+    fn new_memory(
+        &self,
+        _: MemoryType,
+        minimum: usize,
+        _: Option<usize>,
+        reservation: Option<usize>,
+        guard: usize,
+    ) -> Result<Box<dyn LinearMemory>, String> {
+        match OFFERED.take() {
+            Some(region)
+                if region.size() == minimum
+                    && reservation.unwrap_or(0) <= ADDRESS_SPACE
+                    && guard <= GUARD =>
+            {
+                Ok(Box::new(Lent(region)))
+            }
+            _ => Err("no suitable region was offered for this memory".into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_cut_off_do_not_come_back() {
+        let mut region = Region::new(2 * WASM_PAGE).unwrap();
+        region.fill(7);
+        region.resize(WASM_PAGE).unwrap();
+        region.resize(2 * WASM_PAGE).unwrap();
+        assert_eq!((region[WASM_PAGE - 1], region[WASM_PAGE]), (7, 0));
+    }
+}

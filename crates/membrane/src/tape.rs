@@ -1,0 +1,135 @@
+//! A turn's tape: what each host call that is not a function of the app's own state returned, in order.
+//!
+//! An item is a byte for its kind, then eight bytes of result, or a length and the bytes that the call
+//! wrote into the app's memory. Most turns make no such call, and their tape is empty.
+
+use crate::{failure::Failure, limits};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Clock = 1,
+    WallClock = 2,
+    Probe = 3,
+    Random = 4,
+}
+
+/// One item of a tape, for those who rebuild a tape from other evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reading<'a> {
+    Clock(u64),
+    WallClock(u64),
+    Probe(u64),
+    Random(&'a [u8]),
+}
+
+impl Reading<'_> {
+    pub fn append_to(self, tape: &mut Vec<u8>) {
+        match self {
+            Self::Clock(value) => append_number(tape, Kind::Clock, value),
+            Self::WallClock(value) => append_number(tape, Kind::WallClock, value),
+            Self::Probe(value) => append_number(tape, Kind::Probe, value),
+            Self::Random(bytes) => append_bytes(tape, Kind::Random, bytes),
+        }
+    }
+}
+
+fn append_number(tape: &mut Vec<u8>, kind: Kind, value: u64) {
+    tape.push(kind as u8);
+    tape.extend_from_slice(&value.to_le_bytes());
+}
+
+fn append_bytes(tape: &mut Vec<u8>, kind: Kind, bytes: &[u8]) {
+    tape.push(kind as u8);
+    tape.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+    tape.extend_from_slice(bytes);
+}
+
+/// The running turn's tape. Every value that could differ between copies passes through here.
+#[derive(Default)]
+pub(crate) struct Tape {
+    bytes: Vec<u8>,
+    /// How far replay has read. `None` while recording.
+    played: Option<usize>,
+}
+
+impl Tape {
+    pub fn record(&mut self) {
+        self.bytes.clear();
+        self.played = None;
+    }
+
+    pub fn replay(&mut self, recorded: &[u8]) {
+        self.bytes.clear();
+        self.bytes.extend_from_slice(recorded);
+        self.played = Some(0);
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.played.is_some()
+    }
+
+    pub fn recorded(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// `ask` is called only while recording.
+    pub fn number(&mut self, kind: Kind, ask: impl FnOnce() -> u64) -> Result<u64, Failure> {
+        if self.is_replaying() {
+            return Ok(u64::from_le_bytes(self.play_head(kind)?));
+        }
+        self.make_room(1 + size_of::<u64>())?;
+        let value = ask();
+        append_number(&mut self.bytes, kind, value);
+        Ok(value)
+    }
+
+    /// `fill` is called only while recording.
+    pub fn fill(
+        &mut self,
+        kind: Kind,
+        target: &mut [u8],
+        fill: impl FnOnce(&mut [u8]),
+    ) -> Result<(), Failure> {
+        if self.is_replaying() {
+            if u32::from_le_bytes(self.play_head(kind)?) as usize != target.len() {
+                return Err(Failure::Diverged(
+                    "the app asked for another number of bytes than on the source",
+                ));
+            }
+            target.copy_from_slice(self.play(target.len())?);
+        } else {
+            self.make_room(1 + size_of::<u32>() + target.len())?;
+            fill(target);
+            append_bytes(&mut self.bytes, kind, target);
+        }
+        Ok(())
+    }
+
+    pub fn finish(&self) -> Result<(), Failure> {
+        match self.played {
+            Some(played) if played < self.bytes.len() => {
+                Err(Failure::Diverged("the app made fewer host calls than on the source"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn make_room(&self, len: usize) -> Result<(), Failure> {
+        if self.bytes.len() + len > limits::TURN_TAPE_BYTES { Err(Failure::TapeFull) } else { Ok(()) }
+    }
+
+    fn play_head<const N: usize>(&mut self, kind: Kind) -> Result<[u8; N], Failure> {
+        if self.play(1)? != [kind as u8] {
+            return Err(Failure::Diverged("the app made another host call than on the source"));
+        }
+        Ok(self.play(N)?.try_into().expect("`play` returns the length asked for"))
+    }
+
+    fn play(&mut self, len: usize) -> Result<&[u8], Failure> {
+        let start = self.played.unwrap_or_default();
+        self.played = Some(start + len);
+        self.bytes
+            .get(start..start + len)
+            .ok_or(Failure::Diverged("the app made more host calls than on the source"))
+    }
+}

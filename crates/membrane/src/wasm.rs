@@ -1,0 +1,280 @@
+//! One copy of a session's app: how it is born or restored, how it runs a turn, and how it becomes an image.
+
+use std::{cell::RefCell, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use statite_protocol::{App, Emission, Event, Trap};
+use wasmtime::{Memory, Store, UpdateDeadline};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Bindings, Capability, Cut, Finish, Image, ImageError, PAGE, Program,
+    clock::{PULSE, PULSE_INTERVAL, Pace},
+    cut::Cuts,
+    failure::{Failure, explain},
+    instance::Instance,
+    load::{CARD_BYTES, Variant, names},
+    membrane::{Membrane, Spent, Turn},
+    patience::{Patience, Ticker},
+    region::{Lent, Region, WASM_PAGE},
+    state::{Header, State},
+};
+
+/// How much memory one digest covers.
+const SLICE: usize = WASM_PAGE;
+
+/// Turns must run on a thread with at least [`THREAD_STACK`](crate::THREAD_STACK) bytes of stack.
+pub struct Wasm {
+    program: Arc<Program>,
+    /// Wasmtime wants exclusive access even to read a global.
+    store: RefCell<Store<Membrane>>,
+    /// By [`Variant`]. Only the running one's globals are current.
+    instances: [Instance; 2],
+    running: Variant,
+    memory: Memory,
+    lent: Lent,
+    cards: Memory,
+    cuts: Cuts,
+    broken: bool,
+    _ticker: Ticker,
+}
+
+impl Wasm {
+    /// The app before its first turn.
+    pub fn new(program: &Arc<Program>, bindings: Box<dyn Bindings>) -> Result<Self, ImageError> {
+        let mut memory = Region::new(program.outline.summary.initial_memory as usize)?;
+        for (address, segment) in &program.outline.data {
+            memory[*address..][..segment.len()].copy_from_slice(&program.bundle().module()[segment.clone()]);
+        }
+        Self::around(program, memory, State::default(), bindings)
+    }
+
+    /// Carries on from an image, whose memory becomes the app's own without being copied.
+    pub fn restore(
+        program: &Arc<Program>,
+        image: Image,
+        bindings: Box<dyn Bindings>,
+    ) -> Result<Self, ImageError> {
+        let header = Header::decode(&image.header, program, image.memory.len())?;
+        let mut wasm = Self::around(program, image.memory, header.state, bindings)?;
+        wasm.instances[wasm.running as usize].set_globals(wasm.store.get_mut(), &header.globals);
+        Ok(wasm)
+    }
+
+    fn around(
+        program: &Arc<Program>,
+        memory: Region,
+        state: State,
+        bindings: Box<dyn Bindings>,
+    ) -> Result<Self, ImageError> {
+        let (cards, ticker) = (Region::new(CARD_BYTES)?, Ticker::join()?);
+        let mut store =
+            Store::new(program.plain.engine(), Membrane::new(program.bundle().clone(), state, bindings));
+        store.limiter(|membrane| membrane);
+        store.epoch_deadline_callback(|mut store| {
+            let turn = &mut store.data_mut().turn;
+            let within_limit = turn.patience.spend();
+            if within_limit {
+                Ok(UpdateDeadline::Continue(1))
+            } else {
+                Err(Failure::TooSlow(turn.time_limit).into())
+            }
+        });
+        let instantiate = || {
+            let (memory, lent) = memory.lend(&mut store, program.outline.summary.max_memory)?;
+            let (cards, _) = cards.lend(&mut store, CARD_BYTES as u64)?;
+            store.data_mut().memory = Some(memory);
+            let mut linker = program.linker.clone();
+            linker.define(&store, names::MODULE, names::MEMORY, memory)?;
+            linker.define(&store, names::MODULE, names::CARDS, cards)?;
+            let mut instance = |module| Instance::new(&mut store, program, &linker, module);
+            wasmtime::Result::<_>::Ok(Self {
+                program: program.clone(),
+                instances: [instance(&program.plain)?, instance(&program.marking)?],
+                store: RefCell::new(store),
+                running: Variant::Plain,
+                memory,
+                lent,
+                cards,
+                cuts: Cuts::default(),
+                broken: false,
+                _ticker: ticker,
+            })
+        };
+        instantiate().map_err(|error| ImageError::Instantiate(format!("{error:#}")))
+    }
+
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    pub fn memory_len(&self) -> usize {
+        self.lent.size()
+    }
+
+    /// Starts a cut, which costs this thread microseconds. Any number may be under way at once.
+    pub fn begin_cut(&mut self) -> Cut {
+        self.switch_to(Variant::Marking);
+        let cards = &mut self.cards.data_mut(self.store.get_mut())[..self.lent.size() / PAGE];
+        self.cuts.begin(cards, &self.lent)
+    }
+
+    /// Completes a cut as of the last turn, unless too much was written since it last copied.
+    ///
+    /// # Panics
+    /// If the cut was begun by another `Wasm`.
+    pub fn finish_cut(&mut self, cut: Cut) -> Finish {
+        let header = self.header();
+        let cards = &mut self.cards.data_mut(self.store.get_mut())[..self.lent.size() / PAGE];
+        self.cuts.finish(cards, cut, header)
+    }
+
+    /// Copies the whole state at once, which takes tens of milliseconds for a large app.
+    pub fn image(&self) -> Result<Image, ImageError> {
+        Ok(Image { header: self.header(), memory: copy_of(&self.lent)? })
+    }
+
+    /// Stops for good and gives up the state. Nothing is copied, unless a cut is still reading it.
+    pub fn into_image(self) -> Result<Image, ImageError> {
+        let (header, lent) = (self.header(), self.lent.clone());
+        drop(self);
+        Ok(Image { header, memory: lent.reclaim().or_else(|lent| copy_of(&lent))? })
+    }
+
+    fn header(&self) -> Vec<u8> {
+        let store = &mut *self.store.borrow_mut();
+        let header = Header {
+            bundle: self.program.bundle().hash(),
+            memory_len: self.lent.size() as u64,
+            globals: self.instances[self.running as usize].globals(store),
+            state: store.data().state.clone(),
+        };
+        header.encode()
+    }
+
+    /// The call stack is empty between turns, so the globals are all that has to change hands.
+    fn switch_to(&mut self, variant: Variant) {
+        let store = self.store.get_mut();
+        let globals = self.instances[self.running as usize].globals(store);
+        self.instances[variant as usize].set_globals(store, &globals);
+        store.data_mut().cards = (variant == Variant::Marking).then_some(self.cards);
+        self.running = variant;
+    }
+
+    /// Runs one turn against the tape, which the caller has set to record or to replay.
+    fn turn(&mut self, event: &Event, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if self.running == Variant::Marking && !self.cuts.any_under_way() {
+            self.switch_to(Variant::Plain);
+        }
+        let limits = &self.program.bundle().manifest().limits;
+        let (payload, time_limit) = match event {
+            Event::Start { args } => (args.clone(), limits.start_time),
+            Event::Input { payload, .. } | Event::Answer { body: payload, .. } => {
+                (payload.clone(), limits.turn_time)
+            }
+            Event::Joined { .. } | Event::Timer { .. } => (Bytes::new(), limits.turn_time),
+        };
+        let earlier = emitted.len();
+        let membrane = self.store.get_mut().data_mut();
+        let patience = if membrane.tape.is_replaying() { Patience::replaying } else { Patience::recording };
+        membrane.turn = Turn {
+            payload,
+            emitted: mem::take(emitted),
+            time_limit,
+            patience: patience(time_limit),
+            refused_growth: None,
+            spent: Spent::default(),
+        };
+
+        let outcome = self.run(event);
+
+        let membrane = self.store.get_mut().data_mut();
+        membrane.end_line();
+        let turn = mem::take(&mut membrane.turn);
+        *emitted = turn.emitted;
+        outcome.map_err(|error| {
+            self.broken = true;
+            emitted.truncate(earlier);
+            explain(&error, turn.refused_growth)
+        })
+    }
+
+    fn run(&mut self, event: &Event) -> wasmtime::Result<()> {
+        if self.broken {
+            return Err(Failure::Broken.into());
+        }
+        let store = self.store.get_mut();
+        if admit(store.data_mut(), event)? {
+            store.set_epoch_deadline(1);
+            self.instances[self.running as usize].handle(store, event)?;
+        }
+        Ok(store.data().tape.finish()?)
+    }
+}
+
+/// Applies an event to the state outside the app's memory, and says whether the app is to hear of it.
+fn admit(membrane: &mut Membrane, event: &Event) -> Result<bool, Failure> {
+    let state = &mut membrane.state;
+    if mem::replace(&mut state.started, true) == matches!(event, Event::Start { .. }) {
+        return Err(Failure::OutOfOrder);
+    }
+    match *event {
+        Event::Start { .. } => membrane.pace = Pace::starting_at(0),
+        Event::Timer { id: PULSE } => return membrane.clock().map(|_| false),
+        Event::Timer { id } => match state.timers.clear(id) {
+            Some(deadline) => membrane.advance_clock(deadline),
+            None => return Ok(false),
+        },
+        Event::Answer { effect, .. } => {
+            if effect.0 != state.effects_answered + 1 || effect.0 > state.effects_emitted {
+                return Ok(false);
+            }
+            state.effects_answered = effect.0;
+        }
+        Event::Joined { .. } | Event::Input { .. } => {}
+    }
+    Ok(true)
+}
+
+fn copy_of(lent: &Lent) -> Result<Region, ImageError> {
+    let mut copy = Region::new(lent.size())?;
+    lent.copy_to(&mut copy, 0..lent.size());
+    Ok(copy)
+}
+
+impl App for Wasm {
+    fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.store.get_mut().data_mut().tape.record();
+        self.turn(event, emitted)?;
+        tape.extend_from_slice(self.store.get_mut().data().tape.recorded());
+        Ok(())
+    }
+
+    fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.store.get_mut().data_mut().tape.replay(tape);
+        self.turn(event, emitted)
+    }
+
+    fn next_timer(&self) -> Option<(u64, Duration)> {
+        let store = self.store.borrow();
+        let membrane = store.data();
+        let state = &membrane.state;
+        if !state.started || !membrane.grants(Capability::Clock) {
+            return None;
+        }
+        let pulse = (state.clock.saturating_add(PULSE_INTERVAL), PULSE);
+        let (deadline, id) = state.timers.earliest().map_or(pulse, |timer| timer.min(pulse));
+        Some((id, membrane.pace.until(deadline)))
+    }
+
+    /// Each sweep is the header, and then memory from the bottom up.
+    fn digest_slice(&self, number: u64) -> u64 {
+        let slices = (self.lent.size() / SLICE) as u64 + 1;
+        match (number % slices).checked_sub(1) {
+            None => xxh3_64(&self.header()),
+            Some(slice) => {
+                xxh3_64(&self.memory.data(&*self.store.borrow())[slice as usize * SLICE..][..SLICE])
+            }
+        }
+    }
+}
