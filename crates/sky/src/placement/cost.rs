@@ -25,8 +25,10 @@ pub const OUTAGE: f64 = 300.0;
 /// A pause is a little longer than its hop, so from here on it would break the 10 ms promise.
 pub const FAR_MS: f64 = 7.5;
 
+/// The promise is about each pause and not their sum, so two short hops must beat one twice as long.
 pub fn hop(delay_ms: f64) -> f64 {
-    if delay_ms < FAR_MS { delay_ms } else { FAR_MS + 40.0 + (delay_ms - FAR_MS) / 2.0 }
+    let near = delay_ms.min(FAR_MS).powi(2) / 3.0;
+    if delay_ms < FAR_MS { near } else { near + 15.0 + 3.0 * (delay_ms - FAR_MS) }
 }
 
 /// Handing over from one pass to another that sets later.
