@@ -3,6 +3,7 @@
 #[path = "../tests/common/mod.rs"]
 mod common;
 
+use std::net::UdpSocket;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,14 +14,29 @@ use statite_net::*;
 const HOP: Duration = Duration::from_micros(3600);
 
 fn main() {
+    match std::env::args().nth(1).as_deref() {
+        Some("live") => cost(),
+        _ => {
+            cost();
+            everything_else();
+        }
+    }
+}
+
+fn cost() {
+    warm();
+    for clients in [1, 12] {
+        plain(clients);
+        live(clients);
+    }
+}
+
+fn everything_else() {
     let (key, began) = (ClusterKey::generate(), Instant::now());
     (0..1600).for_each(|host| drop(key.host(HostId(host))));
     println!("1,600 credentials: {:.0?}", began.elapsed());
     for (delay, loss) in [(HOP, 0), (HOP, 1), (8 * HOP, 0), (8 * HOP, 1)] {
         bulk(delay, loss);
-    }
-    for clients in [1, 12] {
-        live(clients);
     }
     for fault in [Fault::Partition, Fault::Restart, Fault::Rise] {
         let mut times: Vec<_> = thread::scope(|scope| {
@@ -110,6 +126,53 @@ fn live(count: u32) {
     load.join().unwrap();
     let cost = (thread_time() - used) / exchanges;
     println!("{count} clients: {cost:.1?} of the host per datagram and answer; {exchanges} in {turns} turns");
+}
+
+/// The control for `live`: the same exchanges over bare UDP sockets.
+fn plain(count: u32) {
+    let bind = || UdpSocket::bind(any_port()).unwrap();
+    let (host, clients) = (bind(), (0..count).map(|_| bind()).collect::<Vec<_>>());
+    let (address, end) = (host.local_addr().unwrap(), Instant::now() + Duration::from_secs(3));
+    thread::spawn(move || {
+        while Instant::now() < end {
+            for client in &clients {
+                client.send_to(&[0; 900], address).unwrap();
+                client.set_nonblocking(true).unwrap();
+                let _ = client.recv(&mut [0; 1500]);
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        clients[0].send_to(&[], address).unwrap();
+    });
+    let (mut exchanges, used) = (0, thread_time());
+    while let Ok((1.., from)) = host.recv_from(&mut [0; 1500]) {
+        exchanges += u32::from(host.send_to(&[0; 200], from).is_ok());
+    }
+    println!("{count} clients, bare UDP: {:.1?} per datagram and answer", (thread_time() - used) / exchanges);
+}
+
+/// The same exchange with both ends on one thread that never sleeps.
+fn warm() {
+    const EXCHANGES: u32 = 100_000;
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Party::new(config(&key, key.host(B), address, &[]));
+    let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    client.endpoint.connect(B).unwrap();
+    run([&mut client, &mut host], |[_, host]| !host.events.is_empty());
+    let (mut events, used) = (Vec::new(), thread_time());
+    let mut ends = [(client.endpoint, Peer::Host(B), 900), (host.endpoint, Peer::Client(GRANT), 200)];
+    for _ in 0..EXCHANGES {
+        for (endpoint, peer, size) in &mut ends {
+            endpoint.receive(&mut events);
+            events.clear();
+            endpoint.send_datagram(*peer, &[0; 900][..*size]).unwrap();
+            endpoint.flush();
+        }
+    }
+    println!(
+        "never asleep: {:.1?} of each end per datagram and answer",
+        (thread_time() - used) / EXCHANGES / 2
+    );
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
