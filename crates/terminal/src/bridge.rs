@@ -1,0 +1,227 @@
+//! One headset's WebSocket joined to one client of a session.
+
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_client::{
+    ClientEvent, ClientSettings, Credential, Driver, OfferError, OpenError, Options, Seq, Start,
+};
+use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
+use tungstenite::{Message, WebSocket};
+
+use crate::Shared;
+use crate::messages::{self, Code, Fault, FromHeadset, Resume, ToHeadset};
+use crate::seats::Seat;
+
+/// How much unacknowledged input a headset may have here. The limit is the headset's to keep, because
+/// ceasing to read would also hold back the confirmations that a congested session may be waiting for.
+const WINDOW: usize = 8 << 20;
+const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+const OPEN_WITHIN: Duration = Duration::from_secs(5);
+const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
+/// A headset with a backlog must not keep the client from its timers.
+const MESSAGES_PER_TURN: usize = 256;
+
+type Socket = WebSocket<TcpStream>;
+
+enum End {
+    /// The connection is gone, or the headset has been told all there is.
+    Over,
+    Fault(Fault),
+}
+
+impl From<Fault> for End {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+pub(crate) fn serve(mut socket: Socket, shared: &Shared) {
+    let end = match Bridge::open(&mut socket, shared) {
+        Ok(bridge) => bridge.run(),
+        Err(end) => end,
+    };
+    // From here on, failure only means that nobody is listening.
+    if let End::Fault(fault) = end {
+        tracing::info!(code = ?fault.code, "{}", fault.message);
+        let _ = socket.write(ToHeadset::Error(fault).into());
+    }
+    let _ = socket.close(None);
+    // Closing with unread input would reset the connection, and could take the last message with it.
+    let deadline = Instant::now() + GOODBYE_WITHIN;
+    while read_by(&mut socket, deadline).is_ok() {}
+}
+
+struct Bridge<'a> {
+    socket: &'a mut Socket,
+    driver: Driver,
+    seat: Arc<Seat>,
+    next_input: Seq,
+    digest: Digest,
+    served: bool,
+    heard_at: Instant,
+    alive_at: Instant,
+}
+
+impl<'a> Bridge<'a> {
+    fn open(socket: &'a mut Socket, shared: &Shared) -> Result<Self, End> {
+        let deadline = Instant::now() + OPEN_WITHIN;
+        let (token, resume) = loop {
+            match FromHeadset::parse(read_by(socket, deadline)?)? {
+                Some(FromHeadset::Open { token, resume }) => break (token, resume),
+                Some(_) => return Err(Code::BadMessage.because("the first message must be `open`").into()),
+                None => {}
+            }
+        };
+        let token: Credential = token.parse().map_err(|error| Code::BadToken.because(error))?;
+        let grant =
+            token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
+        let site = shared.cluster.sky.site_name(grant.site).unwrap_or("unknown").to_owned();
+        if shared.settings.site.is_some_and(|served| served != grant.site) {
+            return Err(Code::BadToken.because(format!("the token is for another site, {site}")).into());
+        }
+        let (start, acknowledged, digest) = match resume {
+            Some(Resume { acknowledged, outputs, digest }) => {
+                (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
+            }
+            None => (Start::Fresh, Seq(0), Digest::default()),
+        };
+        let settings = ClientSettings { buffer_bytes: WINDOW, confirm_on_delivery: false, ..<_>::default() };
+        let options = Options { start, settings, bind: shared.settings.bind };
+        let driver = Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
+            OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
+            _ => Code::BadToken.because(error),
+        })?;
+
+        let (session, client) = (SessionId(grant.session).to_string(), grant.client);
+        tracing::info!(session, client, "opened");
+        let opened = ToHeadset::Opened { session, client, site, max_payload: MAX_PAYLOAD, window: WINDOW };
+        blocked(socket.write(opened.into()))?;
+        let (seat, now) = (shared.seats.take(&token), Instant::now());
+        let next_input = acknowledged.next();
+        Ok(Self { socket, driver, seat, next_input, digest, served: false, heard_at: now, alive_at: now })
+    }
+
+    fn run(mut self) -> End {
+        loop {
+            if let Err(end) = self.turn() {
+                return end;
+            }
+        }
+    }
+
+    fn turn(&mut self) -> Result<(), End> {
+        if self.seat.is_displaced() {
+            return Err(Code::Displaced.because("another connection has opened with this token").into());
+        }
+        self.driver.receive();
+        let more = self.read_headset()?;
+        self.driver.flush();
+        while let Some(event) = self.driver.next_event() {
+            self.tell(event)?;
+        }
+        // Once a host has served it, the token is good, and a rejection says more about that host.
+        if let Some(rejection) = self.driver.rejection().filter(|_| !self.served) {
+            return Err(Code::BadToken.because(rejection).into());
+        }
+        self.keep_alive()?;
+        let unsent = blocked(self.socket.flush())?.is_none();
+        let stream = self.socket.get_ref().as_fd();
+        let until = if more { Instant::now() } else { self.alive_at };
+        self.driver.wait_beside(Some(stream), unsent.then_some(stream), Some(until));
+        Ok(())
+    }
+
+    /// Returns whether more may be waiting.
+    fn read_headset(&mut self) -> Result<bool, End> {
+        for _ in 0..MESSAGES_PER_TURN {
+            let Some(message) = blocked(self.socket.read())? else { return Ok(false) };
+            self.heard_at = Instant::now();
+            match FromHeadset::parse(message)? {
+                Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
+                Some(FromHeadset::Confirm { through }) => self.driver.confirm(through),
+                Some(FromHeadset::Open { .. }) => {
+                    return Err(Code::BadMessage.because("a connection opens only once").into());
+                }
+                None => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn offer(&mut self, number: Seq, payload: &[u8]) -> Result<(), Fault> {
+        if number != self.next_input {
+            return Err(Code::BadMessage.because(format!("expected input {}, not {number}", self.next_input)));
+        }
+        self.next_input = number.next();
+        // A copy, because the payload is a slice of the WebSocket's whole read buffer.
+        match self.driver.offer(Bytes::copy_from_slice(payload)) {
+            // The refusal is among the events, and the headset is about to hear of it.
+            Ok(_) | Err(OfferError::Refused(_)) => Ok(()),
+            Err(OfferError::Full) => {
+                Err(Code::BadMessage.because(format!("input {number} overran the window")))
+            }
+            Err(error @ OfferError::TooLarge(_)) => Err(Code::BadMessage.because(error)),
+        }
+    }
+
+    fn tell(&mut self, event: ClientEvent) -> Result<(), End> {
+        let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
+        let message = match event {
+            ClientEvent::Output { number, payload } => {
+                self.digest = self.digest.chain(&payload);
+                messages::output(number, self.digest, &payload)
+            }
+            ClientEvent::Moved { term, host } => {
+                self.served = true;
+                ToHeadset::Moved { term, host }.into()
+            }
+            ClientEvent::Acknowledged(through) => ToHeadset::Acknowledged { through }.into(),
+            ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
+            ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
+            ClientEvent::Reopened => ToHeadset::Reopened.into(),
+        };
+        blocked(self.socket.write(message))?;
+        if is_last { Err(End::Over) } else { Ok(()) }
+    }
+
+    /// Each side must learn that the other has gone. A browser answers pings, but hides them from the page.
+    fn keep_alive(&mut self) -> Result<(), End> {
+        let now = Instant::now();
+        if now > self.heard_at + SILENCE_LIMIT {
+            return Err(End::Over);
+        }
+        if now >= self.alive_at {
+            self.alive_at = now + ALIVE_INTERVAL;
+            blocked(self.socket.write(ToHeadset::Alive.into()))?;
+            blocked(self.socket.write(Message::Ping(Bytes::new())))?;
+        }
+        Ok(())
+    }
+}
+
+/// `None` if the socket would block. What was being written is then buffered, not lost.
+fn blocked<T>(result: tungstenite::Result<T>) -> Result<Option<T>, End> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        Err(tungstenite::Error::Capacity(error)) => Err(Code::BadMessage.because(error).into()),
+        Err(_) => Err(End::Over),
+    }
+}
+
+/// Waits for a message while there is no client to wait with.
+fn read_by(socket: &mut Socket, deadline: Instant) -> Result<Message, End> {
+    while Instant::now() < deadline {
+        if let Some(message) = blocked(socket.read())? {
+            return Ok(message);
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Err(End::Over)
+}

@@ -1,0 +1,119 @@
+//! The messages of `docs/terminal-protocol.md`: JSON for control, binary for inputs and outputs.
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::{Digest, Ending, HostId, Seq, Term};
+use tungstenite::Message;
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub(crate) enum FromHeadset {
+    Open {
+        token: String,
+        resume: Option<Resume>,
+    },
+    Confirm {
+        through: Seq,
+    },
+    #[serde(skip)]
+    Input {
+        number: Seq,
+        payload: Bytes,
+    },
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Resume {
+    pub acknowledged: Seq,
+    pub outputs: Seq,
+    #[serde(deserialize_with = "hexadecimal")]
+    pub digest: Digest,
+}
+
+fn hexadecimal<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Digest, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let digest = u64::from_str_radix(&text, 16).ok().filter(|_| text.len() == 16);
+    digest.map(Digest).ok_or_else(|| serde::de::Error::custom("a digest is 16 hexadecimal digits"))
+}
+
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(crate) enum ToHeadset {
+    Opened { session: String, client: u32, site: String, max_payload: usize, window: usize },
+    Moved { term: Term, host: HostId },
+    Acknowledged { through: Seq },
+    Congested { congested: bool },
+    Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },
+    Reopened,
+    Alive,
+    Error(Fault),
+}
+
+/// Why the terminal ends a connection. It says nothing about the session.
+#[derive(Debug, Serialize)]
+pub(crate) struct Fault {
+    pub code: Code,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Code {
+    BadMessage,
+    BadToken,
+    Displaced,
+    Unavailable,
+}
+
+impl Code {
+    pub fn because(self, message: impl ToString) -> Fault {
+        Fault { code: self, message: message.to_string() }
+    }
+}
+
+impl FromHeadset {
+    /// `None` for the WebSocket's own control frames.
+    pub fn parse(message: Message) -> Result<Option<Self>, Fault> {
+        match message {
+            Message::Text(text) => {
+                serde_json::from_str(&text).map(Some).map_err(|e| Code::BadMessage.because(e))
+            }
+            Message::Binary(mut payload) => match payload.try_get_u64() {
+                Ok(number) => Ok(Some(Self::Input { number: Seq(number), payload })),
+                Err(_) => Err(Code::BadMessage.because("an input starts with its number, in 8 bytes")),
+            },
+            _ => Ok(None),
+        }
+    }
+}
+
+impl From<ToHeadset> for Message {
+    fn from(message: ToHeadset) -> Self {
+        Self::text(serde_json::to_string(&message).expect("these types have only string keys"))
+    }
+}
+
+impl From<Refusal> for ToHeadset {
+    fn from(refusal: Refusal) -> Self {
+        let reason = match refusal.reason {
+            Reason::NoHostInRange => "no_host_in_range",
+            Reason::Unreachable => "unreachable",
+            Reason::Recovering => "recovering",
+            Reason::Ended(Ending::Closed) => "closed",
+            Reason::Ended(Ending::Trapped(_)) => "app_failed",
+            Reason::Ended(Ending::Lost) => "lost",
+            Reason::FellBehind => "fell_behind",
+            Reason::OutOfStep { .. } => "out_of_step",
+            Reason::TooManyClients => "too_many_clients",
+        };
+        let (message, can_reopen) = (refusal.reason.to_string(), refusal.can_reopen());
+        Self::Refused { reason, message, saved_through: refusal.saved_through, can_reopen }
+    }
+}
+
+/// `digest` covers every output up to and including this one.
+pub(crate) fn output(number: Seq, digest: Digest, payload: &[u8]) -> Message {
+    Message::binary([&number.0.to_be_bytes(), &digest.0.to_be_bytes(), payload].concat())
+}

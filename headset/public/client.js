@@ -1,0 +1,162 @@
+const RECONNECT_MS = 200;
+const SILENCE_MS = 2000;
+const CONFIRM_MS = 50;
+const MAX_PAYLOAD = 65536;
+const INPUT_OVERHEAD = 32;
+const MAX_KEPT_BYTES = 64 << 20;
+export class Session {
+    url;
+    token;
+    handlers;
+    position;
+    keptBytes;
+    term = 0;
+    closed = false;
+    socket;
+    sent = 0;
+    sentBytes = 0;
+    window = 0;
+    heardAt = 0;
+    confirming = false;
+    watchdog;
+    constructor(url, token, handlers, position) {
+        this.url = url;
+        this.token = token;
+        this.handlers = handlers;
+        this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+        this.keptBytes = cost(this.position.unacknowledged);
+        this.watchdog = setInterval(() => {
+            if (this.socket && performance.now() - this.heardAt > SILENCE_MS)
+                this.reconnect();
+        }, SILENCE_MS / 8);
+        this.connect();
+    }
+    send(payload) {
+        if (this.closed)
+            throw new Error("the session is closed");
+        if (payload.length > MAX_PAYLOAD)
+            throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
+        if (this.keptBytes >= MAX_KEPT_BYTES)
+            return undefined;
+        this.keptBytes += cost([payload]);
+        const kept = this.position.unacknowledged.push(new Uint8Array(payload));
+        this.pump();
+        return this.position.acknowledged + kept;
+    }
+    get pending() {
+        return this.position.unacknowledged.length;
+    }
+    get isClosed() {
+        return this.closed;
+    }
+    close() {
+        this.closed = true;
+        clearInterval(this.watchdog);
+        this.hangUp();
+        return this.position;
+    }
+    connect() {
+        if (this.closed)
+            return;
+        const socket = (this.socket = new WebSocket(this.url));
+        this.heardAt = performance.now();
+        socket.binaryType = "arraybuffer";
+        socket.onopen = () => {
+            const { served, acknowledged, outputs, digest } = this.position;
+            this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
+        };
+        socket.onmessage = ({ data }) => {
+            this.heardAt = performance.now();
+            if (typeof data === "string")
+                this.onControl(JSON.parse(data));
+            else
+                this.onOutput(data);
+        };
+        socket.onclose = () => this.reconnect();
+    }
+    hangUp() {
+        if (this.socket) {
+            this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+            this.socket.close();
+        }
+        this.socket = undefined;
+        this.sent = this.sentBytes = this.window = 0;
+    }
+    reconnect() {
+        this.hangUp();
+        setTimeout(() => this.connect(), RECONNECT_MS);
+        this.handlers.disconnected?.();
+    }
+    onControl(message) {
+        switch (message.type) {
+            case "opened":
+                this.window = message.window;
+                this.pump();
+                return this.handlers.opened?.(message);
+            case "moved":
+                this.position.served = true;
+                this.pump();
+                if (message.term > this.term) {
+                    this.term = message.term;
+                    this.handlers.moved?.(message.host, message.term);
+                }
+                return this.handlers.serving?.();
+            case "acknowledged":
+                return this.onAcknowledged(message.through);
+            case "congested":
+                return this.handlers.congested?.(message.congested);
+            case "refused":
+                if (!message.can_reopen)
+                    this.close();
+                return this.handlers.refused?.(message);
+            case "reopened":
+                return this.handlers.serving?.();
+            case "error":
+                if (message.code === "unavailable")
+                    return this.reconnect();
+                this.close();
+                return this.handlers.failed?.(message.code, message.message);
+        }
+    }
+    onAcknowledged(through) {
+        const saved = this.position.unacknowledged.splice(0, through - this.position.acknowledged);
+        this.position.acknowledged = through;
+        this.keptBytes -= cost(saved);
+        this.sentBytes -= cost(saved);
+        this.sent -= saved.length;
+        this.pump();
+        this.handlers.acknowledged?.(through);
+    }
+    onOutput(frame) {
+        const head = new DataView(frame);
+        this.position.outputs = Number(head.getBigUint64(0));
+        this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
+        if (!this.confirming) {
+            this.confirming = true;
+            setTimeout(() => {
+                this.confirming = false;
+                if (this.window > 0)
+                    this.control({ type: "confirm", through: this.position.outputs });
+            }, CONFIRM_MS);
+        }
+        this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+    }
+    pump() {
+        while (this.position.served && this.sentBytes < this.window) {
+            const payload = this.position.unacknowledged[this.sent];
+            if (!payload)
+                return;
+            const frame = new Uint8Array(8 + payload.length);
+            new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
+            frame.set(payload, 8);
+            this.sentBytes += cost([payload]);
+            this.socket?.send(frame);
+        }
+    }
+    control(message) {
+        this.socket?.send(JSON.stringify(message));
+    }
+}
+function cost(inputs) {
+    return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);
+}

@@ -1,0 +1,223 @@
+// A client for `statite terminal`, as docs/terminal-protocol.md describes it. It numbers inputs, keeps
+// them until they are acknowledged, reconnects by itself, and delivers outputs once and in order.
+
+const RECONNECT_MS = 200;
+const SILENCE_MS = 2000;
+const CONFIRM_MS = 50;
+const MAX_PAYLOAD = 65536;
+/** What the window charges for an input beside its bytes. */
+const INPUT_OVERHEAD = 32;
+const MAX_KEPT_BYTES = 64 << 20;
+
+export interface Opened {
+  session: string;
+  client: number;
+  site: string;
+  window: number;
+}
+
+export interface Refusal {
+  reason: string;
+  message: string;
+  saved_through: number;
+  can_reopen: boolean;
+}
+
+export interface Handlers {
+  opened?(opened: Opened): void;
+  /** The session is served by this host now. */
+  moved?(host: number, term: number): void;
+  /** Inputs up to this one will never be lost. */
+  acknowledged?(through: number): void;
+  output?(number: number, payload: Uint8Array): void;
+  congested?(congested: boolean): void;
+  refused?(refusal: Refusal): void;
+  /** The session serves this client, for the first time or after a refusal or a lost terminal. */
+  serving?(): void;
+  /** The terminal is gone. Inputs are kept, and it is dialled again. */
+  disconnected?(): void;
+  /** The terminal will not serve this client, and is not dialled again. */
+  failed?(code: string, message: string): void;
+}
+
+/** All that another `Session` needs to carry on where a closed one stopped. */
+export interface Position {
+  served: boolean;
+  acknowledged: number;
+  outputs: number;
+  digest: string;
+  unacknowledged: Uint8Array[];
+}
+
+type Control =
+  | ({ type: "opened" } & Opened)
+  | ({ type: "refused" } & Refusal)
+  | { type: "moved"; host: number; term: number }
+  | { type: "acknowledged"; through: number }
+  | { type: "congested"; congested: boolean }
+  | { type: "error"; code: string; message: string }
+  | { type: "reopened" | "alive" };
+
+export class Session {
+  private readonly position: Position;
+  private keptBytes: number;
+  private term = 0;
+  private closed = false;
+  private socket: WebSocket | undefined;
+  /** How many of the unacknowledged inputs this connection has carried, and what they cost. */
+  private sent = 0;
+  private sentBytes = 0;
+  private window = 0;
+  private heardAt = 0;
+  private confirming = false;
+  private readonly watchdog: ReturnType<typeof setInterval>;
+
+  constructor(
+    private readonly url: string,
+    private readonly token: string,
+    private readonly handlers: Handlers,
+    position?: Position,
+  ) {
+    this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+    this.keptBytes = cost(this.position.unacknowledged);
+    this.watchdog = setInterval(() => {
+      if (this.socket && performance.now() - this.heardAt > SILENCE_MS) this.reconnect();
+    }, SILENCE_MS / 8);
+    this.connect();
+  }
+
+  /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now. */
+  send(payload: Uint8Array): number | undefined {
+    if (this.closed) throw new Error("the session is closed");
+    if (payload.length > MAX_PAYLOAD) throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
+    if (this.keptBytes >= MAX_KEPT_BYTES) return undefined;
+    this.keptBytes += cost([payload]);
+    // A copy, since an input that is sent again must have the same bytes.
+    const kept = this.position.unacknowledged.push(new Uint8Array(payload));
+    this.pump();
+    return this.position.acknowledged + kept;
+  }
+
+  /** How many inputs await acknowledgement. */
+  get pending(): number {
+    return this.position.unacknowledged.length;
+  }
+
+  get isClosed(): boolean {
+    return this.closed;
+  }
+
+  close(): Position {
+    this.closed = true;
+    clearInterval(this.watchdog);
+    this.hangUp();
+    return this.position;
+  }
+
+  private connect(): void {
+    if (this.closed) return;
+    const socket = (this.socket = new WebSocket(this.url));
+    this.heardAt = performance.now();
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      const { served, acknowledged, outputs, digest } = this.position;
+      this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
+    };
+    socket.onmessage = ({ data }) => {
+      this.heardAt = performance.now();
+      if (typeof data === "string") this.onControl(JSON.parse(data));
+      else this.onOutput(data);
+    };
+    socket.onclose = () => this.reconnect();
+  }
+
+  private hangUp(): void {
+    if (this.socket) {
+      this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+      this.socket.close();
+    }
+    this.socket = undefined;
+    this.sent = this.sentBytes = this.window = 0;
+  }
+
+  private reconnect(): void {
+    this.hangUp();
+    setTimeout(() => this.connect(), RECONNECT_MS);
+    this.handlers.disconnected?.();
+  }
+
+  private onControl(message: Control): void {
+    switch (message.type) {
+      case "opened":
+        this.window = message.window;
+        this.pump();
+        return this.handlers.opened?.(message);
+      case "moved":
+        this.position.served = true;
+        this.pump();
+        if (message.term > this.term) {
+          this.term = message.term;
+          this.handlers.moved?.(message.host, message.term);
+        }
+        return this.handlers.serving?.();
+      case "acknowledged":
+        return this.onAcknowledged(message.through);
+      case "congested":
+        return this.handlers.congested?.(message.congested);
+      case "refused":
+        if (!message.can_reopen) this.close();
+        return this.handlers.refused?.(message);
+      case "reopened":
+        return this.handlers.serving?.();
+      case "error":
+        if (message.code === "unavailable") return this.reconnect();
+        this.close();
+        return this.handlers.failed?.(message.code, message.message);
+    }
+  }
+
+  private onAcknowledged(through: number): void {
+    const saved = this.position.unacknowledged.splice(0, through - this.position.acknowledged);
+    this.position.acknowledged = through;
+    this.keptBytes -= cost(saved);
+    this.sentBytes -= cost(saved);
+    this.sent -= saved.length;
+    this.pump();
+    this.handlers.acknowledged?.(through);
+  }
+
+  private onOutput(frame: ArrayBuffer): void {
+    const head = new DataView(frame);
+    this.position.outputs = Number(head.getBigUint64(0));
+    this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
+    if (!this.confirming) {
+      this.confirming = true;
+      setTimeout(() => {
+        this.confirming = false;
+        if (this.window > 0) this.control({ type: "confirm", through: this.position.outputs });
+      }, CONFIRM_MS);
+    }
+    this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+  }
+
+  /** Before its first `moved` a client sends nothing, so that opening afresh again is always truthful. */
+  private pump(): void {
+    while (this.position.served && this.sentBytes < this.window) {
+      const payload = this.position.unacknowledged[this.sent];
+      if (!payload) return;
+      const frame = new Uint8Array(8 + payload.length);
+      new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
+      frame.set(payload, 8);
+      this.sentBytes += cost([payload]);
+      this.socket?.send(frame);
+    }
+  }
+
+  private control(message: object): void {
+    this.socket?.send(JSON.stringify(message));
+  }
+}
+
+function cost(inputs: Uint8Array[]): number {
+  return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);
+}

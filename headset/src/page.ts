@@ -1,0 +1,186 @@
+// The page that stands in for a headset. The technician sends telemetry and frames; the expert watches
+// them and points. Both are clients of one session, and all that passes between them goes through its app.
+
+import { type Handlers, type Position, Session } from "./client.js";
+import { Kind, Note, type Output, parse, shared, telemetry } from "./maintenance.js";
+import { LatencyChart, element, log, setStatus, write } from "./panel.js";
+import { HEIGHT, WIDTH, drawScene } from "./scene.js";
+import { Visor } from "./visor.js";
+
+const TELEMETRY_MS = 10;
+const FRAME_MS = 66;
+const PRESENCE_MS = 1000;
+/** Old pictures are no use, so the camera pauses while this many inputs wait. Telemetry goes on. */
+const CAMERA_BACKLOG = 50;
+
+const address = new URLSearchParams(location.hash.slice(1));
+const token = address.get("token");
+const isExpert = address.get("role") === "expert";
+
+class Headset {
+  private readonly session: Session;
+  private readonly visor = new Visor(element<HTMLCanvasElement>("view").getContext("2d")!);
+  private readonly chart = new LatencyChart(element("chart"));
+  private readonly camera = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
+  /** When each input that lacks its receipt was sent. A receipt never overtakes its acknowledgement. */
+  private readonly sentAt = new Map<number, number>();
+  private remoteFrame: ImageBitmap | undefined;
+  private client: number | undefined;
+  private host: number | undefined;
+  private moves = 0;
+  private connected = true;
+  private encoding = false;
+  private expertSeenAt = -Infinity;
+
+  constructor(token: string) {
+    const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
+    this.session = new Session(url, token, this.handlers(), takePosition(token));
+    addEventListener("pagehide", () => keepPosition(token, this.session.close()));
+    addEventListener("pageshow", (event) => event.persisted && location.reload());
+
+    if (isExpert) {
+      setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS / 4);
+      element("view").onclick = (click) => this.point(click);
+    } else {
+      setInterval(() => this.send(telemetry(performance.now() / 1000)), TELEMETRY_MS);
+      setInterval(() => void this.sendFrame(), FRAME_MS);
+    }
+    setInterval(() => this.chart.draw(performance.now()), 200);
+    this.draw();
+  }
+
+  private handlers(): Handlers {
+    return {
+      opened: ({ session, client, site }) => {
+        if (!this.connected) log("Terminal is back");
+        [this.client, this.connected] = [client, true];
+        write("where", `${site} · session ${session.slice(0, 8)} · client ${client}`);
+      },
+      moved: (host, term) => this.onMoved(host, term),
+      serving: () => setStatus("good", "Live"),
+      acknowledged: (through) => write("saved", through),
+      output: (number, payload) => {
+        write("outputs", number);
+        const output = parse(payload);
+        if (output) this.onOutput(output);
+      },
+      congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
+      refused: ({ message, saved_through, can_reopen }) => {
+        const outlook = can_reopen ? "It will reopen by itself." : "It cannot reopen for this client.";
+        const detail = `Refused: ${message}. Inputs are saved through number ${saved_through}. ${outlook}`;
+        setStatus(can_reopen ? "waiting" : "bad", "Refused", detail);
+        log(`Refused: ${message}`);
+      },
+      disconnected: () => {
+        if (this.connected) log("Terminal lost");
+        this.connected = false;
+        setStatus("waiting", "Reconnecting", "The terminal is not answering. Inputs are kept until it is back.");
+      },
+      failed: (_, message) => setStatus("bad", "Failed", `The terminal turned this page away: ${message}.`),
+    };
+  }
+
+  private onMoved(host: number, term: number): void {
+    if (this.host === undefined) {
+      log(`Joined on host ${host}`);
+    } else if (this.host !== host) {
+      log(`Moved from host ${this.host} to host ${host}`);
+      write("moves", ++this.moves);
+      this.chart.mark(host);
+    }
+    this.host = host;
+    write("host", String(host));
+    write("term", `term ${term}`);
+  }
+
+  private onOutput(output: Output): void {
+    write("turns", output.turn);
+    if (output.kind === Kind.Overlay) this.visor.show(output);
+    if (output.kind === Kind.Shared) this.onNote(output.body[0], output.body.subarray(1));
+    const isReceipt = (output.kind === Kind.Receipt || output.kind === Kind.Shared) && output.client === this.client;
+    const sentAt = this.sentAt.get(output.number);
+    if (isReceipt && sentAt !== undefined) {
+      this.sentAt.delete(output.number);
+      this.chart.add(performance.now() - sentAt);
+    }
+  }
+
+  private onNote(note: Note | undefined, body: Uint8Array): void {
+    if (note === Note.Pointer) {
+      this.visor.point(body[0] ?? 0, body[1] ?? 0);
+      log(isExpert ? "You pointed" : "The expert pointed");
+    } else if (note === Note.Presence && !isExpert) {
+      if (this.expertSeenAt === -Infinity) log("The expert joined");
+      this.expertSeenAt = performance.now();
+    } else if (note === Note.Frame && isExpert) {
+      const show = (frame: ImageBitmap) => {
+        if (!this.remoteFrame) log("Receiving the technician's camera");
+        this.remoteFrame?.close();
+        this.remoteFrame = frame;
+      };
+      createImageBitmap(new Blob([body.slice()])).then(show, () => log("A frame could not be decoded"));
+    }
+  }
+
+  private send(payload: Uint8Array): void {
+    const number = this.session.isClosed ? undefined : this.session.send(payload);
+    if (number !== undefined) this.sentAt.set(number, performance.now());
+  }
+
+  private async sendFrame(): Promise<void> {
+    if (this.encoding || this.session.pending > CAMERA_BACKLOG) return;
+    this.encoding = true;
+    // A tab in the background gets no animation frames, and the expert's may be the one in front.
+    if (document.hidden) drawScene(this.camera.getContext("2d")!, performance.now() / 1000);
+    const picture = await new Promise<Blob | null>((done) => this.camera.toBlob(done, "image/jpeg", 0.7));
+    const jpeg = new Uint8Array((await picture?.arrayBuffer()) ?? new ArrayBuffer(0));
+    this.encoding = false;
+    const watched = performance.now() - this.expertSeenAt < 3 * PRESENCE_MS;
+    this.send(watched ? shared(Note.Frame, jpeg) : jpeg);
+  }
+
+  private point({ offsetX, offsetY }: MouseEvent): void {
+    const { clientWidth, clientHeight } = element("view");
+    this.send(shared(Note.Pointer, [(255 * offsetX) / clientWidth, (255 * offsetY) / clientHeight]));
+  }
+
+  private draw(): void {
+    const now = performance.now();
+    if (!isExpert) drawScene(this.camera.getContext("2d")!, now / 1000);
+    this.visor.draw(isExpert ? this.remoteFrame : this.camera, now);
+    write("pending", this.session.pending);
+    requestAnimationFrame(() => this.draw());
+  }
+}
+
+/** A reload carries on as the same client, so it needs the numbers and inputs that the last page had. */
+function keepPosition(token: string, position: Position): void {
+  const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
+  localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));
+}
+
+/** It is removed, because after a crash an old position would reuse numbers for other inputs. */
+function takePosition(token: string): Position | undefined {
+  const kept = JSON.parse(localStorage.getItem(storageKey(token)) ?? "null");
+  localStorage.removeItem(storageKey(token));
+  const decode = (text: string) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+  return kept ? { ...kept, unacknowledged: kept.unacknowledged.map(decode) } : undefined;
+}
+
+/** A token ends in its certificate's signature, which is unique and no secret. */
+function storageKey(token: string): string {
+  return `statite ${token.slice(-40)}`;
+}
+
+addEventListener("hashchange", () => location.reload());
+document.body.dataset.screen = token ? (isExpert ? "expert" : "technician") : "join";
+if (token) {
+  write("role", isExpert ? "Remote expert" : "Technician's headset");
+  new Headset(token);
+} else {
+  element<HTMLFormElement>("join").onsubmit = (submit) => {
+    submit.preventDefault();
+    const role = (submit.submitter as HTMLButtonElement).value;
+    location.hash = String(new URLSearchParams({ role, token: element<HTMLTextAreaElement>("token").value.trim() }));
+  };
+}
