@@ -1,0 +1,92 @@
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Instant;
+
+use statite_emulator::{Emulator, Fleet, Harm, Lane, Party, Rule, Settings};
+use statite_sky::{HostId, SkyConfig, Topology};
+
+use crate::faults::from_host;
+use crate::world::*;
+
+/// Three machines on loopback, started apart so that their clocks differ. The terminals are on
+/// machine 0, host 0 on machine 1, and the other hosts on machine 2.
+fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
+    let [x, y]: [u8; 2] = rand::random();
+    let machines: Vec<SocketAddr> =
+        (1..=3).map(|z| (Ipv4Addr::new(127, 248 + x % 7, y, z), 7410).into()).collect();
+    let base = Settings { queue: ms(queue_ms), ..settings() };
+    let emulators = [0, 1, 2].map(|this| {
+        std::thread::sleep(ms(70));
+        let fleet =
+            Fleet { datagram_bytes: 9_000, ..Fleet::new(machines.clone(), this, vec![1, 2, 2, 2, 2]) };
+        start(sky, Settings { fleet: Some(fleet), ..base.clone() })
+    });
+    while emulators.iter().any(|emulator| !emulator.silent_machines().is_empty()) {
+        assert!(base.epoch.elapsed() < ms(20_000), "the machines never met");
+        std::thread::sleep(ms(20));
+    }
+    (emulators, machines)
+}
+
+#[test]
+fn packets_cross_machines_in_order_and_no_sooner_than_light() {
+    let ([ground, first, second], machines) = fleet(&sky(), 20);
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[0xff; 100], machines[1]).unwrap();
+    let (terminal, a, b) = (Socket::terminal(&ground, 0), Socket::live(&first, 0), Socket::live(&second, 1));
+    // An error in the clocks' offset would shorten one way and lengthen the other, so time both together.
+    let began = Instant::now();
+    terminal.send(0, [1]);
+    a.udp.send_to(&[2], a.next().1).unwrap();
+    assert_eq!(terminal.next(), (2, terminal.address_of(0)));
+    assert!(began.elapsed() >= ms(19));
+
+    send_train(&a, 1, 0..60);
+    assert_eq!(b.take(60), Vec::from_iter(0..60));
+    let mut record = ground.finish();
+    record.merge(first.finish());
+    record.merge(second.finish());
+    assert_eq!((record.packets_delivered, record.drops.stray), (62, 1));
+    assert_eq!(record.trunk.round_trips_ms.len(), 3);
+}
+
+#[test]
+fn a_rule_acts_from_either_machine_but_only_once() {
+    let ([_ground, first, second], _) = fleet(&sky(), 20);
+    let (a, b) = (Socket::live(&first, 0), Socket::live(&second, 1));
+    let cut = second.impose(Rule::isolate([Party::Host(HostId(1))]));
+    a.send(1, [1]);
+    b.send(0, [2]);
+    assert_eq!((a.rest(), b.rest()), (vec![], vec![]));
+    assert_eq!(second.lift(cut), 2);
+
+    for emulator in [&first, &second] {
+        emulator.impose(from_host(0, Harm::Duplicate { chance: 1.0, within: ms(1) }));
+    }
+    a.send(1, [3]);
+    assert_eq!([b.take(2), b.rest()].concat(), [3, 3]);
+}
+
+#[test]
+fn a_queue_on_one_machine_delays_another_that_shares_the_link() {
+    // Host 0 reaches host 2 through host 1, and a packet of 1,000 bytes takes 10 ms of each link.
+    let ([_ground, first, second], _) =
+        fleet(&SkyConfig { link_mbit: 0.8, topology: Topology::Ring, ..sky() }, 60_000);
+    let (a, bulk, c) =
+        (Socket::live(&first, 0), Socket::host(&second, 1, Lane::Bulk), Socket::live(&second, 2));
+    for _ in 0..20 {
+        a.send(2, [0]);
+        bulk.send_sized(2, 0..10, 1000);
+        std::thread::sleep(ms(50));
+    }
+    let began = Instant::now();
+    a.send(2, [1]);
+    while c.next().0 == 0 {}
+    assert!(began.elapsed() >= ms(300), "{:?}", began.elapsed());
+}
+
+#[test]
+fn a_machine_that_stops_falls_silent() {
+    let ([ground, first, _second], _) = fleet(&sky(), 20);
+    drop(first);
+    std::thread::sleep(ms(1_200));
+    assert!(ground.silent_machines().contains(&1));
+}

@@ -1,0 +1,7 @@
+//! Plain sockets through a real relay. A busy machine only makes packets late, so these tests put
+//! lower bounds on time and never upper ones.
+
+mod faults;
+mod fleet;
+mod links;
+mod world;
