@@ -14,7 +14,7 @@ const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without service, every host in range is asked.
 const SEARCH_AFTER: Duration = Duration::from_millis(250);
 /// After this long, the other members are told. An election would have been over by now.
-const COMPLAIN_AFTER: Duration = Duration::from_millis(800);
+const COMPLAIN_AFTER: Duration = Duration::from_millis(600);
 /// After this long, the client reports a refusal itself, within the two seconds promised.
 const REFUSE_AFTER: Duration = Duration::from_millis(1800);
 /// Charged for each unacknowledged input beside its bytes.
@@ -201,8 +201,9 @@ impl Client {
                 self.hear(now, Reason::Unreachable);
             }
             // A host that holds an old disk may not know that the session lives on elsewhere.
-            HostMessage::Refused { refusal, .. }
-                if refusal.can_reopen() || refusal.reason == Reason::Ended(Ending::Lost) =>
+            HostMessage::Refused { term, refusal }
+                if refusal.can_reopen()
+                    || (refusal.reason == Reason::Ended(Ending::Lost) && term <= self.term) =>
             {
                 self.hear(now, refusal.reason);
             }

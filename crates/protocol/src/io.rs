@@ -70,7 +70,9 @@ pub enum Action {
         client: ClientId,
         message: HostMessage,
     },
+    /// The sync may wait `patience` for other writes to share it. An empty batch hurries earlier ones.
     Write {
+        patience: Duration,
         ticket: Ticket,
         writes: Vec<(SessionId, Write)>,
     },

@@ -3,13 +3,17 @@
 
 mod app;
 mod client;
+mod context;
 mod crew;
 mod disk;
 mod ids;
 mod io;
 mod ledger;
 mod machine;
+mod member;
+mod node;
 mod settings;
+mod source;
 mod stream;
 pub mod wire;
 
@@ -23,4 +27,5 @@ pub use ids::*;
 pub use io::*;
 pub use ledger::*;
 pub use machine::*;
+pub use node::Node;
 pub use settings::*;

@@ -25,6 +25,8 @@ pub struct Settings {
     pub batch_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
     pub replay_interval: Duration,
+    /// How long a sync that no client is waiting for may wait to be shared.
+    pub sync_patience: Duration,
     /// Whether a voter that is neither successor nor standby keeps a live copy.
     pub witness_replays: bool,
     pub catch_up: CatchUp,
@@ -41,6 +43,7 @@ impl Default for Settings {
             datagram_bytes: 1380,
             batch_interval: Duration::ZERO,
             replay_interval: Duration::from_millis(10),
+            sync_patience: Duration::from_millis(3),
             witness_replays: true,
             catch_up: CatchUp::Either,
             log_cache_bytes: 2 << 20,

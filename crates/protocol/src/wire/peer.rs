@@ -50,6 +50,8 @@ pub enum MemberMessage {
     Fence(Fence),
     Brief(Brief),
     Report(Report),
+    /// To the host that is refounding the crew: the sender has taken its seat.
+    Seated,
     /// Inputs that reached a host which is no longer the source.
     Forward {
         client: ClientId,
@@ -92,7 +94,11 @@ pub struct Fence {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Brief {
     pub term: Term,
+    /// The source's clock, echoed in the report.
+    pub stamp: Time,
     pub duty: Duty,
+    /// Clients wait for this follower's disk, so it must sync without delay.
+    pub paces_commit: bool,
     /// Nobody needs the entries up to here any more.
     pub trim_through: Index,
     /// Hosts with a hot copy to cut a base from, the best first.
@@ -118,6 +124,7 @@ pub enum Duty {
 pub struct Report {
     /// The follower's clock.
     pub stamp: Time,
+    pub echo: Time,
     /// The crew that it has applied.
     pub crew: Position,
     /// Its newest committed base. It holds all the log after that.
@@ -175,7 +182,7 @@ pub enum Holding {
     /// Data under an identity that will never vote again. `spare` is a new one, for a recovery.
     Remnant {
         crew: Crew,
-        log: Position,
+        log: Option<Position>,
         has_base: bool,
         spare: MemberId,
     },

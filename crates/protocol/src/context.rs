@@ -1,0 +1,122 @@
+//! What all of a host's sessions share: its settings, and the actions waiting to be taken.
+
+use std::time::Duration;
+
+use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
+use crate::{Action, ClientId, CopyId, HostId, MemberId, Notice, SessionId, Settings, Ticket, Time, Write};
+
+pub(crate) struct Host {
+    pub id: HostId,
+    pub settings: Settings,
+    pub draining: bool,
+    random: u64,
+    copies: u64,
+    actions: Vec<Action>,
+    writes: Vec<(SessionId, Write)>,
+    /// The least patience of any write in the open batch; `None` while there is nothing to submit.
+    patience: Option<Duration>,
+    ticket: Ticket,
+}
+
+impl Host {
+    pub fn new(id: HostId, settings: Settings, seed: u64) -> Self {
+        let (actions, writes) = Default::default();
+        Self {
+            id,
+            settings,
+            draining: false,
+            random: seed,
+            copies: 0,
+            actions,
+            writes,
+            patience: None,
+            ticket: Ticket(1),
+        }
+    }
+
+    pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
+        Context { now, session, host: self, wake: Time::NEVER }
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.random = self.random.wrapping_add(1);
+        xxhash_rust::xxh3::xxh3_64_with_seed(&self.random.to_le_bytes(), u64::from(self.id.0))
+    }
+
+    /// Hands over everything to be done, with the writes of all sessions as one batch.
+    pub fn drain(&mut self, out: &mut Vec<Action>) {
+        if let Some(patience) = self.patience.take() {
+            out.push(Action::Write {
+                patience,
+                ticket: self.ticket,
+                writes: std::mem::take(&mut self.writes),
+            });
+            self.ticket.0 += 1;
+        }
+        out.append(&mut self.actions);
+    }
+}
+
+/// One session's view of its host, at one instant.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub session: SessionId,
+    pub host: &'a mut Host,
+    /// The earliest time at which the session has asked to be polled again.
+    pub wake: Time,
+}
+
+impl Context<'_> {
+    pub fn act(&mut self, action: Action) {
+        self.host.actions.push(action);
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.act(Action::Notice { session: self.session, notice });
+    }
+
+    pub fn send(&mut self, to: HostId, body: PeerBody) {
+        self.act(Action::Send { to, message: PeerMessage { session: self.session, body } });
+    }
+
+    pub fn tell(&mut self, from: MemberId, to: MemberId, message: MemberMessage) {
+        self.send(to.host(), PeerBody::Member { from, to, message });
+    }
+
+    pub fn reply(&mut self, client: ClientId, message: HostMessage) {
+        self.act(Action::Reply { session: self.session, client, message });
+    }
+
+    /// Returns the ticket that will say when the write is on disk.
+    pub fn write(&mut self, write: Write) -> Ticket {
+        self.host.writes.push((self.session, write));
+        self.sync_within(self.host.settings.sync_patience);
+        self.host.ticket
+    }
+
+    /// Whether the batch with this ticket has yet to be handed to the disk.
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        ticket == self.host.ticket
+    }
+
+    pub fn sync_within(&mut self, patience: Duration) {
+        self.host.patience = Some(self.host.patience.map_or(patience, |earlier| earlier.min(patience)));
+    }
+
+    pub fn new_copy(&mut self) -> CopyId {
+        self.host.copies += 1;
+        CopyId(self.host.copies)
+    }
+
+    /// Whether `time` has come. If not, the session is polled again when it does.
+    pub fn is_due(&mut self, time: Time) -> bool {
+        if time > self.now {
+            self.wake_at(time);
+        }
+        time <= self.now
+    }
+
+    pub fn wake_at(&mut self, time: Time) {
+        self.wake = self.wake.min(time);
+    }
+}

@@ -1,0 +1,123 @@
+//! The bases on a member's disk, and the one on its way there.
+
+use std::time::Duration;
+
+use super::consensus::Consensus;
+use super::log::Verdict;
+use crate::context::Context;
+use crate::{Action, HostId, Notice, Position, Time};
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+enum Job {
+    Fetch { donor: HostId, due: Time },
+    Save,
+}
+
+#[derive(Default)]
+pub(crate) struct Bases {
+    pub stored: Vec<Position>,
+    /// A copy built from this base failed. It is kept, in case nothing better can be had.
+    suspect: Option<Position>,
+    job: Option<Job>,
+    failures: usize,
+    retry_at: Time,
+    /// How much had been appended to the log when the newest base was stored.
+    log_bytes_then: u64,
+}
+
+impl Bases {
+    pub fn found(stored: Vec<Position>) -> Self {
+        Self { stored, ..Self::default() }
+    }
+
+    /// Bases that the log continues from, newest first. A log that was never trimmed continues
+    /// from a fresh instance, which needs no file.
+    fn usable<'a>(&'a self, consensus: &'a Consensus) -> impl Iterator<Item = Position> + 'a {
+        let all = self.stored.iter().rev().copied().chain([Position::GENESIS]);
+        all.filter(|&base| consensus.log().outline.judge(base) == Verdict::Holds)
+    }
+
+    /// The newest base that others may rely on: trusted, committed, and reached by the synced log.
+    pub fn held(&self, consensus: &Consensus) -> Option<Position> {
+        self.usable(consensus).find(|&base| Some(base) != self.suspect && base.index <= consensus.applied())
+    }
+
+    pub fn to_build_from(&self, consensus: &Consensus, last_resort: bool) -> Option<Position> {
+        self.usable(consensus).find(|&base| last_resort || Some(base) != self.suspect)
+    }
+
+    pub fn distrust(&mut self, base: Position) {
+        self.suspect = Some(base);
+    }
+
+    pub fn is_outgrown(&self, ctx: &Context, consensus: &Consensus, state_bytes: u64) -> bool {
+        let grown = consensus.log().appended_bytes.saturating_sub(self.log_bytes_then);
+        grown > state_bytes.max(ctx.host.settings.least_log_bytes)
+    }
+
+    /// Whether a base is on disk but the log has not yet reached or committed it.
+    pub fn is_ripening(&self, consensus: &Consensus) -> bool {
+        self.stored.last().is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
+    }
+
+    pub fn can_start(&self, ctx: &Context) -> bool {
+        self.job.is_none() && ctx.now >= self.retry_at
+    }
+
+    /// Each failure moves on to the next donor.
+    pub fn donor(&self, donors: &[HostId]) -> Option<HostId> {
+        donors.get(self.failures.checked_rem(donors.len())?).copied()
+    }
+
+    pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, within: Duration) {
+        self.job = Some(Job::Fetch { donor, due: ctx.now + within });
+        ctx.act(Action::FetchBase { session: ctx.session, donor, within });
+        ctx.notice(Notice::Seeding { donor, within });
+    }
+
+    /// Brings a fetch forward, if it is now needed much sooner than it was.
+    pub fn hurry(&mut self, ctx: &mut Context, within: Duration) {
+        if let Some(Job::Fetch { donor, due }) = self.job
+            && due.since(ctx.now) > within * 3 / 2 + RETRY_AFTER
+        {
+            self.job = Some(Job::Fetch { donor, due: ctx.now + within });
+            ctx.act(Action::FetchBase { session: ctx.session, donor, within });
+        }
+    }
+
+    pub fn saving(&mut self) {
+        self.job = Some(Job::Save);
+    }
+
+    /// A save dies with the copy that it is cut from.
+    pub fn copy_dropped(&mut self) {
+        self.job.take_if(|job| matches!(job, Job::Save));
+    }
+
+    pub fn on_stored(&mut self, now: Time, consensus: &Consensus, base: Option<Position>) {
+        self.job = None;
+        let Some(base) = base else {
+            self.failures += 1;
+            self.retry_at = now + RETRY_AFTER;
+            return;
+        };
+        self.suspect.take_if(|suspect| *suspect == base);
+        self.log_bytes_then = consensus.log().appended_bytes;
+        if let Err(place) = self.stored.binary_search(&base) {
+            self.stored.insert(place, base);
+        }
+    }
+
+    /// Deletes bases of a history that was overwritten, and those that a held one has replaced.
+    pub fn tidy(&mut self, ctx: &mut Context, consensus: &Consensus) {
+        let held = self.held(consensus);
+        let useless = |base: &mut Position| {
+            Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never
+        };
+        for base in self.stored.extract_if(.., useless) {
+            ctx.act(Action::DropBase { session: ctx.session, base });
+        }
+    }
+}

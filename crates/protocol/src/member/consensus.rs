@@ -1,0 +1,413 @@
+//! One member's Raft node, with its disk writes, elections and lease.
+//!
+//! Raft's messages leave at once, with two exceptions that wait for the log's sync: an
+//! acknowledgement of entries, and a request for votes. Terms and votes are never written, because
+//! a host that restarts never votes under its old identity.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::{self as pb, MessageType};
+use raft::{ProgressState, Raft, StateRole};
+use serde::{Deserialize, Serialize};
+
+use super::lease::Lease;
+use super::log::Log;
+use super::translate;
+use crate::context::Context;
+use crate::wire::{self, Duty, MemberMessage, RaftMessage};
+use crate::{
+    Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
+    Position, SessionId, StoredLog, Term, Ticket, Time, Write,
+};
+
+/// Beyond this much unsynced log, a follower drops entries and a source stops running turns.
+const UNSYNCED_LIMIT: usize = 16 << 20;
+const HELD_LIMIT: usize = 16_384;
+const APPEND_BYTES: u64 = 128 << 10;
+const APPENDS_IN_FLIGHT: usize = 1024;
+/// An unanswered pre-vote is repeated this often, since the others may time out a little later.
+const PRE_VOTE_TICKS: usize = 2;
+
+/// What a restarted host must know to make sense of a log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Papers {
+    pub charter: Arc<Charter>,
+    pub member: MemberId,
+    pub newest_crew: Crew,
+    pub committed_crew: Position,
+}
+
+impl Papers {
+    pub fn is_of(&self, session: SessionId, host: HostId) -> bool {
+        self.charter.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
+    }
+}
+
+struct Unsynced {
+    ticket: Ticket,
+    through: Position,
+    bytes: usize,
+}
+
+pub(crate) struct Consensus {
+    pub me: MemberId,
+    pub charter: Arc<Charter>,
+    pub(super) raft: Raft<Log>,
+    pub(super) lease: Lease,
+    unsynced: VecDeque<Unsynced>,
+    unsynced_bytes: usize,
+    held: VecDeque<(Ticket, pb::Message)>,
+    /// The newest and the committed crew, as the papers on disk have them.
+    on_paper: Option<(Position, Position)>,
+}
+
+impl Consensus {
+    pub fn new(ctx: &mut Context, charter: Arc<Charter>, me: MemberId, crew: Crew, log: StoredLog) -> Self {
+        let config = raft::Config {
+            id: me.0,
+            election_tick: ELECTION_TICKS,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            // Raft draws its timeouts from the thread's generator. Put them out of reach, and
+            // decide in `tick` when to stand.
+            min_election_tick: usize::MAX - 1,
+            max_election_tick: usize::MAX,
+            pre_vote: true,
+            check_quorum: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            ..Default::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = Raft::new(&config, Log::new(log, crew), &logger).expect("the crew is well formed");
+        let (lease, unsynced, held) = Default::default();
+        let mut consensus =
+            Self { me, charter, raft, lease, unsynced, unsynced_bytes: 0, held, on_paper: None };
+        consensus.write_papers(ctx);
+        consensus
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    pub fn crew(&self) -> &Crew {
+        &self.log().crew
+    }
+
+    pub fn end(&self) -> Position {
+        self.log().outline.end()
+    }
+
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    pub fn leader(&self) -> Option<MemberId> {
+        (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id))
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn committed(&self) -> Index {
+        Index(self.raft.raft_log.committed)
+    }
+
+    /// The log is committed, and on this host's disk, up to here.
+    pub fn applied(&self) -> Index {
+        Index(self.raft.raft_log.applied)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    /// Whether too much of the log is waiting for a sync or a commit to let it out of memory.
+    pub fn is_backed_up(&self, ctx: &Context) -> bool {
+        self.log().recent_bytes > ctx.host.settings.log_cache_bytes + UNSYNCED_LIMIT
+    }
+
+    /// Whether this member leads, or has lately heard from one that does.
+    pub fn hears_leader(&self) -> bool {
+        self.is_leader() || (self.leader().is_some() && self.raft.election_elapsed < 2 * HEARTBEAT_TICKS)
+    }
+
+    pub fn has_committed_own_term(&self) -> bool {
+        self.raft.commit_to_current_term()
+    }
+
+    fn is_disk_behind(&self) -> bool {
+        self.unsynced_bytes > UNSYNCED_LIMIT
+    }
+
+    /// How far a follower's log is known to match, and whether entries are streaming to it.
+    pub fn progress(&self, member: MemberId) -> (Index, bool) {
+        let progress = self.raft.prs().get(member.0);
+        progress.map_or((Index(0), false), |p| (Index(p.matched), p.state == ProgressState::Replicate))
+    }
+
+    /// The end of this leader's lease, if it holds one now and every earlier lease has run out.
+    pub fn lease(&self, ctx: &mut Context) -> Option<Time> {
+        let expiry = self.lease.expiry(self.me, self.crew());
+        (self.is_leader() && ctx.is_due(self.lease.wait_until()) && ctx.now < expiry).then_some(expiry)
+    }
+
+    /// Whether the crew may change: one change at a time, and none before the term's first commit.
+    /// Nor before earlier leases have run out, since a new member's vote knows nothing of those.
+    pub fn can_change_crew(&self, now: Time) -> bool {
+        self.has_committed_own_term() && self.log().proposed.is_empty() && now >= self.lease.wait_until()
+    }
+
+    pub fn step(&mut self, ctx: &mut Context, from: MemberId, message: RaftMessage) {
+        let (term, stamp, promised) = (message.term, message.stamp, message.promised);
+        let Some(message) = translate::to_raft(from, self.me, message, self.end().index) else { return };
+        let kind = message.msg_type;
+        if kind == MessageType::MsgAppend && (self.is_disk_behind() || self.held.len() > HELD_LIMIT) {
+            return;
+        }
+        if let Some(left) = promised {
+            self.lease.must_wait(ctx.now, left);
+        }
+        self.step_raft(ctx, message);
+
+        let Some(stamp) = stamp.filter(|_| term == self.term()) else { return };
+        if is_from_leader(kind) && self.leader() == Some(from) {
+            self.lease.heard_leader(ctx.now, term, stamp);
+        } else if is_echo(kind) && self.is_leader() && self.crew().contains(from) {
+            self.lease.echoed(ctx.now, from, stamp);
+        }
+    }
+
+    pub(super) fn step_raft(&mut self, ctx: &mut Context, message: pb::Message) {
+        let led = self.is_leader();
+        // Raft only fails to step proposals and local messages, and neither comes this way.
+        let _ = self.raft.step(message);
+        if self.is_leader() && !led {
+            self.lease.began_leading();
+        }
+        self.absorb(ctx);
+    }
+
+    /// `duty` decides who stands first.
+    pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
+        self.raft.tick();
+        // A member whose log has not reached its own crew's entry may lack what that crew holds.
+        let eligible = self.end() >= self.crew().since && !self.is_leader();
+        let overdue = self.raft.election_elapsed.checked_sub(self.patience(duty));
+        if eligible && overdue.is_some_and(|ticks| ticks % PRE_VOTE_TICKS == 0) {
+            self.stand(ctx);
+        }
+    }
+
+    /// Ticks without a leader before this member stands.
+    fn patience(&self, duty: Duty) -> usize {
+        let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
+        let by_duty = match duty {
+            Duty::Standby | Duty::Successor { standby: true, .. } => 1,
+            Duty::Successor { .. } | Duty::Witness => 4 + rank,
+        };
+        // After a split vote the same order would only split it again.
+        let split = self.raft.state == StateRole::Candidate;
+        let shuffle = xxhash_rust::xxh3::xxh3_64_with_seed(&self.me.0.to_le_bytes(), self.raft.term);
+        ELECTION_TICKS + if split { shuffle as usize % ELECTION_TICKS } else { by_duty }
+    }
+
+    /// Begins a pre-vote, which disturbs nobody who still hears a leader.
+    pub fn stand(&mut self, ctx: &mut Context) {
+        if self.raft.promotable() && self.is_synced() {
+            self.step_raft(ctx, pb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    pub fn is_campaigning(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    /// Steps down, so that the next leader's term is above one that the outside world has seen.
+    pub fn exceed(&mut self, seen: Term) {
+        if seen >= self.term() && seen.0 < translate::SANE / 2 {
+            self.raft.become_follower(seen.next().0, raft::INVALID_ID);
+        }
+    }
+
+    pub fn next_position(&self) -> Position {
+        Position { term: self.term(), index: self.end().index.next() }
+    }
+
+    pub fn propose(&mut self, ctx: &mut Context, kind: EntryKind, data: bytes::Bytes) {
+        assert!(self.is_leader(), "only a leader appends new entries");
+        let entry = Entry { position: self.next_position(), kind, data };
+        if kind == EntryKind::Crew {
+            self.raft.pending_conf_index = entry.position.index.0;
+        }
+        assert!(self.raft.append_entry(&mut [translate::entry_to_raft(entry)]), "no size limit is set");
+        self.absorb(ctx);
+        self.raft.bcast_append();
+    }
+
+    pub fn propose_crew(&mut self, ctx: &mut Context, mut crew: Crew) {
+        crew.since = self.next_position();
+        self.propose(ctx, EntryKind::Crew, wire::encode(&crew));
+        ctx.notice(Notice::CrewProposed(crew));
+    }
+
+    pub fn trim(&mut self, ctx: &mut Context, through: Index) {
+        let outline = &self.log().outline;
+        if let Some(through) = outline.position(through.min(self.applied())).filter(|&p| p != outline.start) {
+            self.log_mut().trim(through);
+            ctx.write(Write::Trim(through));
+        }
+    }
+
+    /// Returns whether any of this member's writes were waiting for `ticket`.
+    pub fn on_synced(&mut self, ctx: &mut Context, ticket: Ticket) -> bool {
+        let waiting = self.unsynced.len();
+        while let Some(write) = self.unsynced.pop_front_if(|write| write.ticket <= ticket) {
+            self.unsynced_bytes -= write.bytes;
+            self.raft.on_persist_entries(write.through.index.0, write.through.term.0);
+        }
+        self.absorb(ctx);
+        self.unsynced.len() < waiting
+    }
+
+    pub fn on_log_read(&mut self, now: Time, from: Index, entries: Vec<Entry>) {
+        self.log_mut().on_read(now, from, entries);
+        let waiting = self.raft.prs().iter().find(|(id, p)| **id != self.me.0 && p.next_idx == from.0);
+        if self.is_leader() && waiting.is_some() {
+            self.raft.bcast_append();
+        }
+    }
+
+    /// Takes what Raft has appended or committed into the log, the disk and the crew.
+    pub(super) fn absorb(&mut self, ctx: &mut Context) {
+        if let Some(snapshot) = self.raft.raft_log.unstable_snapshot() {
+            let start = translate::position(snapshot.get_metadata().term, snapshot.get_metadata().index);
+            let crew = translate::crew_in_snapshot(snapshot).expect("`to_raft` encoded it");
+            *self.log_mut() = Log::new(StoredLog::after(start), crew);
+            self.raft.raft_log.stable_snap(start.index.0);
+            self.raft.on_persist_snap(start.index.0);
+            self.write_papers(ctx);
+            self.write(ctx, Write::Restart(start), 0);
+        }
+
+        let entries: Vec<_> =
+            self.raft.raft_log.unstable_entries().iter().map(translate::entry_from_raft).collect();
+        if let Some(last) = entries.last().map(|entry| entry.position) {
+            self.log_mut().append(&entries);
+            self.raft.raft_log.stable_entries(last.index.0, last.term.0);
+            self.write_papers(ctx);
+            let bytes = entries.iter().map(|entry| entry.data.len()).sum();
+            self.write(ctx, Write::Append(entries), bytes);
+        }
+
+        // A crew takes effect as soon as it is committed, however far behind the app's replay is.
+        loop {
+            let committed = self.committed();
+            let Some(crew) = self.log_mut().proposed.pop_front_if(|crew| crew.since.index <= committed)
+            else {
+                break;
+            };
+            if self.raft.apply_conf_change(&translate::conf_change(self.crew(), &crew)).is_ok() {
+                self.lease.keep_only(&crew);
+                self.log_mut().crew = crew.clone();
+                self.write_papers(ctx);
+                ctx.notice(Notice::CrewChanged(crew));
+            }
+        }
+        let applied = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+        self.raft.commit_apply(applied);
+    }
+
+    pub fn write(&mut self, ctx: &mut Context, write: Write, bytes: usize) {
+        self.unsynced_bytes += bytes;
+        self.unsynced.push_back(Unsynced { ticket: ctx.write(write), through: self.end(), bytes });
+    }
+
+    pub fn papers(&self) -> Papers {
+        let (newest_crew, committed_crew) = (self.log().newest_crew().clone(), self.crew().since);
+        Papers { charter: self.charter.clone(), member: self.me, newest_crew, committed_crew }
+    }
+
+    fn write_papers(&mut self, ctx: &mut Context) {
+        let crews = Some((self.log().newest_crew().since, self.crew().since));
+        if std::mem::replace(&mut self.on_paper, crews) != crews {
+            self.write(ctx, Write::Papers(wire::encode(&self.papers())), 0);
+        }
+    }
+
+    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`.
+    pub fn flush(&mut self, ctx: &mut Context, patience: Duration) {
+        let newest = self.unsynced.back().map(|write| write.ticket);
+        if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
+            ctx.sync_within(patience);
+        }
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let needs_disk =
+                matches!(message.msg_type, MessageType::MsgAppendResponse | MessageType::MsgRequestVote);
+            if needs_disk {
+                self.held.push_back((newest.unwrap_or_default(), message));
+            } else {
+                self.send(ctx, &message);
+            }
+        }
+
+        let oldest = self.unsynced.front().map(|write| write.ticket);
+        let is_free = |ticket: Ticket| oldest.is_none_or(|oldest| ticket < oldest);
+        while let Some((_, message)) = self.held.pop_front_if(|(ticket, _)| is_free(*ticket)) {
+            let superseded =
+                self.held.front().is_some_and(|(ticket, next)| is_free(*ticket) && covers(next, &message));
+            if !superseded {
+                self.send(ctx, &message);
+            }
+        }
+
+        self.log_mut().read_for_followers(ctx);
+    }
+
+    fn send(&mut self, ctx: &mut Context, message: &pb::Message) {
+        let mut translated = translate::from_raft(message);
+        match message.msg_type {
+            kind if is_from_leader(kind) => translated.stamp = Some(ctx.now),
+            kind if is_echo(kind) => translated.stamp = self.lease.echo(translated.term),
+            MessageType::MsgRequestVoteResponse => {
+                translated.promised = Some(self.lease.promise_left(ctx.now))
+            }
+            _ => {}
+        }
+        ctx.tell(self.me, MemberId(message.to), MemberMessage::Raft(translated));
+
+        if message.msg_type == MessageType::MsgSnapshot
+            && let Some(progress) = self.raft.mut_prs().get_mut(message.to)
+        {
+            // No log flows while a snapshot is outstanding, and this one may be lost. Go back to
+            // probing at the next heartbeat.
+            progress.become_probe();
+            progress.pause();
+        }
+    }
+}
+
+fn is_from_leader(kind: MessageType) -> bool {
+    matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat)
+}
+
+fn is_echo(kind: MessageType) -> bool {
+    matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse)
+}
+
+/// Whether acknowledgement `later` says everything that `earlier` does.
+fn covers(later: &pb::Message, earlier: &pb::Message) -> bool {
+    let accepts = |m: &pb::Message| m.msg_type == MessageType::MsgAppendResponse && !m.reject;
+    accepts(later)
+        && accepts(earlier)
+        && (later.to, later.term) == (earlier.to, earlier.term)
+        && later.index >= earlier.index
+}

@@ -1,0 +1,98 @@
+//! The fence: authority moves in one trip from source to successor.
+//!
+//! Raft's own transfer asks the successor to campaign, which costs a round trip for the votes and
+//! another to commit. Here the source casts its vote unasked and encloses it. With the successor's
+//! own that is two of three, so the successor leads on arrival. To Raft it is an ordinary election
+//! whose messages happened to be quick.
+
+use raft::CAMPAIGN_TRANSFER;
+use raft::eraftpb::{self as pb, MessageType};
+
+use super::consensus::Consensus;
+use crate::context::Context;
+use crate::wire::{Fence, RaftMessage};
+use crate::{MemberId, Time};
+
+impl Consensus {
+    /// Whether this member and `other` are a majority of a crew that is not changing.
+    pub fn can_fence_with(&self, other: MemberId) -> bool {
+        let crew = self.crew();
+        let settled = !crew.is_joint() && self.log().proposed.is_empty();
+        settled && crew.voters.len() == 3 && crew.voters.contains(&self.me) && crew.voters.contains(&other)
+    }
+
+    /// Whether the successor's disk would be the second to hold every entry.
+    pub fn is_ready_to_fence(&self) -> bool {
+        self.is_synced() || self.committed() == self.end().index
+    }
+
+    /// Votes for `successor`, which ends this member's term for good. `echo` is the successor's
+    /// latest clock reading. Returns `None`, having changed nothing, if its log is too far behind.
+    pub fn cast_fence(&mut self, ctx: &mut Context, successor: MemberId, echo: Time) -> Option<Fence> {
+        assert!(self.is_leader() && self.can_fence_with(successor) && self.is_ready_to_fence());
+        let at = self.end();
+        let matched = self.log().outline.position(self.progress(successor).0)?;
+        let entries: Vec<_> = self.log().cached(matched.index.next(), 4 << 20).cloned().collect();
+        if entries.last().map_or(matched, |entry| entry.position) != at {
+            return None;
+        }
+        let kind = MessageType::MsgAppend as u8;
+        let tail = RaftMessage { kind, term: at.term, log: matched, entries, ..Default::default() };
+
+        let request = pb::Message {
+            msg_type: MessageType::MsgRequestVote,
+            from: successor.0,
+            to: self.me.0,
+            term: at.term.next().0,
+            log_term: at.term.0,
+            index: at.index.0,
+            context: CAMPAIGN_TRANSFER.into(),
+            ..Default::default()
+        };
+        self.step_raft(ctx, request);
+        let vote = self.raft.msgs.pop();
+        assert!(vote.is_some_and(|vote| !vote.reject), "an equal log in a new term always gets the vote");
+
+        self.lease.promise(ctx.now);
+        Some(Fence { at, tail, echo, wait: self.lease.wait_until().since(ctx.now) })
+    }
+
+    /// Whether a fence from `source` can still be taken, now or after a sync. A vote for the next
+    /// term is worth nothing once this member has gone on to that term or a later one.
+    pub fn fence_is_current(&self, source: MemberId, fence: &Fence) -> bool {
+        self.term() == fence.at.term
+            && self.end() == fence.at
+            && !self.is_leader()
+            && self.can_fence_with(source)
+    }
+
+    /// Campaigns, counts the enclosed vote, and leads.
+    pub fn take_fence(&mut self, ctx: &mut Context, source: MemberId, fence: &Fence) {
+        assert!(self.fence_is_current(source, fence) && self.is_synced());
+        // Everything up to the fence is on two disks in the term that wrote it, so it is committed.
+        // Waiting to learn that from Raft would make the pause three hops instead of one.
+        self.raft.raft_log.commit_to(fence.at.index.0);
+        self.lease.release_promise();
+        self.lease.must_wait(ctx.now, fence.wait);
+
+        self.raft.campaign(CAMPAIGN_TRANSFER);
+        self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgRequestVote);
+        let vote = pb::Message {
+            msg_type: MessageType::MsgRequestVoteResponse,
+            from: source.0,
+            to: self.me.0,
+            term: fence.at.term.next().0,
+            ..Default::default()
+        };
+        self.step_raft(ctx, vote);
+        assert!(self.is_leader(), "two votes of three win");
+        self.lease.echoed(ctx.now, source, fence.echo);
+
+        // The followers' logs end at the fence too, so stream to them without probing first.
+        let next = self.end().index.next().0;
+        for (_, progress) in self.raft.mut_prs().iter_mut().filter(|(id, _)| **id != self.me.0) {
+            progress.become_replicate();
+            progress.next_idx = next;
+        }
+    }
+}

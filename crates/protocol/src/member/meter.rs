@@ -1,0 +1,102 @@
+//! Measures a copy: how far behind it is, what a turn costs it, and when it will have caught up.
+//! A host's speed is only ever known from here.
+
+use std::time::Duration;
+
+use crate::{Index, Outcome, Step, Time};
+
+/// Rates are taken over at least this long.
+const WINDOW: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// An entry that the copy has yet to reach, and when that entry was the log's last.
+    target: Option<(Index, Time)>,
+    /// How long the copy took to reach the previous target. `None` until it has reached one.
+    last_lag: Option<Duration>,
+    window: Option<Window>,
+    busy: Duration,
+    turns: u32,
+    /// Seconds per turn and turns per second, both smoothed.
+    turn_cost: Option<f32>,
+    pub turn_rate: f32,
+    pub forecast: Option<Forecast>,
+}
+
+struct Window {
+    opened: Time,
+    done: Index,
+    end: Index,
+}
+
+/// What the last window says about a copy that is behind.
+#[derive(Clone, Copy)]
+pub(crate) struct Forecast {
+    /// How long the source took to write the entries that are waiting.
+    pub behind: Duration,
+    /// How long replay needs to clear them while more arrive.
+    pub replay_needs: Duration,
+}
+
+impl Meter {
+    /// Starts again after the copy has jumped. What a turn costs is still true.
+    pub fn jumped(&mut self) {
+        *self = Self { turn_cost: self.turn_cost, ..Self::default() };
+    }
+
+    pub fn worked(&mut self, busy: Duration, outcomes: &[Outcome]) {
+        // The first turn builds the whole state, and says nothing about the others.
+        if !outcomes.iter().any(|outcome| outcome.steps.first() == Some(&Step::Started)) {
+            self.busy += busy;
+            self.turns += outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
+        }
+    }
+
+    /// The copy has reached `done` of a log that ends at `end`.
+    pub fn observe(&mut self, now: Time, done: Index, end: Index) {
+        if let Some((_, since)) = self.target.take_if(|(target, _)| done >= (*target).min(end)) {
+            self.last_lag = Some(now.since(since));
+        }
+        if self.target.is_none() && done < end {
+            self.target = Some((end, now));
+        } else if self.target.is_none() && done == end && self.last_lag.is_none() {
+            self.last_lag = Some(Duration::ZERO);
+        }
+
+        let window = self.window.get_or_insert(Window { opened: now, done, end });
+        let span = now.since(window.opened);
+        if span < WINDOW {
+            return;
+        }
+        let (replayed, arrived) = (done.beyond(window.done), end.beyond(window.end));
+        let lasting = |entries_per_window: u64| {
+            let seconds = span.as_secs_f64() * end.beyond(done) as f64 / entries_per_window as f64;
+            Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+        };
+        self.forecast = (done < end).then(|| Forecast {
+            behind: lasting(arrived),
+            replay_needs: lasting(replayed.saturating_sub(arrived)),
+        });
+        if self.target.is_none() && replayed == 0 {
+            self.last_lag = Some(Duration::ZERO);
+        }
+
+        let smooth = |old: f32, new: f32| old + (new - old) / 4.0;
+        self.turn_rate = smooth(self.turn_rate, self.turns as f32 / span.as_secs_f32());
+        if self.turns > 0 {
+            let cost = self.busy.as_secs_f32() / self.turns as f32;
+            self.turn_cost = Some(self.turn_cost.map_or(cost, |old| smooth(old, cost)));
+        }
+        (self.window, self.busy, self.turns) = (Some(Window { opened: now, done, end }), Duration::ZERO, 0);
+    }
+
+    /// How long an entry that arrives now can expect to wait. `None` until that has been seen once.
+    pub fn lag(&self, now: Time) -> Option<Duration> {
+        Some(self.last_lag?.max(self.target.map_or(Duration::ZERO, |(_, since)| now.since(since))))
+    }
+
+    /// The share of a core that this copy needs at `turn_rate` turns a second.
+    pub fn load(&self, turn_rate: f32) -> Option<f32> {
+        self.turn_cost.map(|cost| cost * turn_rate)
+    }
+}

@@ -1,0 +1,176 @@
+//! What every member of a crew has, whether or not it is the source: a Raft node with its log,
+//! bases on disk, and perhaps a live copy.
+
+mod bases;
+mod consensus;
+mod fence;
+mod lease;
+mod log;
+mod meter;
+mod projection;
+mod translate;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) use bases::Bases;
+pub(crate) use consensus::{Consensus, Papers};
+pub(crate) use log::Verdict;
+pub(crate) use projection::Projection;
+
+use crate::context::Context;
+use crate::wire::Hello;
+use crate::{Action, ClientId, HostId, Index, Needs, Order, Origin, Position, Time};
+
+/// A client that has not said hello for this long is taken to be away.
+const VISIT: Duration = Duration::from_millis(600);
+const MAX_VISITORS: usize = 64;
+const REBUILD_AFTER: Duration = Duration::from_millis(250);
+/// A base that only lets old log go is in no hurry.
+const RENEW_WITHIN: Duration = Duration::from_secs(30);
+
+pub(crate) struct Member {
+    pub consensus: Consensus,
+    pub bases: Bases,
+    pub copy: Option<Projection>,
+    pub visitors: BTreeMap<ClientId, Visitor>,
+    pub needs: Needs,
+    rebuild_at: Time,
+}
+
+/// A client that is in touch with this host.
+pub(crate) struct Visitor {
+    pub hello: Hello,
+    pub at: Time,
+    pub answered: bool,
+}
+
+/// What a member should hold, and where it can get it.
+pub(crate) struct Upkeep<'a> {
+    pub wants_copy: bool,
+    pub donors: &'a [HostId],
+    pub seed_within: Duration,
+    pub trim_through: Index,
+    pub turn_rate: f32,
+}
+
+impl Member {
+    pub fn new(consensus: Consensus, bases: Bases, needs: Needs) -> Self {
+        Self { consensus, bases, copy: None, visitors: BTreeMap::new(), needs, rebuild_at: Time::ZERO }
+    }
+
+    pub fn on_hello(&mut self, now: Time, client: ClientId, hello: Hello) {
+        if self.visitors.len() < MAX_VISITORS || self.visitors.contains_key(&client) {
+            self.visitors.insert(client, Visitor { hello, at: now, answered: false });
+        }
+    }
+
+    pub fn forget_absent_visitors(&mut self, now: Time) {
+        self.visitors.retain(|_, visitor| now.since(visitor.at) < VISIT);
+    }
+
+    /// What the session takes here, which on a slow host is more than on its source.
+    pub fn measured_needs(&self) -> Needs {
+        let cores = self.copy.as_ref().and_then(|copy| copy.meter.load(copy.meter.turn_rate));
+        Needs { cores: cores.unwrap_or(self.needs.cores), ..self.needs }
+    }
+
+    pub fn drop_copy(&mut self, ctx: &mut Context) {
+        if self.copy.take().is_some() {
+            self.bases.copy_dropped();
+            ctx.act(Action::DropCopy { session: ctx.session });
+        }
+    }
+
+    /// Drops a copy that failed or diverged. The next is built from another host's state if any
+    /// can be had, since the fault may lie in the base.
+    pub fn condemn_copy(&mut self, ctx: &mut Context) {
+        let fetching =
+            self.copy.as_ref().is_some_and(|copy| copy.origin == Origin::Fetch && copy.is_building());
+        if let Some(base) = self.bases.to_build_from(&self.consensus, false).filter(|_| !fetching) {
+            self.bases.distrust(base);
+        }
+        self.rebuild_at = ctx.now + REBUILD_AFTER;
+        self.drop_copy(ctx);
+    }
+
+    pub fn on_base_stored(&mut self, ctx: &mut Context, base: Option<Position>) {
+        self.bases.on_stored(ctx.now, &self.consensus, base);
+        if base.is_none() && self.copy.as_ref().is_some_and(|c| c.origin == Origin::Fetch && c.is_building())
+        {
+            self.drop_copy(ctx);
+        }
+    }
+
+    /// Brings the copy up to the log, and its ledger up to the commit.
+    pub fn advance(&mut self, ctx: &mut Context, eager: bool) {
+        // A copy that is not hot yet will want the entries that arrive meanwhile, and memory is
+        // cheaper than reading them back from a log that every session on the host shares.
+        let catching_up = self.copy.as_ref().is_some_and(|copy| !copy.is_hot(ctx.now));
+        let extra = if catching_up { self.needs.state_bytes as usize / 4 } else { 0 };
+        let applied = self.consensus.applied();
+        self.consensus.log_mut().evict(ctx.now, applied, ctx.host.settings.log_cache_bytes + extra);
+
+        let Some(copy) = &mut self.copy else { return };
+        if copy.release(ctx, &self.consensus) {
+            copy.feed(ctx, &mut self.consensus, eager);
+        } else {
+            self.drop_copy(ctx);
+        }
+    }
+
+    /// Makes sure that there is a base, and a copy if one is wanted, and lets old log go.
+    pub fn keep_up(&mut self, ctx: &mut Context, upkeep: &Upkeep) {
+        self.bases.tidy(ctx, &self.consensus);
+        let donor = self.bases.donor(upkeep.donors);
+        let held = self.bases.held(&self.consensus);
+
+        match &mut self.copy {
+            Some(_) if !upkeep.wants_copy => self.drop_copy(ctx),
+            Some(copy) => {
+                donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep.turn_rate))
+            }
+            None if upkeep.wants_copy && ctx.now >= self.rebuild_at => {
+                self.build(ctx, donor, upkeep.seed_within)
+            }
+            None => {}
+        }
+
+        let lacking = held.is_none() && !self.bases.is_ripening(&self.consensus);
+        if held.is_none() {
+            self.bases.hurry(ctx, upkeep.seed_within);
+        }
+        if self.bases.can_start(ctx)
+            && (lacking || self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes))
+        {
+            match (&mut self.copy, donor) {
+                (Some(copy), _) if copy.is_hot(ctx.now) => {
+                    self.bases.saving();
+                    copy.order(ctx, Order::SaveBase);
+                }
+                (None, Some(donor)) if !upkeep.wants_copy => {
+                    self.bases.fetch(ctx, donor, if lacking { upkeep.seed_within } else { RENEW_WITHIN });
+                }
+                _ => {}
+            }
+        }
+
+        if let Some(base) = held {
+            let copy_needs = self.copy.as_ref().map_or(base, Projection::needs_log_after);
+            self.consensus.trim(ctx, upkeep.trim_through.min(base.index).min(copy_needs.index));
+        }
+    }
+
+    fn build(&mut self, ctx: &mut Context, donor: Option<HostId>, within: Duration) {
+        let origin = match (self.bases.to_build_from(&self.consensus, donor.is_none()), donor) {
+            (Some(Position::GENESIS), _) => Origin::Genesis,
+            (Some(base), _) => Origin::Base(base),
+            (None, Some(donor)) if self.bases.can_start(ctx) && !self.bases.is_ripening(&self.consensus) => {
+                self.bases.fetch(ctx, donor, within);
+                Origin::Fetch
+            }
+            (None, _) => return,
+        };
+        self.copy = Some(Projection::build(ctx, &self.consensus, origin));
+    }
+}

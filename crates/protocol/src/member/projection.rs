@@ -1,0 +1,218 @@
+//! A member's live copy, as seen from the protocol: what it has been fed, what it has done, and
+//! how much of that is committed and so may be shown to the world.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::consensus::Consensus;
+use super::log::Verdict;
+use super::meter::Meter;
+use crate::context::Context;
+use crate::{
+    Account, Action, Batch, CatchUp, ClientId, CopyId, HOT, HostId, Ledger, Notice, Order, Origin, Outcome,
+    Position, Time, Usage,
+};
+
+const ORDER_BYTES: usize = 64 << 10;
+const ORDERS_IN_FLIGHT: usize = 2;
+/// Replay that needs longer than this is worth trying to beat with changed pages.
+const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Building,
+    Leaping { since: Time },
+    Running,
+}
+
+pub(crate) struct Projection {
+    pub id: CopyId,
+    pub origin: Origin,
+    pub meter: Meter,
+    pub state_bytes: u64,
+    phase: Phase,
+    /// The last entry handed to the copy, and the last that it has finished.
+    fed: Position,
+    done: Position,
+    orders: usize,
+    feed_at: Time,
+    /// The ledger as of `released_at`, and the outcomes after that, which await commit.
+    released: Ledger,
+    released_at: Position,
+    unreleased: VecDeque<Outcome>,
+    /// When the copy had its base, until it is first hot.
+    cold_since: Option<Time>,
+    /// A leap leaves the copy about as far behind as the leap took.
+    last_leap: Duration,
+}
+
+impl Projection {
+    pub fn build(ctx: &mut Context, consensus: &Consensus, origin: Origin) -> Self {
+        let id = ctx.new_copy();
+        let peers = consensus.crew().hosts().into_iter().filter(|&host| host != ctx.host.id).collect();
+        let charter = consensus.charter.clone();
+        ctx.act(Action::Build { session: ctx.session, copy: id, charter, from: origin, peers });
+        Self {
+            id,
+            origin,
+            meter: Meter::default(),
+            state_bytes: 0,
+            phase: Phase::Building,
+            fed: Position::GENESIS,
+            done: Position::GENESIS,
+            orders: 0,
+            feed_at: Time::ZERO,
+            released: Ledger::default(),
+            released_at: Position::GENESIS,
+            unreleased: VecDeque::new(),
+            cold_since: None,
+            last_leap: HOT * 2,
+        }
+    }
+
+    pub fn is_building(&self) -> bool {
+        self.phase == Phase::Building
+    }
+
+    pub fn lag(&self, now: Time) -> Option<Duration> {
+        self.meter.lag(now).filter(|_| self.phase == Phase::Running)
+    }
+
+    pub fn is_hot(&self, now: Time) -> bool {
+        self.lag(now).is_some_and(|lag| lag <= HOT)
+    }
+
+    /// Whether the copy has finished the whole log.
+    pub fn is_at(&self, end: Position) -> bool {
+        self.phase == Phase::Running && self.done == end
+    }
+
+    /// Whether the next order can be to run new turns.
+    pub fn is_fed_to(&self, end: Position) -> bool {
+        self.phase == Phase::Running && self.fed == end
+    }
+
+    /// The copy still needs the log after this position.
+    pub fn needs_log_after(&self) -> Position {
+        match (self.phase, self.origin) {
+            (Phase::Building, Origin::Base(base)) => base,
+            _ => self.released_at,
+        }
+    }
+
+    /// The ledger that may be emitted from, and its position.
+    pub fn committed_ledger(&self, consensus: &Consensus) -> Option<(&Ledger, Position)> {
+        let committed = self.released_at.index <= consensus.committed()
+            && consensus.log().outline.judge(self.released_at) == Verdict::Holds;
+        (committed && !self.is_building()).then_some((&self.released, self.released_at))
+    }
+
+    /// What a client has been promised, or can be once the copy's position is committed.
+    pub fn account(&self, client: ClientId) -> Option<&Account> {
+        self.released.clients.get(&client)
+    }
+
+    /// The ledger after everything that the copy has run, committed or not.
+    pub fn newest_ledger(&self) -> Ledger {
+        let mut ledger = self.released.clone();
+        self.unreleased.iter().flat_map(|outcome| &outcome.steps).for_each(|step| ledger.apply(step));
+        ledger
+    }
+
+    pub fn unreleased_entries(&self) -> usize {
+        self.unreleased.len()
+    }
+
+    pub fn order(&mut self, ctx: &mut Context, order: Order) {
+        ctx.act(Action::Order { session: ctx.session, copy: self.id, order });
+    }
+
+    pub fn run(&mut self, ctx: &mut Context, batch: Batch) {
+        self.fed = batch.position;
+        self.orders += 1;
+        self.order(ctx, Order::Run(batch));
+    }
+
+    pub fn on_ready(&mut self, now: Time, position: Position, ledger: Ledger) {
+        match self.phase {
+            Phase::Leaping { since } => self.last_leap = now.since(since),
+            _ => self.cold_since = Some(now),
+        }
+        self.phase = Phase::Running;
+        (self.fed, self.done, self.released_at, self.released) = (position, position, position, ledger);
+        self.unreleased.clear();
+        self.orders = 0;
+        self.meter.jumped();
+    }
+
+    pub fn on_done(&mut self, outcomes: Vec<Outcome>, usage: Usage) {
+        self.orders = self.orders.saturating_sub(1);
+        self.state_bytes = usage.state_bytes;
+        self.meter.worked(usage.busy, &outcomes);
+        self.done = outcomes.last().map_or(self.done, |outcome| outcome.position);
+        self.unreleased.extend(outcomes);
+    }
+
+    /// Releases what has been committed. Returns false if the copy ran something that the log has
+    /// since replaced, as a deposed source's may have: then it is useless.
+    pub fn release(&mut self, ctx: &mut Context, consensus: &Consensus) -> bool {
+        if self.is_building() {
+            return true;
+        }
+        let outline = &consensus.log().outline;
+        while let Some(outcome) = self.unreleased.pop_front_if(|o| o.position.index <= consensus.committed())
+        {
+            if outline.judge(outcome.position) != Verdict::Holds {
+                return false;
+            }
+            outcome.steps.iter().for_each(|step| self.released.apply(step));
+            self.released_at = outcome.position;
+        }
+        if self.phase == Phase::Running && outline.judge(self.done) == Verdict::Holds {
+            self.meter.observe(ctx.now, self.done.index, outline.last);
+        }
+        if self.is_hot(ctx.now)
+            && let Some(since) = self.cold_since.take()
+        {
+            ctx.notice(Notice::Hot { catch_up: ctx.now.since(since) });
+        }
+        outline.judge(self.fed) != Verdict::Never
+    }
+
+    /// Hands the copy the entries it lacks. Unless `eager`, they gather first, to save wake-ups.
+    pub fn feed(&mut self, ctx: &mut Context, consensus: &mut Consensus, eager: bool) {
+        while self.phase == Phase::Running
+            && self.orders < ORDERS_IN_FLIGHT
+            && self.fed.index < consensus.end().index
+            && (eager || ctx.is_due(self.feed_at))
+        {
+            let from = self.fed.index.next();
+            let entries: Vec<_> = consensus.log().cached(from, ORDER_BYTES).cloned().collect();
+            let Some(last) = entries.last() else { return consensus.log_mut().read(ctx, from) };
+            self.fed = last.position;
+            if self.fed == consensus.end() {
+                self.feed_at = ctx.now + ctx.host.settings.replay_interval;
+            }
+            self.orders += 1;
+            self.order(ctx, Order::Replay(entries));
+        }
+    }
+
+    /// Skips turns by fetching changed pages, when replay would take too long.
+    pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, turn_rate: f32) {
+        let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
+        let gains = forecast.behind > self.last_leap * 5 / 4 && !self.is_hot(ctx.now);
+        // A copy that cannot keep up would only fall behind again.
+        let can_sustain = self.meter.load(turn_rate).is_some_and(|load| load < 1.0);
+        let wanted = match ctx.host.settings.catch_up {
+            CatchUp::Replay => false,
+            CatchUp::Pages => true,
+            CatchUp::Either => forecast.replay_needs > LEAP_IF_REPLAY_NEEDS,
+        };
+        if wanted && gains && can_sustain {
+            self.phase = Phase::Leaping { since: ctx.now };
+            self.order(ctx, Order::Leap { donor });
+            ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The three ways to a seat: founding a session, joining its crew, and refounding it.
+
+use std::sync::Arc;
+
+use super::Node;
+use super::offers::Purpose;
+use super::seat::Seat;
+use crate::member::{Bases, Consensus, Member};
+use crate::wire::{MemberMessage, PeerBody, Welcome};
+use crate::{
+    Charter, Crew, HostId, Limits, MemberId, Needs, Notice, Position, SessionId, StoredLog, Time, Write,
+};
+
+/// Beside its state, a copy needs room for its log's end and, now and then, a base being cut.
+const MEMORY_PER_STATE: f64 = 1.25;
+/// A base, the next base, and the log between them.
+const DISK_PER_STATE: f64 = 2.5;
+
+impl Node {
+    /// Why this host cannot take on `needs` beside what it holds and has promised, if it cannot.
+    pub(super) fn shortage(&self, now: Time, needs: Needs) -> Option<&'static str> {
+        let held = self.seats.values().map(|seat| seat.member.measured_needs());
+        let all = held.chain(self.offers.promised(now)).chain([needs]);
+        let (cores, state) =
+            all.fold((0.0, 0.0), |(c, s), needs| (c + needs.cores, s + needs.state_bytes as f64));
+        let Limits { cores: max_cores, memory_bytes, disk_bytes } = self.host.settings.limits;
+        [
+            (self.disk_failing, "its disk is failing or full"),
+            (self.host.draining, "it is draining"),
+            (cores > max_cores, "it has no cores to spare"),
+            (state * MEMORY_PER_STATE > memory_bytes as f64, "it has no memory to spare"),
+            (state * DISK_PER_STATE > disk_bytes as f64, "it has no disk to spare"),
+        ]
+        .into_iter()
+        .find_map(|(short, why)| short.then_some(why))
+    }
+
+    pub(super) fn found(&mut self, now: Time, charter: Charter) -> Result<(), String> {
+        let session = charter.id();
+        if self.identity(session).is_some() || self.tombstones.contains_key(&session) {
+            return Ok(());
+        }
+        let crew = Crew::founding(&charter);
+        if !crew.is_well_formed() || crew.hosts().len() < charter.founders.len() {
+            return Err("a session's founders must be three different hosts".into());
+        }
+        let reserved = |&member: &MemberId| match self.offers.purpose(member)? {
+            (Purpose::Founding, needs) => Some((member, needs)),
+            _ => None,
+        };
+        let (me, needs) = charter.founders.iter().find_map(reserved).ok_or(
+            "this host holds no reservation for any of the founders: it lapsed, or the host restarted; reserve again",
+        )?;
+        let first = charter.founders[0] == me;
+        let welcome = Welcome {
+            member: me,
+            charter: Arc::new(charter),
+            crew,
+            start: Position::GENESIS,
+            continues_from: Default::default(),
+        };
+        let seat = self.take_seat(now, session, welcome, needs);
+        if first {
+            seat.found(false);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_invite(
+        &mut self,
+        now: Time,
+        from: HostId,
+        session: SessionId,
+        needs: Needs,
+        crew: &Crew,
+    ) {
+        if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {
+            // A member that was removed and is wanted again comes back under a new identity.
+            if !crew.contains(consensus.me) && crew.since > consensus.crew().since {
+                self.seal(now, session);
+            }
+            if self.seats.contains_key(&session) {
+                return;
+            }
+        }
+        let answer = match self.offers.renew(now, session) {
+            Some(member) => PeerBody::Accept(member),
+            None if self.shortage(now, needs).is_some() => PeerBody::Decline,
+            None => PeerBody::Accept(self.offers.make(now, &mut self.host, Purpose::Joining(session), needs)),
+        };
+        self.host.at(now, session).send(from, answer);
+    }
+
+    pub(super) fn on_welcome(&mut self, now: Time, from: HostId, session: SessionId, welcome: Welcome) {
+        let (me, crew) = (welcome.member, &welcome.crew);
+        let refounder =
+            crew.electors().find(|member| member.host() == from && crew.since.term == crew.refounded);
+        let is_sound = crew.is_well_formed() && crew.contains(me) && welcome.is_of(session);
+        // A welcome that was held up must not cost this host a log from a later term.
+        let is_stale = self.remnants.get(&session).is_some_and(|remnant| remnant.log.end() > crew.since);
+        if let Some((Purpose::Joining(offered) | Purpose::Refounding(offered), needs)) =
+            self.offers.purpose(me)
+            && offered == session
+            && is_sound
+            && !is_stale
+        {
+            self.take_seat(now, session, welcome, needs);
+        }
+        if let Some(refounder) = refounder
+            && self.seats.get(&session).is_some_and(|seat| seat.member.consensus.me == me)
+        {
+            self.host.at(now, session).tell(me, refounder, MemberMessage::Seated);
+        }
+    }
+
+    pub(super) fn refound(&mut self, now: Time, session: SessionId, crew: Crew) {
+        let Some(remnant) = self.remnants.get(&session) else { return };
+        let Some(member) = crew.electors().find(|member| member.host() == self.host.id) else { return };
+        let (start, needs) = (remnant.log.start, remnant.needs);
+        self.host.at(now, session).notice(Notice::Refounded { term: crew.refounded, log: remnant.log.end() });
+        let charter = remnant.papers.charter.clone();
+        let welcome = Welcome { member, charter, crew, start, continues_from: start.index };
+        self.take_seat(now, session, welcome, needs).found(true);
+    }
+
+    /// Reuses what the disk holds if the crew's log can continue it. Raft then finds out how much
+    /// of it is right, before this member's log counts for anything.
+    fn take_seat(&mut self, now: Time, session: SessionId, welcome: Welcome, needs: Needs) -> &mut Seat {
+        let Welcome { member, charter, crew, start, continues_from } = welcome;
+        self.offers.take(member, session);
+        self.tombstones.remove(&session);
+        let remnant = self.remnants.remove(&session);
+        let reusable = remnant.as_ref().filter(|remnant| {
+            remnant.log.last >= if remnant.base().is_some() { continues_from } else { start.index }
+        });
+        let log = reusable.map(|remnant| remnant.log.clone());
+
+        let ctx = &mut self.host.at(now, session);
+        let mut consensus =
+            Consensus::new(ctx, charter, member, crew, log.clone().unwrap_or(StoredLog::after(start)));
+        if log.is_none() {
+            consensus.write(ctx, Write::Restart(start), 0);
+        }
+        let bases = Bases::found(remnant.map_or_else(Vec::new, |remnant| remnant.bases));
+        let seat = Seat::new(now, Member::new(consensus, bases, needs));
+        self.seats.entry(session).insert_entry(seat).into_mut()
+    }
+}
+
+impl Welcome {
+    fn is_of(&self, session: SessionId) -> bool {
+        self.charter.id() == session && self.start.is_sane() && self.crew.since.is_sane()
+    }
+}

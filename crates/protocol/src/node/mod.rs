@@ -1,0 +1,258 @@
+//! One host's share of the protocol: every session that it has a seat in, data from, or a
+//! tombstone of.
+
+mod admission;
+mod inquest;
+mod offers;
+mod operate;
+mod remnant;
+mod seat;
+
+use std::collections::BTreeMap;
+
+use self::inquest::Finding;
+use self::offers::{Offers, Purpose};
+use self::remnant::Remnant;
+use self::seat::{Exit, Seat};
+use crate::context::Host;
+use crate::member::Papers;
+use crate::wire::{
+    self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
+    Tombstone,
+};
+use crate::{
+    Action, ClientId, HostId, Input, MemberId, Needs, Notice, SessionId, Settings, Stored, Time, Write,
+};
+
+pub struct Node {
+    host: Host,
+    seats: BTreeMap<SessionId, Seat>,
+    remnants: BTreeMap<SessionId, Remnant>,
+    /// Kept for good: one is all that stops an old disk from resurrecting a session that moved on.
+    tombstones: BTreeMap<SessionId, Tombstone>,
+    offers: Offers,
+    operator_draining: bool,
+    disk_failing: bool,
+}
+
+impl Node {
+    /// `seed` must be fresh randomness at every start, since identities are drawn from it.
+    pub fn new(id: HostId, settings: Settings, seed: u64, stored: Vec<Stored>, now: Time) -> Self {
+        let (seats, remnants, tombstones, offers) = Default::default();
+        let host = Host::new(id, settings, seed);
+        let mut node =
+            Self { host, seats, remnants, tombstones, offers, operator_draining: false, disk_failing: false };
+        // What cannot be read is as good as wiped, and is survived in the same way.
+        for stored in stored {
+            match stored {
+                Stored::Member { session, papers, log, bases } => {
+                    let papers =
+                        wire::decode::<Papers>(&papers).ok().filter(|papers| papers.is_of(session, id));
+                    let ctx = &mut node.host.at(now, session);
+                    let remnant =
+                        papers.map(|papers| Remnant::new(ctx, papers, log, bases, Needs::default()));
+                    node.remnants.extend(remnant.map(|remnant| (session, remnant)));
+                }
+                Stored::Retired { session, tombstone } => {
+                    node.tombstones
+                        .extend(wire::decode(&tombstone).ok().map(|tombstone| (session, tombstone)));
+                }
+            }
+        }
+        node
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        let session = match input {
+            Input::Peer { from, message } => return self.on_peer(now, from, message),
+            Input::Client { session, client, message } => {
+                return self.on_client(now, session, client, message);
+            }
+            Input::Synced(ticket) => {
+                for (&session, seat) in &mut self.seats {
+                    if seat.member.consensus.on_synced(&mut self.host.at(now, session), ticket) {
+                        seat.wake = now;
+                    }
+                }
+                return;
+            }
+            Input::LogRead { session, .. }
+            | Input::Copy { session, .. }
+            | Input::BaseStored { session, .. }
+            | Input::Service { session, .. }
+            | Input::Advice { session, .. } => session,
+        };
+        let Some(seat) = self.seats.get_mut(&session) else { return };
+        let ctx = &mut self.host.at(now, session);
+        seat.wake = now;
+        match (input, &mut seat.source) {
+            (Input::LogRead { from, entries, .. }, _) => {
+                seat.member.consensus.on_log_read(now, from, entries)
+            }
+            (Input::Copy { copy, report, .. }, _)
+                if seat.member.copy.as_ref().is_some_and(|c| c.id == copy) =>
+            {
+                seat.on_copy(ctx, report);
+            }
+            (Input::BaseStored { base, .. }, _) => seat.member.on_base_stored(ctx, base),
+            (Input::Service { term, answer, .. }, Some(source)) if source.term == term => {
+                source.on_answer(now, answer)
+            }
+            (Input::Advice { advice, .. }, Some(source)) => source.on_advice(ctx, advice),
+            // An answer for a copy or a term that has since gone.
+            _ => {}
+        }
+    }
+
+    /// Appends what must be done now. Call it after handling inputs, and at the deadline.
+    ///
+    /// `now` must be freshly read: it is what leases are checked against.
+    pub fn poll(&mut self, now: Time, actions: &mut Vec<Action>) {
+        let (mut exits, mut findings) = (Vec::new(), Vec::new());
+        for (&session, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.wake <= now) {
+            let ctx = &mut self.host.at(now, session);
+            exits.extend(seat.poll(ctx).map(|exit| (session, exit)));
+            seat.wake = ctx.wake;
+        }
+        for (&session, remnant) in self.remnants.iter_mut().filter(|(_, remnant)| remnant.wake <= now) {
+            let ctx = &mut self.host.at(now, session);
+            findings.extend(remnant.poll(ctx).map(|finding| (session, finding)));
+            remnant.wake = ctx.wake;
+        }
+
+        for (session, exit) in exits {
+            match exit {
+                Exit::Seal => self.seal(now, session),
+                Exit::Retire(tombstone) => self.retire(now, session, tombstone),
+            }
+        }
+        for (session, finding) in findings {
+            match finding {
+                Finding::Ended(tombstone) => self.retire(now, session, tombstone),
+                Finding::Refound(crew) => self.refound(now, session, crew),
+                Finding::NoMajority | Finding::Lost => {}
+            }
+        }
+        self.host.drain(actions);
+    }
+
+    /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
+    pub fn deadline(&self) -> Time {
+        let remnants = self.remnants.values().map(|remnant| remnant.wake);
+        self.seats.values().map(|seat| seat.wake).chain(remnants).min().unwrap_or(Time::NEVER)
+    }
+
+    fn on_client(&mut self, now: Time, session: SessionId, client: ClientId, message: ClientMessage) {
+        let ctx = &mut self.host.at(now, session);
+        if let Some(seat) = self.seats.get_mut(&session) {
+            seat.wake = now;
+            return seat.on_client(ctx, client, message);
+        }
+        // Opening never creates. A host that knows nothing of the session says nothing.
+        let ClientMessage::Hello(hello) = message else { return };
+        let ending = self.tombstones.get(&session).and_then(|tombstone| tombstone.ending.clone());
+        let certain = ending.map(|ending| (hello.term.next(), Reason::Ended(ending)));
+        let supposed = || Some((hello.term, self.remnants.get(&session)?.reason()?));
+        if let Some((term, reason)) = certain.or_else(supposed) {
+            let refusal = Refusal { reason, saved_through: hello.acknowledged };
+            ctx.reply(client, HostMessage::Refused { term, refusal });
+        }
+    }
+
+    fn on_peer(&mut self, now: Time, sender: HostId, PeerMessage { session, body }: PeerMessage) {
+        let mut seat = self.seats.get_mut(&session);
+        if let Some(seat) = &mut seat {
+            seat.wake = now;
+        }
+        let ctx = &mut self.host.at(now, session);
+        match body {
+            PeerBody::Member { from, to, message } => {
+                if let Some(seat) =
+                    seat.filter(|seat| seat.member.consensus.me == to && from.host() == sender)
+                {
+                    seat.on_member(ctx, from, message);
+                }
+            }
+            PeerBody::Accept(member) => {
+                if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
+                    source.on_accept(now, sender, member);
+                }
+            }
+            PeerBody::Decline => {
+                if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
+                    source.on_decline(ctx, sender);
+                }
+            }
+            PeerBody::Standing(standing) => {
+                let remnant = self.remnants.get_mut(&session).map(|remnant| {
+                    remnant.wake = now;
+                    &mut remnant.inquest
+                });
+                if let Some(inquest) = seat.and_then(|seat| seat.inquest.as_mut()).or(remnant) {
+                    inquest.on_standing(now, sender, *standing);
+                }
+            }
+            PeerBody::Invite { needs, crew } => self.on_invite(now, sender, session, needs, &crew),
+            PeerBody::Welcome(welcome) => self.on_welcome(now, sender, session, *welcome),
+            PeerBody::Enquire(enquiry) => self.on_enquiry(now, sender, session, &enquiry),
+            PeerBody::Release { member, tombstone } => {
+                if self.identity(session) == Some(member) {
+                    self.retire(now, session, *tombstone);
+                }
+            }
+        }
+    }
+
+    fn on_enquiry(&mut self, now: Time, from: HostId, session: SessionId, enquiry: &Enquiry) {
+        let mut spare =
+            |host: &mut Host| self.offers.make(now, host, Purpose::Refounding(session), Needs::default());
+        let has_news =
+            |tombstone: &&Tombstone| tombstone.ending.is_some() || tombstone.crew.since > enquiry.about;
+        let holding = if let Some(seat) = self.seats.get_mut(&session) {
+            if let Some(source) = seat.source.as_mut().filter(|_| enquiry.member.host() == from) {
+                source.on_enquiry(&mut self.host.at(now, session), &seat.member, enquiry);
+            }
+            seat.holding()
+        } else if let Some(remnant) = self.remnants.get(&session) {
+            remnant.holding(spare(&mut self.host))
+        } else if let Some(tombstone) = self.tombstones.get(&session).filter(has_news) {
+            Holding::Retired(tombstone.clone())
+        } else {
+            Holding::Nothing { spare: spare(&mut self.host) }
+        };
+        let standing = Box::new(Standing { round: enquiry.round, holding });
+        self.host.at(now, session).send(from, PeerBody::Standing(standing));
+    }
+
+    /// The identity, live or dead, under which this host holds the session's data.
+    fn identity(&self, session: SessionId) -> Option<MemberId> {
+        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.me);
+        seated.or(self.remnants.get(&session).map(|remnant| remnant.papers.member))
+    }
+
+    /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that
+    /// the remnant's account of it is true; if it is not, the reason to seal will come again.
+    fn seal(&mut self, now: Time, session: SessionId) {
+        if !self.seats.get(&session).is_some_and(|seat| seat.member.consensus.is_synced()) {
+            return;
+        }
+        let Some(Seat { mut member, .. }) = self.seats.remove(&session) else { return };
+        let ctx = &mut self.host.at(now, session);
+        member.drop_copy(ctx);
+        ctx.notice(Notice::Sealed);
+        let (papers, log) = (member.consensus.papers(), member.consensus.log().outline.clone());
+        self.remnants.insert(session, Remnant::new(ctx, papers, log, member.bases.stored, member.needs));
+    }
+
+    fn retire(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
+        let ctx = &mut self.host.at(now, session);
+        if let Some(mut seat) = self.seats.remove(&session) {
+            seat.member.drop_copy(ctx);
+        }
+        self.remnants.remove(&session);
+        ctx.write(Write::Retire(wire::encode(&tombstone)));
+        ctx.act(Action::Forget { session });
+        ctx.notice(Notice::Retired);
+        self.tombstones.insert(session, tombstone);
+    }
+}

@@ -1,0 +1,70 @@
+//! Identities that this host has offered and that nobody has taken up yet.
+//!
+//! They live in memory and are used once. That is what keeps a repeated or delayed message from
+//! seating the same identity twice.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Host;
+use crate::{MemberId, Needs, SessionId, Time};
+
+const MAX_OFFERS: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    /// The session has no identity yet, since that will depend on this offer.
+    Founding,
+    Joining(SessionId),
+    Refounding(SessionId),
+}
+
+struct Offer {
+    purpose: Purpose,
+    needs: Needs,
+    until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Offers(BTreeMap<MemberId, Offer>);
+
+impl Offers {
+    /// An offer that does not fit is still made, but can never be taken.
+    pub fn make(&mut self, now: Time, host: &mut Host, purpose: Purpose, needs: Needs) -> MemberId {
+        let life = Duration::from_secs(match purpose {
+            Purpose::Founding => 30,
+            Purpose::Joining(_) => 4,
+            Purpose::Refounding(_) => 2,
+        });
+        self.0.retain(|_, offer| now < offer.until);
+        let member = MemberId::new(host.id, host.random());
+        if self.0.len() < MAX_OFFERS {
+            self.0.insert(member, Offer { purpose, needs, until: now + life });
+        }
+        member
+    }
+
+    /// Repeats the standing offer to join `session`, and keeps it open a while longer.
+    pub fn renew(&mut self, now: Time, session: SessionId) -> Option<MemberId> {
+        let standing = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
+        let (&member, offer) = self.0.iter_mut().find(|(_, offer)| standing(offer))?;
+        offer.until = now + Duration::from_secs(4);
+        Some(member)
+    }
+
+    pub fn purpose(&self, member: MemberId) -> Option<(Purpose, Needs)> {
+        self.0.get(&member).map(|offer| (offer.purpose, offer.needs))
+    }
+
+    /// Taking a seat withdraws every other offer for the session.
+    pub fn take(&mut self, member: MemberId, session: SessionId) {
+        self.0.retain(|&offered, offer| {
+            offered != member
+                && ![Purpose::Joining(session), Purpose::Refounding(session)].contains(&offer.purpose)
+        });
+    }
+
+    pub fn promised(&self, now: Time) -> impl Iterator<Item = Needs> {
+        self.0.values().filter(move |offer| now < offer.until).map(|offer| offer.needs)
+    }
+}

@@ -1,0 +1,60 @@
+//! What an operator can ask of a host.
+
+use super::Node;
+use super::offers::Purpose;
+use crate::source::Source;
+use crate::wire::{HostStatus, Request, Response};
+use crate::{SessionId, Time};
+
+impl Node {
+    pub fn operate(&mut self, now: Time, request: Request) -> Response {
+        let done = match request {
+            Request::Reserve(needs) => match self.shortage(now, needs) {
+                Some(why) => Err(format!("this host cannot take the session: {why}")),
+                None => {
+                    return Response::Reserved(self.offers.make(
+                        now,
+                        &mut self.host,
+                        Purpose::Founding,
+                        needs,
+                    ));
+                }
+            },
+            Request::Found(charter) => self.found(now, charter),
+            Request::Status => return Response::Status(self.status(now)),
+            Request::Move { session, to } => {
+                self.source(now, session).map(|source| source.request_move(now, to))
+            }
+            Request::Close { session } => self.source(now, session).map(Source::close),
+            Request::Drain(draining) => {
+                self.operator_draining = draining;
+                self.set_disk_failing(self.disk_failing);
+                Ok(())
+            }
+        };
+        done.map_or_else(Response::Refused, |()| Response::Done)
+    }
+
+    /// A host whose disk fails drains itself until it recovers.
+    pub fn set_disk_failing(&mut self, failing: bool) {
+        self.disk_failing = failing;
+        self.host.draining = failing || self.operator_draining;
+    }
+
+    fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
+        let source = self.seats.get_mut(&session).and_then(|seat| {
+            seat.wake = now;
+            seat.source.as_mut()
+        });
+        source.ok_or_else(|| format!("this host is not the source of session {session}"))
+    }
+
+    fn status(&mut self, now: Time) -> HostStatus {
+        let mut sessions = Vec::new();
+        sessions.extend(self.seats.iter().map(|(&session, seat)| seat.status(&self.host.at(now, session))));
+        sessions.extend(
+            self.remnants.iter().map(|(&session, remnant)| remnant.status(&self.host.at(now, session))),
+        );
+        HostStatus { host: self.host.id, draining: self.host.draining, sessions }
+    }
+}

@@ -1,0 +1,84 @@
+//! A session's data on a host that has no identity in its crew: what a restart leaves.
+//!
+//! The host cannot tell whether its disk is current, so a remnant never votes and never serves. It
+//! is reused when the host is invited back, counted when the whole crew is recovered, and deleted
+//! only on a source's word.
+
+use super::inquest::{Finding, Inquest, Own, evidence};
+use crate::context::Context;
+use crate::member::{Papers, Verdict};
+use crate::wire::{Holding, Reason, Role, SessionStatus};
+use crate::{Ending, MemberId, Needs, Position, StoredLog, Time};
+
+pub(super) struct Remnant {
+    pub papers: Papers,
+    pub log: StoredLog,
+    pub bases: Vec<Position>,
+    pub needs: Needs,
+    pub inquest: Inquest,
+    pub wake: Time,
+    lost: bool,
+}
+
+impl Remnant {
+    pub fn new(
+        ctx: &mut Context,
+        papers: Papers,
+        log: StoredLog,
+        mut bases: Vec<Position>,
+        needs: Needs,
+    ) -> Self {
+        bases.sort();
+        let inquest = Inquest::new(ctx, &papers, false);
+        Self { papers, log, bases, needs, inquest, wake: ctx.now, lost: false }
+    }
+
+    pub fn base(&self) -> Option<Position> {
+        let all = self.bases.iter().rev().copied().chain([Position::GENESIS]);
+        all.into_iter().find(|&base| self.log.judge(base) == Verdict::Holds)
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context) -> Option<Finding> {
+        let own = Own { log: &self.log, has_base: self.base().is_some() };
+        let finding = self.inquest.poll(ctx, Some(own));
+        self.lost = matches!(finding, Some(Finding::Lost));
+        finding
+    }
+
+    pub fn holding(&self, spare: MemberId) -> Holding {
+        let own = Own { log: &self.log, has_base: self.base().is_some() };
+        Holding::Remnant {
+            crew: self.inquest.crew().clone(),
+            log: evidence(&own),
+            has_base: own.has_base,
+            spare,
+        }
+    }
+
+    /// What to tell a client that asks here, unless the session is known to be elsewhere.
+    pub fn reason(&self) -> Option<Reason> {
+        let reason = if self.lost { Reason::Ended(Ending::Lost) } else { Reason::Recovering };
+        (!self.inquest.hears_of_life()).then_some(reason)
+    }
+
+    pub fn status(&self, ctx: &Context) -> SessionStatus {
+        let charter = &self.papers.charter;
+        SessionStatus {
+            session: ctx.session,
+            name: charter.name.clone(),
+            site: charter.site,
+            bundle: charter.bundle,
+            role: Role::Remnant,
+            term: self.log.end().term,
+            crew: self.inquest.crew().clone(),
+            log_start: self.log.start.index,
+            log_end: self.log.end(),
+            committed: self.log.start.index,
+            base: self.base(),
+            lag: None,
+            needs: self.needs,
+            clients: 0,
+            ending: self.lost.then_some(Ending::Lost),
+        }
+    }
+}

@@ -1,0 +1,357 @@
+//! A host's place in one session's crew, as follower or as source, under a live identity.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::inquest::{Finding, Inquest};
+use crate::context::Context;
+use crate::member::{Member, Upkeep};
+use crate::source::{Departure, Source};
+use crate::wire::{
+    Brief, ClientMessage, Duty, Fence, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
+    SessionStatus, Tombstone, Welcome,
+};
+use crate::{ClientId, CopyReport, HostId, MemberId, Notice, Position, TICK, Term, Time};
+
+/// Without a leader for this long, a member asks what has become of the session.
+const ENQUIRE_AFTER: Duration = Duration::from_millis(500);
+/// The other founders may be slow to hear that there is a session at all.
+const FOUNDING_GRACE: Duration = Duration::from_secs(10);
+/// How many ticks a fence is repeated for, before it is left to an election.
+const FENCE_REPEATS: u32 = 8;
+/// Bounds the inputs that wait for this member to become the source.
+const EARLY_MESSAGES: usize = 512;
+
+pub(super) struct Seat {
+    pub member: Member,
+    pub source: Option<Source>,
+    pub inquest: Option<Inquest>,
+    /// When this seat must next be polled.
+    pub wake: Time,
+    brief: Option<Brief>,
+    duty: Duty,
+    /// A fence that this member sent, and how many more times it will be repeated.
+    cast: Option<(MemberId, Fence, u32)>,
+    /// A fence that came before the log under it was synced.
+    arrived: Option<(MemberId, Fence)>,
+    early: VecDeque<(ClientId, Inputs)>,
+    founding: Option<Founding>,
+    next_tick: Time,
+    enquire_at: Time,
+}
+
+/// Makes this member the first to stand, once every other has taken its seat.
+struct Founding {
+    absent: Vec<MemberId>,
+}
+
+/// How a seat ends.
+pub(super) enum Exit {
+    /// The identity is given up and the data kept.
+    Seal,
+    Retire(Tombstone),
+}
+
+impl Seat {
+    pub fn new(now: Time, member: Member) -> Self {
+        let is_new = member.consensus.crew().since == Position::GENESIS;
+        Self {
+            member,
+            source: None,
+            inquest: None,
+            wake: now,
+            brief: None,
+            duty: Duty::Witness,
+            cast: None,
+            arrived: None,
+            early: VecDeque::new(),
+            founding: None,
+            next_tick: now + TICK,
+            enquire_at: now + if is_new { FOUNDING_GRACE } else { ENQUIRE_AFTER },
+        }
+    }
+
+    /// A recovery waits for all of the others to be seated, not just a majority: each host takes
+    /// only one seat, so no other recovery that relied on any of their answers can then succeed.
+    pub fn found(&mut self, await_others: bool) {
+        let me = self.member.consensus.me;
+        let others = self.member.consensus.crew().electors().filter(|&member| await_others && member != me);
+        self.founding = Some(Founding { absent: others.collect() });
+    }
+
+    pub fn on_client(&mut self, ctx: &mut Context, client: ClientId, message: ClientMessage) {
+        match message {
+            ClientMessage::Hello(hello) => {
+                self.member.on_hello(ctx.now, client, hello);
+                let consensus = &self.member.consensus;
+                ctx.reply(
+                    client,
+                    HostMessage::Crew { term: consensus.term(), hosts: consensus.crew().hosts() },
+                );
+            }
+            ClientMessage::Inputs(inputs) => {
+                let consensus = &self.member.consensus;
+                match consensus.leader().or(self.cast.as_ref().map(|&(successor, ..)| successor)) {
+                    Some(leader) if leader != consensus.me && self.arrived.is_none() => {
+                        ctx.tell(consensus.me, leader, MemberMessage::Forward { client, inputs });
+                    }
+                    _ => self.take_inputs(ctx.now, client, inputs),
+                }
+            }
+        }
+    }
+
+    fn take_inputs(&mut self, now: Time, client: ClientId, inputs: Inputs) {
+        let untaken = match &mut self.source {
+            Some(source) => source.on_inputs(now, &self.member, client, inputs),
+            None => self.arrived.is_some().then_some(inputs),
+        };
+        self.early
+            .extend(untaken.filter(|_| self.early.len() < EARLY_MESSAGES).map(|inputs| (client, inputs)));
+    }
+
+    pub fn on_member(&mut self, ctx: &mut Context, from: MemberId, message: MemberMessage) {
+        let consensus = &mut self.member.consensus;
+        match message {
+            MemberMessage::Raft(message) => consensus.step(ctx, from, message),
+            MemberMessage::Fence(mut fence) => {
+                if fence.at.term >= consensus.term() && fence.tail.term == fence.at.term {
+                    consensus.step(ctx, from, std::mem::take(&mut fence.tail));
+                    self.arrived = Some((from, fence));
+                    ctx.sync_within(Duration::ZERO);
+                }
+            }
+            MemberMessage::Brief(brief) => {
+                if brief.term == consensus.term() && !consensus.is_leader() {
+                    self.on_brief(ctx, from, brief);
+                }
+            }
+            MemberMessage::Report(report) => {
+                if let Some(source) = &mut self.source {
+                    source.on_report(ctx.now, from, report);
+                }
+            }
+            MemberMessage::Seated => {
+                self.founding
+                    .iter_mut()
+                    .for_each(|founding| founding.absent.retain(|&member| member != from));
+            }
+            MemberMessage::Forward { client, inputs } => self.take_inputs(ctx.now, client, inputs),
+        }
+        self.follow_raft(ctx, None);
+    }
+
+    fn on_brief(&mut self, ctx: &mut Context, from: MemberId, brief: Brief) {
+        if std::mem::replace(&mut self.duty, brief.duty) != brief.duty {
+            ctx.notice(Notice::Duty(brief.duty));
+        }
+        let member = &mut self.member;
+        member.needs = brief.needs;
+        let upkeep = Upkeep {
+            wants_copy: brief.duty != Duty::Witness || ctx.host.settings.witness_replays,
+            donors: &brief.donors,
+            seed_within: brief.seed_within,
+            trim_through: brief.trim_through,
+            turn_rate: brief.turn_rate,
+        };
+        member.keep_up(ctx, &upkeep);
+
+        let report = Report {
+            stamp: ctx.now,
+            echo: brief.stamp,
+            crew: member.consensus.crew().since,
+            base: member.bases.held(&member.consensus).map(|base| base.index),
+            lag: member.copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
+            load: member.copy.as_ref().and_then(|copy| copy.meter.load(brief.turn_rate)),
+            clients: member.visitors.keys().copied().collect(),
+            unserved: member.visitors.values().any(|visitor| visitor.hello.unserved),
+            draining: ctx.host.draining,
+        };
+        ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
+        self.brief = Some(brief);
+    }
+
+    pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
+        let Some(copy) = &mut self.member.copy else { return };
+        match (report, &mut self.source) {
+            (CopyReport::Ready { position, ledger }, _) => copy.on_ready(ctx.now, position, ledger),
+            (CopyReport::Replayed { outcomes, usage }, _) => copy.on_done(outcomes, usage),
+            (CopyReport::Ran { ran, usage }, Some(source)) => {
+                source.on_ran(ctx, &mut self.member, ran, usage)
+            }
+            // Those turns will never be logged.
+            (CopyReport::Ran { .. }, None) => self.member.drop_copy(ctx),
+            (CopyReport::Diverged(divergence), _) => {
+                ctx.notice(Notice::Diverged { position: divergence.position, why: divergence.why });
+                self.member.condemn_copy(ctx);
+            }
+            (CopyReport::Failed(why), _) => {
+                ctx.notice(Notice::CopyFailed(why));
+                self.member.condemn_copy(ctx);
+            }
+        }
+    }
+
+    /// Makes this seat the source exactly when Raft says that it leads.
+    fn follow_raft(&mut self, ctx: &mut Context, fenced_from: Option<HostId>) {
+        let consensus = &self.member.consensus;
+        let leading = consensus.is_leader().then(|| consensus.term());
+        if self.source.take_if(|source| Some(source.term) != leading).is_some() {
+            self.step_down(ctx, None);
+        }
+        if leading.is_some() && self.source.is_none() {
+            self.source = Some(Source::new(ctx, &self.member, fenced_from));
+        }
+        if self.member.consensus.leader().is_some() {
+            (self.cast, self.founding) = (None, None);
+        }
+    }
+
+    fn step_down(&mut self, ctx: &mut Context, stopped: Option<Duration>) {
+        (self.duty, self.brief) = (Duty::Standby, None);
+        self.early.clear();
+        ctx.notice(Notice::SteppedDown { stopped });
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context) -> Option<Exit> {
+        let tick = ctx.now >= self.next_tick;
+        if tick {
+            self.next_tick = ctx.now + TICK;
+            self.tick(ctx);
+        }
+        ctx.wake_at(self.next_tick);
+        self.take_fence(ctx);
+
+        let near = matches!(self.duty, Duty::Successor { near: true, .. });
+        self.member.advance(ctx, near || self.source.is_some() || self.arrived.is_some());
+        let exit = self.lead(ctx, tick).or_else(|| self.enquire(ctx));
+        self.follow_raft(ctx, None);
+
+        let patience = match (&self.source, &self.brief) {
+            (Some(source), _) => source.sync_patience(),
+            (None, Some(brief)) if !brief.paces_commit && brief.term == self.member.consensus.term() => {
+                Duration::MAX
+            }
+            (None, _) => Duration::ZERO,
+        };
+        self.member.consensus.flush(ctx, patience);
+        exit
+    }
+
+    fn tick(&mut self, ctx: &mut Context) {
+        self.member.forget_absent_visitors(ctx.now);
+        let consensus = &mut self.member.consensus;
+        consensus.tick(ctx, self.duty);
+        match &self.founding {
+            Some(founding) if founding.absent.is_empty() && !consensus.is_campaigning() => {
+                consensus.stand(ctx)
+            }
+            Some(founding) => {
+                for &member in &founding.absent {
+                    let (charter, crew) = (consensus.charter.clone(), consensus.crew().clone());
+                    let start = consensus.log().outline.start;
+                    let welcome = Welcome { member, charter, crew, start, continues_from: start.index };
+                    ctx.send(member.host(), PeerBody::Welcome(Box::new(welcome)));
+                }
+            }
+            None => {}
+        }
+        if let Some((successor, fence, repeats @ 1..)) = &mut self.cast {
+            *repeats -= 1;
+            ctx.tell(consensus.me, *successor, MemberMessage::Fence(fence.clone()));
+        }
+        self.follow_raft(ctx, None);
+    }
+
+    fn take_fence(&mut self, ctx: &mut Context) {
+        let consensus = &mut self.member.consensus;
+        if self.arrived.take_if(|(from, fence)| !consensus.fence_is_current(*from, fence)).is_some()
+            && self.source.is_none()
+        {
+            self.early.clear();
+        }
+        if let Some((from, fence)) = self.arrived.take_if(|_| consensus.is_synced()) {
+            consensus.take_fence(ctx, from, &fence);
+            self.follow_raft(ctx, Some(from.host()));
+        }
+    }
+
+    fn lead(&mut self, ctx: &mut Context, tick: bool) -> Option<Exit> {
+        let source = self.source.as_mut()?;
+        if source.open(ctx.now, &mut self.member) {
+            for (client, inputs) in self.early.drain(..) {
+                source.on_inputs(ctx.now, &self.member, client, inputs);
+            }
+        }
+        let me = self.member.consensus.me;
+        match source.poll(ctx, &mut self.member, tick)? {
+            Departure::Fenced { to, fence, stopped } => {
+                ctx.tell(me, to, MemberMessage::Fence(fence.clone()));
+                for (client, inputs) in self.source.take()?.into_unrun_inputs() {
+                    ctx.tell(me, to, MemberMessage::Forward { client, inputs });
+                }
+                self.cast = Some((to, fence, FENCE_REPEATS));
+                self.step_down(ctx, Some(stopped));
+                None
+            }
+            Departure::Disbanded(tombstone) => {
+                for member in self.member.consensus.crew().members().filter(|&member| member != me) {
+                    ctx.send(
+                        member.host(),
+                        PeerBody::Release { member, tombstone: Box::new(tombstone.clone()) },
+                    );
+                }
+                Some(Exit::Retire(tombstone))
+            }
+        }
+    }
+
+    /// A member without a leader may have been removed, or its crew may have lost its majority.
+    fn enquire(&mut self, ctx: &mut Context) -> Option<Exit> {
+        let consensus = &self.member.consensus;
+        if consensus.hears_leader() {
+            (self.inquest, self.enquire_at) = (None, ctx.now + ENQUIRE_AFTER);
+        }
+        if ctx.now < self.enquire_at {
+            return None;
+        }
+        let inquest = self.inquest.get_or_insert_with(|| Inquest::new(ctx, &consensus.papers(), true));
+        match inquest.poll(ctx, None)? {
+            Finding::Ended(tombstone) => Some(Exit::Retire(tombstone)),
+            Finding::NoMajority => Some(Exit::Seal),
+            Finding::Refound(_) | Finding::Lost => None,
+        }
+    }
+
+    pub fn holding(&self) -> Holding {
+        let consensus = &self.member.consensus;
+        let leader = consensus.leader().filter(|_| consensus.hears_leader()).map(MemberId::host);
+        Holding::Seat { member: consensus.me, crew: consensus.log().newest_crew().clone(), leader }
+    }
+
+    pub fn term(&self) -> Term {
+        self.member.consensus.term()
+    }
+
+    pub fn status(&self, ctx: &Context) -> SessionStatus {
+        let Member { consensus, bases, copy, visitors, needs, .. } = &self.member;
+        let ledger = copy.as_ref().and_then(|copy| copy.committed_ledger(consensus));
+        SessionStatus {
+            session: ctx.session,
+            name: consensus.charter.name.clone(),
+            site: consensus.charter.site,
+            bundle: consensus.charter.bundle,
+            role: self.source.as_ref().map_or(Role::Follower(self.duty), |source| source.role(ctx.now)),
+            term: self.term(),
+            crew: consensus.crew().clone(),
+            log_start: consensus.log().outline.start.index,
+            log_end: consensus.end(),
+            committed: consensus.committed(),
+            base: bases.held(consensus),
+            lag: copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
+            needs: *needs,
+            clients: visitors.len(),
+            ending: ledger.and_then(|(ledger, _)| ledger.ending.clone()),
+        }
+    }
+}

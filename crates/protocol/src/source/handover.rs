@@ -1,0 +1,142 @@
+//! When to stop for a fence, and for whom.
+
+use std::time::Duration;
+
+use super::Departure;
+use super::placement::Placement;
+use super::roster::{Follower, Roster};
+use crate::context::Context;
+use crate::member::Member;
+use crate::{MemberId, MoveCause, Notice, Time};
+
+/// A successor this close behind adds next to nothing to the pause.
+const IN_STEP: Duration = Duration::from_millis(1);
+/// A successor that is hot but never quite in step is not waited for beyond this.
+const PERFECTION: Duration = Duration::from_millis(1500);
+/// With this little of its window left, the source takes any hot host that stays longer.
+const LAST_CALL: Duration = Duration::from_millis(300);
+/// A complaint must last this long, against a source that was free to serve all the while.
+const COMPLAINT: Duration = Duration::from_millis(300);
+/// A stop that has not become a fence by then is given up.
+const STOP_LIMIT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// Since when the planned fence has been due and possible.
+    possible_since: Option<Time>,
+    stop: Option<Stop>,
+}
+
+#[derive(Clone, Copy)]
+struct Stop {
+    to: MemberId,
+    why: MoveCause,
+    since: Time,
+}
+
+impl Handover {
+    pub fn is_stopping(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    pub fn consider(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        roster: &Roster,
+        placement: &Placement,
+        serving_since: Option<Time>,
+    ) {
+        let (now, consensus) = (ctx.now, &member.consensus);
+        if self.stop.is_some() || !placement.has_advice() || !consensus.has_committed_own_term() {
+            return;
+        }
+        let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
+            let knows_crew =
+                follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
+            knows_crew && follower.is_hot(now) && consensus.can_fence_with(successor)
+        };
+        let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
+        let choice = self
+            .planned(ctx, member, &candidates, placement)
+            .or_else(|| rescue(ctx, member, &candidates, placement, serving_since));
+        if let Some((to, why)) = choice {
+            self.stop = Some(Stop { to, why, since: now });
+            ctx.sync_within(Duration::ZERO);
+        }
+    }
+
+    fn planned(
+        &mut self,
+        ctx: &Context,
+        member: &Member,
+        candidates: &[(MemberId, &Follower)],
+        placement: &Placement,
+    ) -> Option<(MemberId, MoveCause)> {
+        let now = ctx.now;
+        let waiting_since = self.possible_since.take().unwrap_or(now);
+        let next =
+            placement.next(now).filter(|next| next.after.is_zero() && !placement.is_shunned(next.to))?;
+        let &(successor, follower) = candidates.iter().find(|(candidate, _)| candidate.host() == next.to)?;
+        let window = placement.window(ctx.host.id, now);
+        if placement.window(next.to, now).is_zero() && !window.is_zero() {
+            return None;
+        }
+        self.possible_since = Some(waiting_since);
+
+        let report = follower.current(now)?;
+        let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
+        let connected = member.visitors.keys().all(|client| report.clients.contains(client));
+        let haste = placement.haste(ctx);
+        let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
+        let go = (in_step && connected) || overdue || now.since(waiting_since) > PERFECTION;
+        let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
+        go.then_some((successor, why))
+    }
+
+    /// Casts the fence once the source's own disk allows. No turn has run since the stop began.
+    pub fn try_fence(
+        &mut self,
+        ctx: &mut Context,
+        member: &mut Member,
+        roster: &Roster,
+    ) -> Option<Departure> {
+        let Stop { to, why, since } = self.stop?;
+        let consensus = &mut member.consensus;
+        if !consensus.is_ready_to_fence() && !ctx.is_due(since + STOP_LIMIT) {
+            return None;
+        }
+        self.stop = None;
+        ctx.wake_at(ctx.now);
+        if !consensus.is_ready_to_fence() || !consensus.can_fence_with(to) {
+            return None;
+        }
+        let echo = roster.get(to)?.current(ctx.now)?.stamp;
+        let fence = consensus.cast_fence(ctx, to, echo)?;
+        ctx.notice(Notice::Fencing { to: to.host(), at: fence.at, why });
+        Some(Departure::Fenced { to, fence, stopped: ctx.now.since(since) })
+    }
+}
+
+/// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
+fn rescue(
+    ctx: &Context,
+    member: &Member,
+    candidates: &[(MemberId, &Follower)],
+    placement: &Placement,
+    serving_since: Option<Time>,
+) -> Option<(MemberId, MoveCause)> {
+    let now = ctx.now;
+    let window = |candidate: MemberId| placement.window(candidate.host(), now);
+    let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
+
+    let is_cold = serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| copy.is_hot(now));
+    if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
+        let &(best, _) = lasting.max_by_key(|(candidate, _)| window(*candidate))?;
+        return Some((best, MoveCause::Unfit));
+    }
+    let upheld = |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
+    let &(confidant, _) =
+        lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
+    Some((confidant, MoveCause::Unheard))
+}

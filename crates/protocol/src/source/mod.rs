@@ -1,0 +1,291 @@
+//! The member that leads. It serves the clients, keeps the crew in step with the sky, and decides
+//! when to stop for a fence.
+
+mod effects;
+mod gate;
+mod handover;
+mod placement;
+mod reshape;
+mod roster;
+mod service;
+
+use std::time::Duration;
+
+use statite_sky::Advice;
+
+use self::handover::Handover;
+use self::placement::Placement;
+use self::reshape::Reshaper;
+use self::roster::Roster;
+use self::service::Service;
+use crate::context::Context;
+use crate::member::{Member, Upkeep};
+use crate::wire::{Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Role, Tombstone};
+use crate::{
+    ClientId, Ending, EntryKind, HostId, Index, MemberId, Notice, Ran, ServiceAnswer, Shunned, Term, Time,
+    Usage,
+};
+
+const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
+/// An ended session stays this long, so that clients can collect its last outputs.
+const LINGER: Duration = Duration::from_secs(10);
+
+pub(crate) struct Source {
+    pub term: Term,
+    since: Time,
+    /// The end of the log when this term began. Nothing is emitted from an earlier ledger.
+    inherited: Index,
+    roster: Roster,
+    placement: Placement,
+    reshaper: Reshaper,
+    handover: Handover,
+    /// Opens once the copy has reached the end of the log.
+    service: Option<Service>,
+    closing: bool,
+    ended_at: Option<Time>,
+    brief_at: Time,
+    /// Something has changed that may call for a fence or a change of crew.
+    review: bool,
+}
+
+/// How a source's time ends, unless an election ends it.
+pub(crate) enum Departure {
+    Fenced { to: MemberId, fence: Fence, stopped: Duration },
+    Disbanded(Tombstone),
+}
+
+impl Source {
+    pub fn new(ctx: &mut Context, member: &Member, fenced_from: Option<HostId>) -> Self {
+        let term = member.consensus.term();
+        ctx.notice(Notice::TookOver { term, fenced_from });
+        Self {
+            term,
+            since: ctx.now,
+            inherited: member.consensus.end().index - 1,
+            roster: Roster::default(),
+            placement: Placement::new(ctx.now, fenced_from.is_some()),
+            reshaper: Reshaper::new(ctx.now),
+            handover: Handover::default(),
+            service: None,
+            closing: false,
+            ended_at: None,
+            brief_at: ctx.now,
+            review: true,
+        }
+    }
+
+    /// Gives the inputs back if they cannot be taken yet.
+    pub fn on_inputs(
+        &mut self,
+        now: Time,
+        member: &Member,
+        client: ClientId,
+        inputs: Inputs,
+    ) -> Option<Inputs> {
+        let Some(service) = &mut self.service else { return Some(inputs) };
+        service.on_inputs(now, member, client, inputs);
+        None
+    }
+
+    /// Logs the turns that the copy has run.
+    pub fn on_ran(&mut self, ctx: &mut Context, member: &mut Member, mut ran: Ran, usage: Usage) {
+        let (Some(service), Some(copy)) = (&mut self.service, &mut member.copy) else {
+            return member.drop_copy(ctx);
+        };
+        if ran.outcome.position != member.consensus.next_position() {
+            return member.drop_copy(ctx);
+        }
+        service.on_ran(ctx.now, &mut ran);
+        copy.on_done(vec![ran.outcome], usage);
+        member.consensus.propose(ctx, EntryKind::Turns, ran.data);
+    }
+
+    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
+        if let Some(service) = &mut self.service {
+            service.on_answer(now, answer);
+        }
+    }
+
+    pub fn on_advice(&mut self, ctx: &mut Context, advice: Advice) {
+        self.placement.on_advice(ctx, advice);
+        self.review = true;
+    }
+
+    pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
+        self.roster.on_report(now, from, report);
+        self.review = true;
+    }
+
+    pub fn on_accept(&mut self, now: Time, from: HostId, member: MemberId) {
+        if member.host() == from {
+            self.roster.host_is_back_as(now, member);
+            self.reshaper.on_accept(member);
+            self.review = true;
+        }
+    }
+
+    pub fn on_decline(&mut self, ctx: &mut Context, from: HostId) {
+        if self.reshaper.on_decline(from) {
+            self.placement.shun(ctx, from, Shunned::Declined);
+        }
+    }
+
+    /// A former member may go once the crew no longer needs its vote or its data.
+    pub fn on_enquiry(&mut self, ctx: &mut Context, member: &Member, enquiry: &Enquiry) {
+        let crew = member.consensus.crew();
+        if crew.contains(enquiry.member) {
+            if !enquiry.alive {
+                self.roster.mark_dead(enquiry.member);
+            }
+        } else if crew.since > enquiry.committed && self.roster.is_self_sufficient(member) {
+            let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None });
+            ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
+        }
+    }
+
+    pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
+        self.placement.request_move(now, to);
+    }
+
+    pub fn close(&mut self) {
+        self.closing = true;
+    }
+
+    pub fn role(&self, now: Time) -> Role {
+        let next = self.placement.next(now);
+        let (successor, fence_after) = (next.map(|next| next.to), next.map(|next| next.after));
+        Role::Source { successor, standby: self.placement.standby(), fence_after }
+    }
+
+    /// The source's own sync hides behind the round trip to its nearest follower.
+    pub fn sync_patience(&self) -> Duration {
+        self.roster.nearest().map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
+    }
+
+    /// Inputs that were received and not run, for the successor.
+    pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
+        self.service.map_or_else(Vec::new, Service::into_unrun_inputs)
+    }
+
+    /// Opens the service if it can be. Returns whether it is open.
+    pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
+        if self
+            .service
+            .as_ref()
+            .is_some_and(|service| member.copy.as_ref().is_none_or(|c| c.id != service.copy))
+        {
+            self.service = None;
+        }
+        if self.service.is_none()
+            && let Some(copy) = member.copy.as_ref().filter(|copy| copy.is_at(member.consensus.end()))
+        {
+            self.service = Some(Service::open(now, copy, &member.consensus));
+            member.visitors.values_mut().for_each(|visitor| visitor.answered = false);
+        }
+        self.service.is_some()
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context, member: &mut Member, tick: bool) -> Option<Departure> {
+        if tick || self.review {
+            self.look_around(ctx, member);
+        }
+        let in_range = self.placement.is_in_range(ctx.host.id, ctx.now);
+        if let Some(service) = self.service.as_mut().filter(|_| in_range) {
+            service.emit(ctx, member, self.inherited);
+        }
+        if let Some(tombstone) = self.disband(ctx, member) {
+            return Some(Departure::Disbanded(tombstone));
+        }
+
+        // A batch's position is chosen before it runs, so nothing else is logged meanwhile.
+        if !member.consensus.is_leader() || self.service.as_ref().is_some_and(Service::is_running) {
+            self.review |= tick;
+            return None;
+        }
+        if std::mem::take(&mut self.review) || tick {
+            let serving = self.service.as_ref().and_then(Service::serving_since);
+            self.handover.consider(ctx, member, &self.roster, &self.placement, serving);
+            if !self.handover.is_stopping() {
+                self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
+                member.advance(ctx, true);
+            }
+        }
+        if self.handover.is_stopping() {
+            return self.handover.try_fence(ctx, member, &self.roster);
+        }
+        if let Some(service) = &mut self.service
+            && (in_range || self.closing)
+        {
+            service.run(ctx, member, self.closing);
+        }
+        None
+    }
+
+    fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
+        self.roster.observe(ctx.now, &member.consensus);
+        for (host, why) in self.roster.unfit_hosts(ctx.now) {
+            self.placement.shun(ctx, host, why);
+        }
+        if self.service.as_mut().is_some_and(|service| service.is_outrun(ctx.now, member)) {
+            self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
+        }
+        self.placement.ask_if_due(ctx, &member.consensus, &self.roster, ctx.now.since(self.since));
+        if self.placement.has_advice() && ctx.now >= self.brief_at {
+            self.brief_at = ctx.now + BRIEF_INTERVAL;
+            self.brief(ctx, member);
+        }
+    }
+
+    /// Tells each follower what to hold, and holds itself to the same.
+    fn brief(&mut self, ctx: &mut Context, member: &mut Member) {
+        let turn_rate = member.copy.as_ref().map_or(0.0, |copy| copy.meter.turn_rate);
+        if let Some(copy) = member.copy.as_ref().filter(|_| self.service.is_some()) {
+            member.needs.state_bytes = member.needs.state_bytes.max(copy.state_bytes);
+            member.needs.cores = copy.meter.load(turn_rate).unwrap_or(member.needs.cores);
+        }
+        let trim_through = self.roster.trim_point(member);
+        let hot_followers = self.roster.hot_hosts(ctx.now);
+        let nearest = self.roster.nearest().map(|(nearest, _)| nearest);
+        let crew = member.consensus.crew();
+
+        for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
+            let duty = match self.service {
+                Some(_) => self.placement.duty(ctx.now, follower, &self.roster),
+                // Whoever has a copy first will serve.
+                None => Duty::Standby,
+            };
+            let is_near = matches!(duty, Duty::Successor { near: true, .. });
+            // A base is cut from a projection where there is one, to leave the source undisturbed.
+            let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
+            let brief = Brief {
+                term: self.term,
+                stamp: ctx.now,
+                duty,
+                paces_commit: is_near || crew.is_joint() || nearest.is_none_or(|nearest| nearest == follower),
+                trim_through,
+                donors: others.chain(self.service.is_some().then_some(ctx.host.id)).collect(),
+                seed_within: self.placement.seed_within(ctx.now, follower.host()),
+                needs: member.needs,
+                turn_rate,
+            };
+            ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
+        }
+
+        let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
+        member.keep_up(
+            ctx,
+            &Upkeep { wants_copy: true, donors, seed_within: Duration::ZERO, trim_through, turn_rate },
+        );
+    }
+
+    fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {
+        let (ledger, _) = member.copy.as_ref()?.committed_ledger(&member.consensus)?;
+        let ending: &Ending = ledger.ending.as_ref()?;
+        let ended_at = *self.ended_at.get_or_insert_with(|| {
+            ctx.notice(Notice::Ended(ending.clone()));
+            ctx.now
+        });
+        let crew = member.consensus.crew();
+        (ctx.now >= ended_at + LINGER).then(|| Tombstone { crew: crew.clone(), ending: Some(ending.clone()) })
+    }
+}

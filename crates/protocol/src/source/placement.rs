@@ -1,0 +1,165 @@
+//! The source's plan: the sky's latest advice, and the hosts that it was asked to avoid.
+//! Planning only advises. Nothing here is needed for safety.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_sky::{Advice, Move, Situation};
+
+use super::roster::Roster;
+use crate::context::Context;
+use crate::member::Consensus;
+use crate::wire::Duty;
+use crate::{Action, HostId, MemberId, MoveCause, Notice, Shunned, Time};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long before a fence its successor starts to replay each entry at once.
+const NEAR: Duration = Duration::from_millis(300);
+/// An operator's request that cannot be met in this time lapses.
+const REQUEST_LIFE: Duration = Duration::from_secs(30);
+/// For a member that the advice gives no deadline.
+const SEED_WITHIN: Duration = Duration::from_secs(10);
+
+pub(super) struct Placement {
+    advice: Option<Advice>,
+    advised_at: Time,
+    asked_at: Option<Time>,
+    avoiding: Vec<HostId>,
+    shunned: BTreeMap<HostId, (Shunned, Time)>,
+    request: Option<(Option<HostId>, Time)>,
+    /// A successor was chosen for being in range, and must not wait for advice to know it.
+    by_fence: bool,
+}
+
+impl Placement {
+    pub fn new(now: Time, by_fence: bool) -> Self {
+        let (avoiding, shunned) = Default::default();
+        Self { advice: None, advised_at: now, asked_at: None, avoiding, shunned, request: None, by_fence }
+    }
+
+    pub fn shun(&mut self, ctx: &mut Context, host: HostId, why: Shunned) {
+        let seconds = if why == Shunned::TooSlow && host != ctx.host.id { 20 } else { 3 };
+        if self.shunned.insert(host, (why, ctx.now + Duration::from_secs(seconds))).is_none() {
+            ctx.notice(Notice::PassedOver { host, why });
+        }
+    }
+
+    pub fn is_shunned(&self, host: HostId) -> bool {
+        self.shunned.contains_key(&host)
+    }
+
+    pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
+        (self.request, self.asked_at) = (Some((to, now + REQUEST_LIFE)), None);
+    }
+
+    /// Why the source wants to leave before its window makes it, if it does.
+    pub fn haste(&self, ctx: &Context) -> Option<MoveCause> {
+        if self.request.is_some() {
+            Some(MoveCause::Operator)
+        } else if ctx.host.draining {
+            Some(MoveCause::Draining)
+        } else {
+            self.is_shunned(ctx.host.id).then_some(MoveCause::TooSlow)
+        }
+    }
+
+    pub fn ask_if_due(
+        &mut self,
+        ctx: &mut Context,
+        consensus: &Consensus,
+        roster: &Roster,
+        tenure: Duration,
+    ) {
+        let me = ctx.host.id;
+        self.shunned.retain(|_, &mut (_, until)| ctx.now < until);
+        self.request.take_if(|&mut (to, until)| ctx.now >= until || to == Some(me));
+
+        let silent = roster.iter().filter(|(_, follower)| follower.is_silent(ctx.now) && !follower.is_dead());
+        let mut avoid: Vec<_> = self.shunned.keys().copied().chain(silent.map(|(m, _)| m.host())).collect();
+        avoid.extend((ctx.host.draining || matches!(self.request, Some((None, _)))).then_some(me));
+        avoid.sort();
+        avoid.dedup();
+        if avoid == self.avoiding && self.asked_at.is_some_and(|asked| ctx.now < asked + ASK_INTERVAL) {
+            return;
+        }
+        (self.avoiding, self.asked_at) = (avoid.clone(), Some(ctx.now));
+        let situation = Situation {
+            site: consensus.charter.site,
+            salt: u128::from_le_bytes(ctx.session.0) as u64,
+            source: me,
+            tenure,
+            members: consensus.crew().hosts().into_iter().filter(|&host| host != me).collect(),
+            successor: self.next(ctx.now).map(|next| next.to),
+            avoid,
+            pinned: self.request.and_then(|(to, _)| to),
+        };
+        ctx.act(Action::Plan { session: ctx.session, situation });
+    }
+
+    pub fn on_advice(&mut self, ctx: &mut Context, advice: Advice) {
+        if let Some(next) = advice.next.filter(|next| self.next(ctx.now).is_none_or(|old| old.to != next.to))
+        {
+            ctx.notice(Notice::Chose {
+                successor: next.to,
+                after: next.after,
+                avoiding: self.avoiding.clone(),
+            });
+        }
+        (self.advice, self.advised_at) = (Some(advice), ctx.now);
+    }
+
+    pub fn has_advice(&self) -> bool {
+        self.advice.is_some()
+    }
+
+    /// What is left of a span that the advice gave.
+    fn left(&self, now: Time, span: Duration) -> Duration {
+        (self.advised_at + span).since(now)
+    }
+
+    pub fn next(&self, now: Time) -> Option<Move> {
+        let next = self.advice.as_ref()?.next?;
+        Some(Move { to: next.to, after: self.left(now, next.after), latest: self.left(now, next.latest) })
+    }
+
+    pub fn standby(&self) -> Option<HostId> {
+        self.advice.as_ref()?.standby
+    }
+
+    /// The hosts that should vote beside the source, most needed first.
+    pub fn wanted(&self) -> &[HostId] {
+        self.advice.as_ref().map_or(&[], |advice| &advice.crew)
+    }
+
+    /// How much longer `host` stays in range; zero if it is not in range.
+    pub fn window(&self, host: HostId, now: Time) -> Duration {
+        let in_range =
+            self.advice.iter().flat_map(|advice| &advice.in_range).find(|&&(other, _)| other == host);
+        in_range.map_or(Duration::ZERO, |&(_, window)| self.left(now, window))
+    }
+
+    pub fn is_in_range(&self, me: HostId, now: Time) -> bool {
+        if self.has_advice() { !self.window(me, now).is_zero() } else { self.by_fence }
+    }
+
+    pub fn seed_within(&self, now: Time, host: HostId) -> Duration {
+        let deadline =
+            self.advice.iter().flat_map(|advice| &advice.seed_within).find(|&&(other, _)| other == host);
+        deadline.map_or(SEED_WITHIN, |&(_, within)| self.left(now, within))
+    }
+
+    pub fn duty(&self, now: Time, member: MemberId, roster: &Roster) -> Duty {
+        let host = member.host();
+        // Until the advised standby is hot, any copy that is in range stays on in its place.
+        let relieved = roster.iter().any(|(other, f)| Some(other.host()) == self.standby() && f.is_hot(now));
+        let has_copy =
+            roster.get(member).and_then(|f| f.report.as_ref()).is_none_or(|report| report.lag.is_some());
+        let stands_in = !relieved && has_copy && !self.window(host, now).is_zero();
+        let standby = self.standby() == Some(host) || stands_in;
+        match self.next(now) {
+            Some(next) if next.to == host => Duty::Successor { standby, near: next.after < NEAR },
+            _ if standby => Duty::Standby,
+            _ => Duty::Witness,
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Moves the crew across the sky, one ordinary membership change at a time.
+//!
+//! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
+//! consensus. A planned swap waits until the learner has its base. One that replaces a lost voter
+//! waits only for the log, so it takes a few round trips.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::placement::Placement;
+use super::roster::{Follower, Roster};
+use crate::context::Context;
+use crate::member::Member;
+use crate::wire::{PeerBody, Welcome};
+use crate::{Crew, HostId, Index, MemberId, Shunned, Time};
+
+const MAX_LEARNERS: usize = 2;
+const RESEND_INTERVAL: Duration = Duration::from_millis(100);
+/// A host that has not answered an invitation by then is passed over.
+const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+/// An identity that was offered is not used after this long, since its host will have withdrawn it.
+const OFFER_LIFE: Duration = Duration::from_secs(2);
+/// Changes that can wait do so this long after a fence, while clients settle on the new source.
+const SETTLE: Duration = Duration::from_millis(600);
+
+struct Invitation {
+    since: Time,
+    accepted: Option<MemberId>,
+}
+
+pub(super) struct Reshaper {
+    invitations: BTreeMap<HostId, Invitation>,
+    resend_at: Time,
+    settled_at: Time,
+}
+
+impl Reshaper {
+    pub fn new(now: Time) -> Self {
+        Self { invitations: BTreeMap::new(), resend_at: now, settled_at: now + SETTLE }
+    }
+
+    pub fn on_accept(&mut self, member: MemberId) {
+        self.invitations.entry(member.host()).and_modify(|invitation| invitation.accepted = Some(member));
+    }
+
+    /// Returns whether the host had been invited.
+    pub fn on_decline(&mut self, host: HostId) -> bool {
+        self.invitations.remove(&host).is_some()
+    }
+
+    pub fn reshape(
+        &mut self,
+        ctx: &mut Context,
+        member: &mut Member,
+        roster: &mut Roster,
+        placement: &mut Placement,
+    ) {
+        let now = ctx.now;
+        if !member.consensus.can_change_crew(now) || !placement.has_advice() {
+            return;
+        }
+        roster.observe(now, &member.consensus);
+        let crew = member.consensus.crew().clone();
+        if crew.is_joint() {
+            for (gone, _) in
+                roster.iter().filter(|(m, f)| !crew.voters.contains(m) && f.is_silent(now) && !f.is_dead())
+            {
+                placement.shun(ctx, gone.host(), Shunned::Silent);
+            }
+            return member.consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..crew });
+        }
+
+        let settling = now < self.settled_at && placement.haste(ctx).is_none();
+        if settling && !roster.iter().any(|(_, follower)| follower.is_lost(now)) {
+            return;
+        }
+        self.invite(ctx, member, roster, placement);
+        let next =
+            self.swap(now, &crew, roster, placement).or_else(|| self.dismiss(ctx, &crew, roster, placement));
+        if let Some(next) = next.or_else(|| self.enrol(&crew)) {
+            self.resend_at = now;
+            member.consensus.propose_crew(ctx, next);
+        }
+    }
+
+    fn invite(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, placement: &mut Placement) {
+        let now = ctx.now;
+        let is_member =
+            |host: HostId| roster.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
+        let missing: Vec<_> = placement.wanted().iter().copied().filter(|&host| !is_member(host)).collect();
+        self.invitations.retain(|&host, invitation| {
+            let limit = if invitation.accepted.is_some() { OFFER_LIFE } else { ANSWER_WITHIN };
+            let expired = now.since(invitation.since) > limit;
+            if expired && invitation.accepted.is_none() {
+                placement.shun(ctx, host, Shunned::Silent);
+            }
+            !expired && missing.contains(&host)
+        });
+        if now < self.resend_at {
+            return;
+        }
+        self.resend_at = now + RESEND_INTERVAL;
+        self.welcome(ctx, member, roster);
+
+        // An invitation unseats a former member, whose vote counts until the others know of its removal.
+        let crew = member.consensus.crew();
+        let voters =
+            roster.iter().filter(|(voter, follower)| crew.voters.contains(voter) && !follower.is_lost(now));
+        if !voters
+            .into_iter()
+            .all(|(_, follower)| follower.report.as_ref().is_some_and(|r| r.crew >= crew.since))
+        {
+            self.resend_at = now;
+            return;
+        }
+        for &host in missing.iter().filter(|&&host| !placement.is_shunned(host)) {
+            self.invitations.entry(host).or_insert(Invitation { since: now, accepted: None });
+        }
+        let unanswered = self.invitations.iter().filter(|(_, invitation)| invitation.accepted.is_none());
+        // A silent member is asked too: if its host is back with an empty disk, this is how we learn.
+        let silent = roster.iter().filter(|(_, follower)| follower.is_silent(now) && !follower.is_dead());
+        for host in unanswered.map(|(&host, _)| host).chain(silent.map(|(member, _)| member.host())) {
+            ctx.send(host, PeerBody::Invite { needs: member.needs, crew: Box::new(crew.clone()) });
+        }
+    }
+
+    /// Tells members that have never been heard from that they are members, and where to start.
+    fn welcome(&self, ctx: &mut Context, member: &Member, roster: &Roster) {
+        let consensus = &member.consensus;
+        let outline = &consensus.log().outline;
+        // The newcomer may soon be the second disk for new entries, so its log must join on to
+        // the logs of those who hold the bases.
+        let holders = roster.iter().filter(|(_, follower)| follower.has_base() && !follower.is_lost(ctx.now));
+        let start = holders.map(|(_, follower)| follower.matched).fold(consensus.applied(), Index::min);
+        let start = outline.position(start).unwrap_or(outline.start);
+        for (newcomer, _) in
+            roster.iter().filter(|(_, follower)| follower.report.is_none() && !follower.is_dead())
+        {
+            let (charter, crew) = (consensus.charter.clone(), consensus.crew().clone());
+            let welcome =
+                Welcome { member: newcomer, charter, crew, start, continues_from: outline.start.index };
+            ctx.send(newcomer.host(), PeerBody::Welcome(Box::new(welcome)));
+        }
+    }
+
+    fn enrol(&mut self, crew: &Crew) -> Option<Crew> {
+        let is_new = |member: &MemberId| !crew.contains(*member) && crew.learners.len() < MAX_LEARNERS;
+        let learner = self.invitations.values().filter_map(|invitation| invitation.accepted).find(is_new)?;
+        self.invitations.remove(&learner.host());
+        let mut next = crew.clone();
+        next.learners.push(learner);
+        Some(next)
+    }
+
+    fn dismiss(
+        &self,
+        ctx: &mut Context,
+        crew: &Crew,
+        roster: &Roster,
+        placement: &mut Placement,
+    ) -> Option<Crew> {
+        let now = ctx.now;
+        let useless = |(member, follower): &(MemberId, &Follower)| {
+            crew.learners.contains(member)
+                && (follower.is_lost(now) || !placement.wanted().contains(&member.host()))
+        };
+        let (learner, follower) = roster.iter().find(useless)?;
+        if follower.is_silent(now) && !follower.is_dead() {
+            placement.shun(ctx, learner.host(), Shunned::Silent);
+        }
+        let mut next = crew.clone();
+        next.learners.retain(|&member| member != learner);
+        Some(next)
+    }
+
+    fn swap(&self, now: Time, crew: &Crew, roster: &Roster, placement: &Placement) -> Option<Crew> {
+        let wanted = |member: MemberId| placement.wanted().contains(&member.host());
+        let learners =
+            roster.iter().filter(|&(m, f)| crew.learners.contains(&m) && wanted(m) && f.keeps_up(now));
+        let (learner, voter) = learners.into_iter().find_map(|(learner, seeded)| {
+            // Lower goes first. No two voters may share a host, so its own former self leads.
+            let priority = |(voter, follower): (MemberId, &Follower)| match () {
+                () if voter.host() == learner.host() => Some((0, voter)),
+                () if follower.is_lost(now) => Some((1, voter)),
+                () if wanted(voter) || !seeded.has_base() => None,
+                () if !follower.is_hot(now) => Some((2, voter)),
+                () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
+                () => {
+                    (seeded.is_hot(now) || placement.standby() != Some(learner.host())).then_some((4, voter))
+                }
+            };
+            let voters = roster.iter().filter(|(voter, _)| crew.voters.contains(voter));
+            Some((learner, voters.filter_map(priority).min()?.1))
+        })?;
+        let mut next = Crew { outgoing: crew.voters.clone(), ..crew.clone() };
+        next.voters.retain(|&member| member != voter);
+        next.voters.push(learner);
+        next.learners.retain(|&member| member != learner);
+        Some(next)
+    }
+}

@@ -1,0 +1,212 @@
+//! What the source knows of its followers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::member::{Consensus, Member};
+use crate::wire::Report;
+use crate::{HOT, HostId, Index, MemberId, Shunned, Time};
+
+/// A follower that says nothing, or whose log does not grow, for this long is replaced.
+const LOST_AFTER: Duration = Duration::from_secs(1);
+/// A report counts as current for this long beyond the round trip.
+const FRESH: Duration = Duration::from_millis(150);
+/// A copy with this load cannot be relied on to keep up.
+const TOO_SLOW: f32 = 0.97;
+const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
+
+pub(super) struct Follower {
+    pub report: Option<Report>,
+    heard_at: Time,
+    round_trip: Option<Duration>,
+    pub matched: Index,
+    streaming: bool,
+    /// When `matched` last grew or had nothing to grow towards.
+    advanced_at: Time,
+    /// An index that the follower has yet to reach, and when that was the log's last.
+    target: (Index, Time),
+    /// How long it took to reach the previous target.
+    log_lag: Duration,
+    /// Its host has restarted, so this identity will never answer again.
+    dead: bool,
+    slow_since: Option<Time>,
+    pub unserved_since: Option<Time>,
+}
+
+impl Follower {
+    fn new(now: Time) -> Self {
+        Self {
+            report: None,
+            heard_at: now,
+            round_trip: None,
+            matched: Index(0),
+            streaming: false,
+            advanced_at: now,
+            target: (Index(0), now),
+            log_lag: Duration::ZERO,
+            dead: false,
+            slow_since: None,
+            unserved_since: None,
+        }
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now.since(self.heard_at) > LOST_AFTER
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.dead
+    }
+
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.dead || self.is_silent(now) || now.since(self.advanced_at) > LOST_AFTER
+    }
+
+    /// Its latest report, if that is current.
+    pub fn current(&self, now: Time) -> Option<&Report> {
+        self.report.as_ref().filter(|_| !self.dead && now.since(self.heard_at) < FRESH)
+    }
+
+    /// Whether its log is no further behind than the distance explains.
+    pub fn keeps_up(&self, now: Time) -> bool {
+        let allowed = self.round_trip.unwrap_or_default() + FRESH;
+        self.streaming && self.current(now).is_some() && self.log_lag.max(now.since(self.target.1)) < allowed
+    }
+
+    pub fn is_hot(&self, now: Time) -> bool {
+        self.keeps_up(now)
+            && self.report.as_ref().is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
+    }
+
+    pub fn has_base(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.base.is_some())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    followers: BTreeMap<MemberId, Follower>,
+    nearest: Option<(MemberId, Duration)>,
+    /// When the followers were last looked at.
+    observed: Time,
+}
+
+impl Roster {
+    pub fn get(&self, member: MemberId) -> Option<&Follower> {
+        self.followers.get(&member)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (MemberId, &Follower)> {
+        self.followers.iter().map(|(&member, follower)| (member, follower))
+    }
+
+    pub fn observe(&mut self, now: Time, consensus: &Consensus) {
+        let crew = consensus.crew();
+        self.followers.retain(|&member, _| crew.contains(member));
+        let end = consensus.end().index;
+        // Time that this host spent frozen is not held against anyone else.
+        let slept = now.since(std::mem::replace(&mut self.observed, now)) > LOST_AFTER / 4;
+        for member in crew.members().filter(|&member| member != consensus.me) {
+            let follower = self.followers.entry(member).or_insert_with(|| Follower::new(now));
+            let (matched, streaming) = consensus.progress(member);
+            if matched > follower.matched || matched == end || slept {
+                follower.advanced_at = now;
+            }
+            if matched >= follower.target.0 {
+                follower.log_lag = now.since(follower.target.1);
+                follower.target = (end, now);
+            }
+            (follower.matched, follower.streaming) = (matched, streaming);
+        }
+
+        let voters =
+            self.iter().filter(|&(member, follower)| crew.voters.contains(&member) && follower.keeps_up(now));
+        let round_trips = voters.filter_map(|(member, follower)| Some((member, follower.round_trip?)));
+        // The favour for the incumbent keeps two equally near followers from taking turns.
+        let incumbent = self.nearest.map(|(member, _)| member);
+        self.nearest = round_trips
+            .min_by_key(|&(member, trip)| if Some(member) == incumbent { trip * 9 / 10 } else { trip });
+    }
+
+    pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
+        let Some(follower) = self.followers.get_mut(&from) else { return };
+        if follower.report.as_ref().is_some_and(|latest| latest.stamp > report.stamp) {
+            return;
+        }
+        if report.echo != Time::ZERO {
+            // Queues only ever add to the light time, so rise slowly and fall at once.
+            let sample = now.since(report.echo);
+            follower.round_trip =
+                Some(follower.round_trip.map_or(sample, |old| sample.min((old * 7 + sample) / 8)));
+        }
+        let since = |holds: bool, since: Option<Time>| holds.then(|| since.unwrap_or(now));
+        follower.slow_since = since(report.load.is_some_and(|load| load >= TOO_SLOW), follower.slow_since);
+        follower.unserved_since = since(report.unserved, follower.unserved_since);
+        (follower.report, follower.heard_at) = (Some(report), now);
+    }
+
+    pub fn mark_dead(&mut self, member: MemberId) {
+        self.followers.entry(member).and_modify(|follower| follower.dead = true);
+    }
+
+    /// A host that offers a new identity has lost any earlier one.
+    pub fn host_is_back_as(&mut self, now: Time, offered: MemberId) {
+        for (&member, follower) in &mut self.followers {
+            follower.dead |= member.host() == offered.host() && member != offered && follower.is_silent(now);
+        }
+    }
+
+    /// The voter that sets the commit latency, and the round trip to it.
+    pub fn nearest(&self) -> Option<(MemberId, Duration)> {
+        self.nearest
+    }
+
+    pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {
+        self.iter().filter(|(_, follower)| follower.is_hot(now)).map(|(member, _)| member.host()).collect()
+    }
+
+    /// Hosts that are present but should be passed over for a while.
+    pub fn unfit_hosts(&self, now: Time) -> Vec<(HostId, Shunned)> {
+        let judge = |follower: &Follower| {
+            let report = follower.current(now)?;
+            if follower.slow_since.is_some_and(|since| now.since(since) > TOO_SLOW_FOR) {
+                Some(Shunned::TooSlow)
+            } else if report.draining {
+                Some(Shunned::Declined)
+            } else {
+                follower.is_lost(now).then_some(Shunned::Stalled)
+            }
+        };
+        self.iter().filter_map(|(member, follower)| Some((member.host(), judge(follower)?))).collect()
+    }
+
+    /// The newest base of each voter that has one.
+    fn bases(&self, member: &Member) -> Vec<Index> {
+        let voters = self.iter().filter(|(voter, _)| member.consensus.crew().voters.contains(voter));
+        let theirs = voters.filter_map(|(_, follower)| follower.current(self.observed)?.base);
+        theirs.chain(member.bases.held(&member.consensus).map(|base| base.index)).collect()
+    }
+
+    /// The log may go up to a base that two voters have reached, and that every member's log has.
+    pub fn trim_point(&self, member: &Member) -> Index {
+        let mut bases = self.bases(member);
+        bases.sort();
+        let second_newest = bases.iter().rev().nth(1).copied().unwrap_or_default();
+        // A member that has been gone for long is not waited for. It would need a new base anyway.
+        let awaited =
+            self.followers.values().filter(|f| self.observed.since(f.advanced_at) < 30 * LOST_AFTER);
+        awaited.map(|follower| follower.matched).fold(second_newest, Index::min)
+    }
+
+    /// Whether former members are no longer needed: every voter has applied their removal, and two
+    /// hold a base and all the log after it.
+    pub fn is_self_sufficient(&self, member: &Member) -> bool {
+        let crew = member.consensus.crew();
+        let has_applied = |&voter: &MemberId| {
+            let report =
+                self.get(voter).filter(|f| f.keeps_up(self.observed)).and_then(|f| f.report.as_ref());
+            voter == member.consensus.me || report.is_some_and(|report| report.crew >= crew.since)
+        };
+        !crew.is_joint() && crew.voters.iter().all(has_applied) && self.bases(member).len() >= 2
+    }
+}
