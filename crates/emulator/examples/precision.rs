@@ -68,11 +68,6 @@ fn start(machines: usize, live_threads: Option<usize>) -> Result<Vec<Emulator>, 
     let sky =
         Arc::new(SkyConfig { sites: vec!["farm".into()], passes, hop_ms, ..SkyConfig::default() }.build()?);
     let mut settings = Settings::new(1, Instant::now(), Vec::new());
-    settings.waiting = match std::env::var("WAITING").as_deref() {
-        Ok("watch") => statite_emulator::Waiting::Watch,
-        Ok("spin") => statite_emulator::Waiting::Spin,
-        _ => statite_emulator::Waiting::Nap,
-    };
     settings.laser.jitter = Duration::ZERO;
     settings.live_threads = live_threads.unwrap_or(settings.live_threads);
     let list: Vec<SocketAddr> =

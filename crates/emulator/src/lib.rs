@@ -39,4 +39,4 @@ pub use error::Error;
 pub use link::LinkId;
 pub use record::{Bytes, Drops, Lateness, LinkRecord, Record, TrunkRecord};
 pub use rule::{Harm, Parties, Rule, RuleId};
-pub use settings::{Fleet, Quality, Settings, Terminal, Waiting};
+pub use settings::{Fleet, Quality, Settings, Terminal};

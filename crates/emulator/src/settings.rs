@@ -27,19 +27,8 @@ pub struct Settings {
     pub mtu: usize,
     pub live_threads: usize,
     pub bulk_threads: usize,
-    pub waiting: Waiting,
     /// `None` when everything runs on this machine.
     pub fleet: Option<Fleet>,
-}
-
-/// How a relay thread passes the time until its next delivery.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Waiting {
-    /// Sleep through short waits, and leave new packets lying meanwhile.
-    Nap,
-    /// Wake for every arrival and every delivery.
-    Watch,
-    Spin,
 }
 
 /// Jitter and loss apply once to a packet, however many links it crosses.
@@ -92,9 +81,8 @@ impl Settings {
             laser: reference,
             queue: Duration::from_millis(20),
             mtu: 1500,
-            live_threads: (cores / 3).clamp(1, 6),
+            live_threads: (cores / 2).clamp(1, 6),
             bulk_threads: (cores / 4).clamp(1, 4),
-            waiting: Waiting::Nap,
             fleet: None,
         }
     }

@@ -124,10 +124,7 @@ impl Worker {
         let now = self.shared.clock.now();
         match self.schedule.next().map_or(CHORES, |next| next.saturating_sub(now).min(CHORES)) {
             0 => {}
-            _ if self.shared.settings.waiting == crate::Waiting::Spin => {}
-            span @ ..=NAP if self.shared.settings.waiting == crate::Waiting::Nap => {
-                std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_NAP)))
-            }
+            span @ ..=NAP => std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_NAP))),
             span => {
                 let ports = [&self.local, self.trunk.as_ref().unwrap_or(&self.local)];
                 let mut watched = ports.map(|port| PollFd::new(port.as_fd(), PollFlags::POLLIN));
