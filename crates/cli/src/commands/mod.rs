@@ -1,18 +1,27 @@
 //! The subcommands. An error means that the command could not run.
 
+mod keys;
 mod scenario;
+mod terminal;
+mod token;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Scenario(scenario::Args),
+    Keys(keys::Args),
+    Token(token::Args),
+    Terminal(terminal::Args),
 }
 
 impl Command {
     pub fn run(self) -> miette::Result<ExitCode> {
         match self {
             Self::Scenario(args) => scenario::run(args),
+            Self::Keys(args) => keys::run(args),
+            Self::Token(args) => token::run(args),
+            Self::Terminal(args) => terminal::run(args),
         }
     }
 }

@@ -1,0 +1,140 @@
+//! `statite keys`: a cluster's key, its cluster file, and credentials for hosts and operators.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use miette::{Context, IntoDiagnostic, Result, ensure, miette};
+use statite_client::{ClusterFile, ClusterKey, read_secret, write_secret};
+use statite_net::{AddressBook, HostAddress, HostId};
+use statite_sky::{SkyConfig, Train};
+
+pub const KEY_FILE: &str = "cluster.key";
+
+/// Make a cluster's key and cluster file, and credentials for its hosts and operators
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  statite keys new fleet --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400,10.0.0.4:7400
+  statite keys host 4 --key fleet/cluster.key --out host-4.credential
+  statite keys operator --key fleet/cluster.key --out alice.credential
+
+Clients get theirs from `statite token`.")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Fill a directory with cluster.key, cluster.toml, operator.credential and each host-N.credential
+    New {
+        directory: PathBuf,
+        /// The UDP address of host 0, host 1 and so on. Each also uses the next port, for bases
+        #[arg(long, required = true, value_delimiter = ',', value_name = "IP:PORT,...")]
+        hosts: Vec<SocketAddr>,
+        /// A TOML file with a [sky] table, such as a scenario [default: the hosts take turns over one site, "farm"]
+        #[arg(long, value_name = "FILE")]
+        sky: Option<PathBuf>,
+    },
+    /// Issue a credential for a host
+    Host {
+        number: u32,
+        #[command(flatten)]
+        issue: Issue,
+    },
+    /// Issue a credential for an operator
+    Operator(Issue),
+}
+
+#[derive(clap::Args)]
+struct Issue {
+    /// The cluster's key
+    #[arg(long, env = "STATITE_KEY", default_value = KEY_FILE, value_name = "FILE")]
+    key: PathBuf,
+    /// Where to write the credential
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.action {
+        Action::New { directory, hosts, sky } => new(&directory, &hosts, sky.as_deref())?,
+        Action::Host { number, issue } => {
+            write_secret(&issue.out, &read_key(&issue.key)?.host(HostId(number))).into_diagnostic()?;
+        }
+        Action::Operator(issue) => {
+            write_secret(&issue.out, &read_key(&issue.key)?.operator()).into_diagnostic()?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn read_key(path: &Path) -> Result<ClusterKey> {
+    read_secret(path)
+        .map_err(|error| miette!(help = "name the cluster's key with --key or STATITE_KEY", "{error}"))
+}
+
+fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()> {
+    let key_path = directory.join(KEY_FILE);
+    ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
+    ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
+    let book = address_book(hosts)?;
+    let sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
+    let in_sky = sky.build().into_diagnostic().context("the sky is wrong")?.host_count() as usize;
+    ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
+
+    let key = ClusterKey::generate();
+    fs::create_dir_all(directory)
+        .into_diagnostic()
+        .with_context(|| format!("cannot make {}", directory.display()))?;
+    write_secret(&key_path, &key).into_diagnostic()?;
+    write_secret(&directory.join("operator.credential"), &key.operator()).into_diagnostic()?;
+    for host in book.host_ids() {
+        write_secret(&directory.join(format!("host-{}.credential", host.0)), &key.host(host))
+            .into_diagnostic()?;
+    }
+    let file = ClusterFile::new(key.authority(), SystemTime::now(), book, sky);
+    file.save(&directory.join("cluster.toml")).into_diagnostic()?;
+    println!(
+        "Wrote to {}:
+  cluster.toml         for every host, terminal and operator; it holds no secret
+  host-N.credential    for host N alone
+  operator.credential  for operators
+  cluster.key          signs credentials and tokens; keep it off the hosts",
+        directory.display()
+    );
+    Ok(())
+}
+
+fn address_book(hosts: &[SocketAddr]) -> Result<AddressBook> {
+    let entry = |(number, &live): (u32, &SocketAddr)| {
+        let port = live.port().checked_add(1).ok_or_else(|| miette!("{live} has no next port for bases"))?;
+        let bulk = SocketAddr::new(live.ip(), port);
+        let clashes = hosts.iter().filter(|other| [live, bulk].contains(other)).count() > 1;
+        ensure!(!clashes, "host {number} uses {live} and {bulk}, and another host has one of them");
+        Ok(HostAddress { host: HostId(number), live, bulk })
+    };
+    Ok(AddressBook::listing((0..).zip(hosts).map(entry).collect::<Result<Vec<_>>>()?))
+}
+
+fn taking_turns(hosts: u32) -> SkyConfig {
+    SkyConfig {
+        sites: vec!["farm".into()],
+        train: Some(Train { hosts, ..Train::default() }),
+        ..SkyConfig::default()
+    }
+}
+
+fn read_sky(path: &Path) -> Result<SkyConfig> {
+    #[derive(serde::Deserialize)]
+    struct WithSky {
+        sky: SkyConfig,
+    }
+    let read =
+        || Ok(toml::from_str::<WithSky>(&fs::read_to_string(path).into_diagnostic()?).into_diagnostic()?.sky);
+    read().map_err(|error: miette::Report| {
+        error.context(format!("cannot take the sky from {}", path.display()))
+    })
+}
