@@ -76,6 +76,14 @@ impl Region {
         if tail == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(()) }
     }
 
+    /// Gives the pages of `range` back to the system, if it will take them. What they then hold is unspecified.
+    pub fn release(&mut self, range: Range<usize>) {
+        assert!((range.start | range.end).is_multiple_of(WASM_PAGE));
+        let pages = &mut self[range];
+        // SAFETY: the pages are ours, borrowed exclusively, and stay mapped.
+        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_DONTNEED) };
+    }
+
     fn size(&self) -> usize {
         self.len.load(Ordering::Acquire)
     }

@@ -1,0 +1,50 @@
+//! A base in memory, and its way to and from this host's disk.
+
+use std::io;
+
+use bytes::Bytes;
+use statite_membrane::Image;
+use statite_protocol::{Position, SessionId};
+use statite_store::{Bases, Preamble};
+
+const _: () = assert!(statite_store::PAGE == statite_membrane::PAGE);
+
+/// A session's whole state at one position.
+#[derive(Debug)]
+pub struct Base {
+    pub position: Position,
+    /// The protocol's part, encoded.
+    pub ledger: Bytes,
+    pub image: Image,
+}
+
+impl Base {
+    /// Writes the base to disk, and waits until it is durable.
+    pub fn save(&self, session: SessionId, bases: &Bases) -> io::Result<()> {
+        bases.save(&self.preamble(session), self.image.memory())
+    }
+
+    /// Reads a base from disk and verifies it.
+    pub fn load(session: SessionId, position: Position, bases: &Bases) -> io::Result<Self> {
+        let reader = bases.load(session, position)?;
+        let mut base = Self::blank(reader.preamble())?;
+        reader.finish(Some(base.image.memory_mut()))?;
+        Ok(base)
+    }
+
+    pub(crate) fn blank(preamble: &Preamble) -> io::Result<Self> {
+        let image = Image::blank(preamble.header.to_vec(), preamble.memory_len as usize);
+        let image = image.map_err(io::Error::other)?;
+        Ok(Self { position: preamble.position, ledger: preamble.ledger.clone(), image })
+    }
+
+    pub(crate) fn preamble(&self, session: SessionId) -> Preamble {
+        Preamble {
+            session,
+            position: self.position,
+            ledger: self.ledger.clone(),
+            header: Bytes::copy_from_slice(self.image.header()),
+            memory_len: self.image.memory().len() as u64,
+        }
+    }
+}

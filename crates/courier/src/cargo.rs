@@ -1,0 +1,155 @@
+//! What each kind of transfer puts in its stream, with the two ends of each side by side.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use statite_membrane::{Image, page_hash};
+use statite_protocol::{Position, SessionId};
+use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BYTES, Preamble};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
+
+use crate::pipe::{Inlet, Outlet, Reception};
+use crate::wire::Want;
+use crate::{Base, Donor, Error, Fetched, LeapError};
+
+/// A cut's memory is given back in steps of this size, which is a multiple of any huge page.
+const RELEASE_STEP: usize = 8 << 20;
+
+/// Where a donor gets what it sends.
+#[derive(Clone)]
+pub(crate) struct Stock {
+    pub donor: Arc<dyn Donor>,
+    pub bundles: Bundles,
+}
+
+impl Stock {
+    pub fn send(&self, want: Want, hashes: &Receiver<Bytes>, outlet: &mut Outlet) -> io::Result<()> {
+        match want {
+            Want::Bundle(hash) => send_bundle(&self.bundles, hash, outlet),
+            Want::Base(session) => send_base(session, self.cut(session, outlet)?, outlet),
+            Want::Leap(session) => {
+                let base = self.cut(session, outlet)?;
+                let hashes = hashes.recv().map_err(|_| io::Error::other(Error::Cancelled))?;
+                send_leap(session, &base, &hashes, outlet)
+            }
+        }
+    }
+
+    fn cut(&self, session: SessionId, outlet: &Outlet) -> io::Result<Base> {
+        let base = self.donor.cut(session).map_err(io::Error::other)?;
+        outlet.announce_cut(base.image.memory().len());
+        Ok(base)
+    }
+}
+
+fn send_bundle(bundles: &Bundles, hash: [u8; 32], outlet: &mut Outlet) -> io::Result<()> {
+    let bundle = bundles.get(&hash)?.ok_or_else(|| io::Error::other("it does not have the bundle"))?;
+    outlet.announce_cut(bundle.len());
+    outlet.write_all(&bundle)
+}
+
+pub(crate) fn receive_bundle(inlet: Inlet, hash: [u8; 32], bundles: &Bundles) -> io::Result<Bytes> {
+    let mut bundle = Vec::new();
+    inlet.take(MAX_BUNDLE_BYTES as u64).read_to_end(&mut bundle)?;
+    if blake3::hash(&bundle) != hash {
+        return Err(invalid("the bundle that arrived does not match its hash"));
+    }
+    bundles.put(&bundle)?;
+    Ok(bundle.into())
+}
+
+fn send_base(session: SessionId, mut base: Base, outlet: &mut Outlet) -> io::Result<()> {
+    let (progress, len) = (outlet.progress.clone(), base.image.memory().len());
+    let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
+    for start in (0..len).step_by(CHUNK) {
+        let end = len.min(start + CHUNK);
+        writer.chunk(start / CHUNK, &base.image.memory()[start..end])?;
+        progress.remaining.store((len - end) as u64, Relaxed);
+        if end.is_multiple_of(RELEASE_STEP) {
+            base.image.release(end - RELEASE_STEP..end);
+        }
+    }
+    writer.finish().map(drop)
+}
+
+pub(crate) fn receive_base(
+    mut inlet: Inlet,
+    session: SessionId,
+    bases: &Bases,
+    reception: &Reception,
+) -> Result<Fetched, Error> {
+    // A fetch that is refused, or still waiting its turn, has no file.
+    inlet.fill()?;
+    let arrival = bases.receive(inlet)?;
+    let preamble = arrival.preamble();
+    check_session(preamble, session)?;
+    let position = preamble.position;
+    let mut kept = reception.keep.load(Relaxed).then(|| Base::blank(preamble)).transpose()?;
+    let verified = arrival.finish(kept.as_mut().map(|base| base.image.memory_mut()))?;
+    if reception.cancelled.load(Relaxed) {
+        return Err(Error::Cancelled);
+    }
+    verified.publish()?;
+    Ok(Fetched { position, kept })
+}
+
+/// A leap's stream is a seed, a base that has only the pages that differ, and a hash of the whole
+/// memory. Page hashes are short and unkeyed, so an app's input could make two collide. The whole
+/// hash then fails, because nobody knew its seed.
+fn send_leap(session: SessionId, base: &Base, theirs: &[u8], outlet: &mut Outlet) -> io::Result<()> {
+    let (theirs, _) = theirs.as_chunks();
+    let seed: u64 = rand::random();
+    outlet.write_all(&seed.to_le_bytes())?;
+    let mut whole = Xxh3::with_seed(seed);
+    let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
+    for (number, chunk) in base.image.memory().chunks(CHUNK).enumerate() {
+        writer.pages(number, chunk, |page, bytes| match theirs.get(page) {
+            Some(hash) => *hash != page_hash(bytes).to_le_bytes(),
+            None => bytes.iter().any(|&byte| byte != 0),
+        })?;
+        whole.update(chunk);
+    }
+    writer.finish()?.write_all(&whole.digest128().to_le_bytes())
+}
+
+pub(crate) fn receive_leap(
+    mut inlet: Inlet,
+    session: SessionId,
+    image: &mut Image,
+) -> Result<(Position, Bytes), LeapError> {
+    let failure = |spoiled| move |cause: io::Error| LeapError { cause: cause.into(), spoiled };
+    let seed = u64::from_le_bytes(take(&mut inlet).map_err(failure(false))?);
+    let reader = BaseReader::begin(inlet).map_err(failure(false))?;
+    let preamble = reader.preamble().clone();
+    check_session(&preamble, session).map_err(failure(false))?;
+
+    let patch = || {
+        image.reshape(preamble.header.to_vec(), preamble.memory_len as usize).map_err(io::Error::other)?;
+        let whole = u128::from_le_bytes(take(&mut reader.finish(Some(image.memory_mut()))?)?);
+        if whole != xxh3_128_with_seed(image.memory(), seed) {
+            return Err(invalid("the patched memory differs from the donor's"));
+        }
+        Ok(())
+    };
+    patch().map_err(failure(true))?;
+    Ok((preamble.position, preamble.ledger))
+}
+
+fn check_session(preamble: &Preamble, wanted: SessionId) -> io::Result<()> {
+    if preamble.session != wanted {
+        return Err(invalid(&format!("the donor sent session {}, not {wanted}", preamble.session)));
+    }
+    Ok(())
+}
+
+fn take<const N: usize>(inlet: &mut Inlet) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    inlet.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn invalid(what: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, what)
+}

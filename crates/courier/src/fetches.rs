@@ -1,0 +1,160 @@
+//! The pump's half of receiving: asks, passes pieces on to the worker, and keeps the donor informed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bytes::Bytes;
+use crossbeam_channel::Sender;
+use statite_net::Endpoint;
+use statite_protocol::HostId;
+
+use crate::Error;
+use crate::pipe::{Arrived, CREDIT_STEP, Reception};
+use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+
+pub(crate) struct Fetch {
+    donor: HostId,
+    want: Want,
+    hashes: Option<Bytes>,
+    deadline: Instant,
+    pieces: Sender<Arrived>,
+    reception: Arc<Reception>,
+    received: u64,
+    /// What the last pulse said had been consumed.
+    credited: u64,
+    next_pulse: Instant,
+    asked: Instant,
+    heard: Option<Instant>,
+}
+
+impl Fetch {
+    pub fn new(
+        donor: HostId,
+        want: Want,
+        deadline: Instant,
+        pieces: Sender<Arrived>,
+        reception: Arc<Reception>,
+    ) -> Self {
+        let asked = Instant::now();
+        let (received, credited, next_pulse) = (0, 0, asked + PULSE);
+        Self {
+            donor,
+            want,
+            hashes: None,
+            deadline,
+            pieces,
+            reception,
+            received,
+            credited,
+            next_pulse,
+            asked,
+            heard: None,
+        }
+    }
+
+    fn ask(&self, id: TransferId, endpoint: &mut Endpoint, now: Instant) {
+        let within = self.deadline.saturating_duration_since(now);
+        Message::Donor(ToDonor::Ask { id, want: self.want, within }).send(endpoint, self.donor);
+        self.send_hashes(id, endpoint);
+    }
+
+    fn send_hashes(&self, id: TransferId, endpoint: &mut Endpoint) {
+        if let Some(hashes) = &self.hashes {
+            Message::Donor(ToDonor::Hashes(id)).send_with(hashes, endpoint, self.donor);
+        }
+    }
+
+    fn gives_up(&self) -> Instant {
+        self.heard.unwrap_or(self.asked) + SILENCE
+    }
+
+    fn deliver(&self, arrived: Arrived) {
+        // A worker that has gone has also sent a command to cancel.
+        self.pieces.send(arrived).ok();
+    }
+}
+
+/// The fetches that have not had their last piece yet.
+#[derive(Default)]
+pub(crate) struct Fetches(BTreeMap<TransferId, Fetch>);
+
+impl Fetches {
+    pub fn begin(&mut self, id: TransferId, fetch: Fetch, endpoint: &mut Endpoint, now: Instant) {
+        fetch.ask(id, endpoint, now);
+        self.0.insert(id, fetch);
+    }
+
+    pub fn add_hashes(&mut self, id: TransferId, hashes: Bytes, endpoint: &mut Endpoint) {
+        if let Some(fetch) = self.0.get_mut(&id) {
+            fetch.hashes = Some(hashes);
+            fetch.send_hashes(id, endpoint);
+        }
+    }
+
+    pub fn hurry(&mut self, id: TransferId, deadline: Instant, now: Instant) {
+        if let Some(fetch) = self.0.get_mut(&id).filter(|fetch| deadline < fetch.deadline) {
+            (fetch.deadline, fetch.next_pulse) = (deadline, now);
+        }
+    }
+
+    pub fn fail(&mut self, id: TransferId, error: Error, endpoint: &mut Endpoint) {
+        if let Some(fetch) = self.0.remove(&id) {
+            Message::Donor(ToDonor::Cancel(id)).send(endpoint, fetch.donor);
+            fetch.deliver(Err(error));
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        (from, id): (HostId, TransferId),
+        message: ToReceiver,
+        payload: Bytes,
+        endpoint: &mut Endpoint,
+        now: Instant,
+    ) {
+        let Some(fetch) = self.0.get_mut(&id).filter(|fetch| fetch.donor == from) else { return };
+        fetch.heard = Some(now);
+        match message {
+            ToReceiver::Working => {}
+            ToReceiver::Refused(why) => self.fail(id, Error::Refused(why), endpoint),
+            ToReceiver::Piece { offset, last } => {
+                let in_window = offset <= fetch.credited + WINDOW;
+                let is_whole = payload.len() == PIECE || (last && payload.len() < PIECE);
+                if offset != fetch.received || !in_window || !is_whole {
+                    return self.fail(id, Error::Lost, endpoint);
+                }
+                fetch.received += payload.len() as u64;
+                fetch.deliver(Ok(payload));
+                if last {
+                    fetch.deliver(Ok(Bytes::new()));
+                    self.0.remove(&id);
+                }
+            }
+        }
+    }
+
+    /// A request can be lost with a connection to the donor's former life, and is then repeated. If
+    /// pieces were lost, the next one's offset or the silence will show it.
+    pub fn disconnected(&mut self, donor: HostId, endpoint: &mut Endpoint, now: Instant) {
+        let unanswered = self.0.iter().filter(|(_, fetch)| fetch.donor == donor && fetch.heard.is_none());
+        unanswered.for_each(|(&id, fetch)| fetch.ask(id, endpoint, now));
+    }
+
+    /// Sends the pulses that are due, gives up on the silent, and says when to come back.
+    pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
+        while let Some((&id, _)) = self.0.iter().find(|(_, fetch)| fetch.gives_up() <= now) {
+            self.fail(id, Error::Lost, endpoint);
+        }
+        for (&id, fetch) in &mut self.0 {
+            let consumed = fetch.reception.consumed.load(Relaxed);
+            if fetch.next_pulse <= now || consumed / CREDIT_STEP != fetch.credited / CREDIT_STEP {
+                let within = fetch.deadline.saturating_duration_since(now);
+                Message::Donor(ToDonor::Waiting { id, consumed, within }).send(endpoint, fetch.donor);
+                (fetch.credited, fetch.next_pulse) = (consumed, now + PULSE);
+            }
+        }
+        self.0.values().map(|fetch| fetch.next_pulse.min(fetch.gives_up())).min()
+    }
+}

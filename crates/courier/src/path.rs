@@ -1,0 +1,98 @@
+//! A donor's view of the way to one receiver: the links that the sky names, and the queue in them.
+
+use std::time::{Duration, Instant};
+
+use statite_protocol::HostId;
+use statite_sky::Route;
+
+use crate::schedule::Resource;
+use crate::throttle::Throttle;
+use crate::wire::PIECE;
+
+/// How long a route is believed.
+const ROUTE_LIFE: Duration = Duration::from_millis(100);
+/// A probe goes with every other piece, but within these bounds.
+const LEAST_PROBE_GAP: Duration = Duration::from_millis(2);
+const MOST_PROBE_GAP: Duration = Duration::from_millis(10);
+/// A throttle's findings are kept for this long after the last shipment, for the next round of a leap.
+const MEMORY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Path {
+    to: HostId,
+    /// The capacities that this host may plan for, in bytes per second.
+    links: Vec<(Resource, f64)>,
+    capacity: f64,
+    light: Duration,
+    routed: Option<Instant>,
+    throttle: Throttle,
+    /// Probes are numbered by the microseconds since this.
+    origin: Instant,
+    probed: Instant,
+    unprobed_bytes: usize,
+    /// The sum of its shipments' rates.
+    pub granted: f64,
+}
+
+impl Path {
+    pub fn new(to: HostId, now: Instant) -> Self {
+        Self {
+            to,
+            links: Vec::new(),
+            capacity: 1.0,
+            light: Duration::ZERO,
+            routed: None,
+            throttle: Throttle::new(now),
+            origin: now,
+            probed: now,
+            unprobed_bytes: 2 * PIECE,
+            granted: 0.0,
+        }
+    }
+
+    /// Looks the route up again if it is old. One that names no links is taken for a single link
+    /// of `unknown_rate`.
+    pub fn refresh(&mut self, route: impl FnOnce() -> Route, share: f64, unknown_rate: u64, now: Instant) {
+        if self.routed.is_some_and(|routed| now < routed + ROUTE_LIFE) {
+            return;
+        }
+        let route = route();
+        let planned = |link: &statite_sky::Link| {
+            (Resource::Link { from: link.from, to: link.to }, link.bits_per_second as f64 / 8.0 * share)
+        };
+        self.links = route.links.iter().map(planned).collect();
+        let narrowest = self.links.iter().map(|&(_, capacity)| capacity).reduce(f64::min);
+        self.capacity = narrowest.unwrap_or(unknown_rate as f64 * share).max(1.0);
+        (self.light, self.routed) = (2 * route.delay, Some(now));
+    }
+
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.routed.is_none_or(|routed| now > routed + MEMORY)
+    }
+
+    /// The bytes per second that the throttle allows.
+    pub fn allowance(&self) -> f64 {
+        self.capacity * self.throttle.share()
+    }
+
+    pub fn resources(&self) -> Vec<(Resource, f64)> {
+        self.links.iter().copied().chain([(Resource::Peer(self.to), self.allowance())]).collect()
+    }
+
+    /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes
+    /// ride with pieces so that they never wake either host by themselves.
+    pub fn sent(&mut self, bytes: usize, now: Instant) -> Option<u64> {
+        self.unprobed_bytes += bytes;
+        let gap = if self.unprobed_bytes >= 2 * PIECE { LEAST_PROBE_GAP } else { MOST_PROBE_GAP };
+        (now >= self.probed + gap).then(|| {
+            (self.probed, self.unprobed_bytes) = (now, 0);
+            (now - self.origin).as_micros() as u64
+        })
+    }
+
+    pub fn echoed(&mut self, probe: u64, now: Instant) {
+        if let Some(sent) = self.origin.checked_add(Duration::from_micros(probe)).filter(|&sent| sent <= now)
+        {
+            self.throttle.observe(sent, now, self.light, self.granted / self.capacity);
+        }
+    }
+}

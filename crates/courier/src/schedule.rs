@@ -1,0 +1,79 @@
+//! Divides the links among a donor's shipments: earliest deadline first, and no faster than needed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::HostId;
+
+/// A shipment aims to be done when this share of its time is still left.
+const SLACK: f64 = 0.3;
+/// Going slower than this many bytes per second spares the links nothing that matters, and only
+/// keeps a cut in memory and the receiver's replay waiting.
+const LEAST_RATE: f64 = 8e6;
+
+/// Something that shipments share. Rates and capacities are in bytes per second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Resource {
+    Link {
+        from: HostId,
+        to: HostId,
+    },
+    /// What a peer's throttle allows.
+    Peer(HostId),
+}
+
+pub(crate) struct Demand {
+    pub rate: f64,
+    pub uses: Vec<(Resource, f64)>,
+    /// Its receiver is not keeping up, so others may count on what it is granted.
+    pub stalled: bool,
+}
+
+/// The rate that sends `remaining` bytes with the slack to spare, out of `whole` time with `left` to go.
+pub(crate) fn needed_rate(remaining: u64, whole: Duration, left: Duration) -> f64 {
+    let time = left.as_secs_f64() - SLACK * whole.as_secs_f64();
+    if time > 0.0 { (remaining as f64 / time).max(LEAST_RATE) } else { f64::INFINITY }
+}
+
+/// The rate for each demand. They must come in order of deadline.
+pub(crate) fn allot(demands: impl IntoIterator<Item = Demand>) -> Vec<f64> {
+    let mut taken = BTreeMap::<Resource, f64>::new();
+    let grant = |demand: Demand| {
+        let room = demand.uses.iter().map(|(used, capacity)| capacity - taken.get(used).unwrap_or(&0.0));
+        let rate = room.fold(demand.rate, f64::min).max(0.0);
+        for (used, _) in demand.uses.iter().filter(|_| !demand.stalled) {
+            *taken.entry(*used).or_default() += rate;
+        }
+        rate
+    };
+    demands.into_iter().map(grant).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A demand on links of capacity 100, each named by the host at which it ends.
+    fn demand(rate: f64, links: &[u32]) -> Demand {
+        let link = |&to| (Resource::Link { from: HostId(0), to: HostId(to) }, 100.0);
+        Demand { rate, uses: links.iter().map(link).collect(), stalled: false }
+    }
+
+    #[test]
+    fn the_earliest_deadline_is_served_first_on_every_link_that_it_crosses() {
+        let demands = [demand(70.0, &[1, 2]), demand(70.0, &[2, 3]), demand(90.0, &[3]), demand(5.0, &[2])];
+        assert_eq!(allot(demands), [70.0, 30.0, 70.0, 0.0]);
+    }
+
+    #[test]
+    fn a_stalled_shipment_does_not_starve_later_ones() {
+        let stalled = Demand { stalled: true, ..demand(f64::INFINITY, &[1]) };
+        assert_eq!(allot([stalled, demand(60.0, &[1])]), [100.0, 60.0]);
+    }
+
+    #[test]
+    fn a_shipment_trickles_until_its_slack_is_all_that_is_left() {
+        let rate = |left| needed_rate(700_000_000, Duration::from_secs(100), Duration::from_secs(left));
+        assert_eq!([rate(100), rate(40), rate(29)], [1e7, 7e7, f64::INFINITY]);
+    }
+}

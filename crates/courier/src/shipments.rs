@@ -1,0 +1,261 @@
+//! The pump's half of donating: decides when each request gets its cut, and when its pieces leave.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use statite_net::Endpoint;
+use statite_protocol::HostId;
+
+use crate::cargo::Stock;
+use crate::path::Path;
+use crate::pipe::{Outlet, Packed, Progress};
+use crate::schedule::{self, Demand};
+use crate::wire::{DATA, Message, PIECE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+use crate::{Settings, WORKER_NICENESS, deadline, spawn};
+
+const MAX_SHIPMENTS: usize = 4096;
+const MAX_WORKERS: usize = 32;
+/// A cut's size is unknown until it is taken, so only a few are taken on trust at once.
+const MAX_CUTTING: usize = 2;
+/// A request this close to its deadline may exceed each of the limits above by as much again.
+const URGENT: Duration = Duration::from_secs(2);
+/// The transport gets no more than this at a time, so that an earlier deadline can overtake.
+const MAX_QUEUED: usize = 4 * PIECE;
+/// How much lateness of the pump a shipment may make up for.
+const CATCH_UP: Duration = Duration::from_millis(2);
+
+struct Shipment {
+    to: HostId,
+    id: TransferId,
+    want: Want,
+    /// When the deadline was set.
+    began: Instant,
+    deadline: Instant,
+    heard: Instant,
+    hashes: (Sender<Bytes>, Receiver<Bytes>),
+    /// None while it waits for its turn to be cut. Dropping it stops the worker.
+    worker: Option<(Receiver<Packed>, Arc<Progress>)>,
+    sent: u64,
+    consumed: u64,
+    rate: f64,
+    /// When the last piece was due.
+    paced: Option<Instant>,
+}
+
+impl Shipment {
+    fn progress(&self) -> Option<&Progress> {
+        self.worker.as_ref().map(|(_, progress)| &**progress)
+    }
+
+    fn is_cutting(&self) -> bool {
+        self.progress().is_some_and(|progress| !progress.has_cut.load(Relaxed))
+    }
+
+    fn remaining(&self) -> u64 {
+        self.progress().map_or(0, |progress| progress.remaining.load(Relaxed))
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.sent > self.consumed + WINDOW
+    }
+
+    /// When the next piece may leave, if it may at all.
+    fn next_piece(&self) -> Option<Instant> {
+        let gap =
+            Duration::try_from_secs_f64(PIECE as f64 / self.rate).ok().filter(|_| !self.is_stalled())?;
+        self.paced.map_or(Some(self.began), |paced| paced.checked_add(gap))
+    }
+
+    fn refuse(&self, why: String, endpoint: &mut Endpoint) {
+        Message::Receiver(self.id, ToReceiver::Refused(why)).send(endpoint, self.to);
+    }
+
+    /// Sends the pieces that are due. Returns false once there will be no more.
+    fn send(&mut self, path: &mut Path, endpoint: &mut Endpoint, now: Instant) -> bool {
+        while let Some(due) = self.next_piece().filter(|&due| due <= now)
+            && endpoint.queued(self.to, DATA) < MAX_QUEUED
+            && let Some((packed, _)) = &self.worker
+        {
+            let why = match packed.try_recv() {
+                Ok(Packed::Piece { message, end, last }) => {
+                    if let Some(probe) = path.sent(message.len(), now) {
+                        Message::Probe(probe).send(endpoint, self.to);
+                    }
+                    (self.sent, self.paced) = (end, Some(due.max(now - CATCH_UP)));
+                    match endpoint.send(self.to, DATA, message) {
+                        Ok(()) if last => return false,
+                        Ok(()) => continue,
+                        Err(error) => error.to_string(),
+                    }
+                }
+                Ok(Packed::Failed(why)) => why,
+                Err(TryRecvError::Disconnected) => "its worker has died".into(),
+                Err(TryRecvError::Empty) => break,
+            };
+            self.refuse(why, endpoint);
+            return false;
+        }
+        true
+    }
+}
+
+pub(crate) struct Shipments {
+    stock: Stock,
+    settings: Settings,
+    /// The bytes per second of a link that the sky does not describe.
+    unknown_rate: u64,
+    /// In order of deadline.
+    queue: Vec<Shipment>,
+    paths: BTreeMap<HostId, Path>,
+}
+
+impl Shipments {
+    pub fn new(stock: Stock, settings: Settings, unknown_rate: u64) -> Self {
+        Self { stock, settings, unknown_rate, queue: Vec::new(), paths: BTreeMap::new() }
+    }
+
+    pub fn handle(
+        &mut self,
+        to: HostId,
+        message: ToDonor,
+        payload: Bytes,
+        endpoint: &mut Endpoint,
+        now: Instant,
+    ) {
+        let find = |queue: &[Shipment], id| queue.iter().position(|s| (s.to, s.id) == (to, id));
+        match message {
+            ToDonor::Ask { id, .. } if find(&self.queue, id).is_some() => {}
+            ToDonor::Ask { id, want, within } => {
+                let (deadline, hashes) = (deadline(within), crossbeam_channel::bounded(1));
+                let (worker, sent, consumed, rate, paced) = (None, 0, 0, 0.0, None);
+                let new = Shipment {
+                    to,
+                    id,
+                    want,
+                    began: now,
+                    deadline,
+                    heard: now,
+                    hashes,
+                    worker,
+                    sent,
+                    consumed,
+                    rate,
+                    paced,
+                };
+                if self.queue.len() == MAX_SHIPMENTS {
+                    return new.refuse("it has too many requests waiting".into(), endpoint);
+                }
+                self.queue.push(new);
+            }
+            ToDonor::Hashes(id) => {
+                if let Some(at) = find(&self.queue, id) {
+                    self.queue[at].hashes.0.try_send(payload).ok();
+                }
+            }
+            ToDonor::Waiting { id, consumed, within } => {
+                let Some(at) = find(&self.queue, id) else { return };
+                let shipment = &mut self.queue[at];
+                shipment.heard = now;
+                shipment.consumed = shipment.consumed.max(consumed.min(shipment.sent));
+                // Every pulse restates the deadline, blurred by its own time on the way.
+                if deadline(within) + Duration::from_millis(100) < shipment.deadline {
+                    (shipment.began, shipment.deadline) = (now, deadline(within));
+                }
+                Message::Receiver(id, ToReceiver::Working).send(endpoint, to);
+            }
+            ToDonor::Cancel(id) => self.queue.retain(|s| (s.to, s.id) != (to, id)),
+            ToDonor::Echo(probe) => self.paths.get_mut(&to).map_or((), |path| path.echoed(probe, now)),
+        }
+    }
+
+    /// Does all that is due, and says when to come back.
+    pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
+        self.queue.retain(|shipment| now < shipment.heard + SILENCE);
+        self.queue.sort_by_key(|shipment| shipment.deadline);
+        loop {
+            self.admit(endpoint, now);
+            self.plan(endpoint, now);
+            let before = self.queue.len();
+            self.queue.retain_mut(|shipment| {
+                let path = self.paths.get_mut(&shipment.to).expect("planning makes every path");
+                shipment.send(path, endpoint, now)
+            });
+            // A shipment that ends leaves memory and bandwidth to the others.
+            if self.queue.len() == before {
+                break;
+            }
+        }
+        let pieces = self.queue.iter().filter_map(|shipment| match shipment.next_piece()? {
+            due if due > now => Some(due),
+            _ if endpoint.queued(shipment.to, DATA) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
+            // It waits for its worker, which will wake us.
+            _ => None,
+        });
+        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+    }
+
+    /// Starts workers in order of deadline, for as long as there is room for their cuts.
+    fn admit(&mut self, endpoint: &mut Endpoint, now: Instant) {
+        while let Some(at) = self.queue.iter().position(|shipment| shipment.worker.is_none()) {
+            let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
+            let workers = self.queue.iter().filter(|shipment| shipment.worker.is_some()).count();
+            let cutting = self.queue.iter().filter(|shipment| shipment.is_cutting()).count();
+            let held: u64 = self.queue.iter().map(Shipment::remaining).sum();
+            if workers >= stretch * MAX_WORKERS
+                || cutting >= stretch * MAX_CUTTING
+                || held / stretch as u64 > self.settings.cut_memory_bytes
+            {
+                return;
+            }
+            let shipment = &mut self.queue[at];
+            let (mut outlet, packed) = Outlet::new(shipment.id, endpoint.waker());
+            shipment.worker = Some((packed, outlet.progress.clone()));
+            let (stock, want, hashes) = (self.stock.clone(), shipment.want, shipment.hashes.1.clone());
+            let work = move || {
+                let outcome = stock.send(want, &hashes, &mut outlet);
+                outlet.close(outcome);
+            };
+            if let Err(error) = spawn("courier-ship", WORKER_NICENESS, work) {
+                self.queue.remove(at).refuse(format!("it cannot start a thread: {error}"), endpoint);
+            }
+        }
+    }
+
+    /// Gives every shipment its rate.
+    fn plan(&mut self, endpoint: &mut Endpoint, now: Instant) {
+        self.paths.retain(|_, path| !path.is_stale(now));
+        self.paths.values_mut().for_each(|path| path.granted = 0.0);
+        for &Shipment { to, .. } in &self.queue {
+            let route = || self.stock.donor.route(to).unwrap_or_default();
+            let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
+            path.refresh(route, self.settings.link_share, self.unknown_rate, now);
+        }
+        // While a request waits for room, trickling would spend its time too.
+        let crowded =
+            self.queue.iter().any(|s| s.worker.is_none()) && !self.queue.iter().any(Shipment::is_cutting);
+        let demand = |shipment: &Shipment| {
+            let (whole, left) = (shipment.deadline - shipment.began, shipment.deadline - now);
+            let rate = match shipment.worker {
+                None => 0.0,
+                Some(_) if crowded => f64::INFINITY,
+                Some(_) => schedule::needed_rate(shipment.remaining(), whole, left),
+            };
+            let stalled = shipment.is_stalled() || shipment.is_cutting();
+            Demand { rate, uses: self.paths[&shipment.to].resources(), stalled }
+        };
+        let rates = schedule::allot(self.queue.iter().map(demand));
+
+        let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
+        for (shipment, rate) in self.queue.iter_mut().zip(rates) {
+            shipment.rate = unscheduled.unwrap_or(rate);
+            let path = self.paths.get_mut(&shipment.to).expect("made above");
+            path.granted += rate;
+            // Pieces set the average; this only spreads each one out, and must not hold them up.
+            endpoint.set_rate(shipment.to, unscheduled.unwrap_or(1.2 * path.allowance()) as u64);
+        }
+    }
+}

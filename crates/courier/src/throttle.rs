@@ -1,0 +1,133 @@
+//! Backs off when a queue builds on the way to a peer.
+//!
+//! A donor plans only its own shipments. Other hosts' cross the same links, whose queues are first
+//! in, first out, and by the time that one overflows, live traffic has long been waiting in it. So
+//! the signal is delay: a probe's round trip, less the light time that the sky predicts.
+
+use std::time::{Duration, Instant};
+
+/// A standing queue longer than this many seconds means congestion.
+const TOLERATED_QUEUE: f64 = 0.0012;
+/// A round judges by the quickest of this many probes. A standing queue delays them all; a late
+/// thread or a burst does not.
+const PROBES_PER_ROUND: u32 = 3;
+/// The least delay seen is forgotten after between one and two of these.
+const BASELINE_LIFE: Duration = Duration::from_secs(5);
+/// Shares of the path's capacity: where a throttle starts, and below which it never goes.
+const FIRST_SHARE: f64 = 0.25;
+const LEAST_SHARE: f64 = 0.01;
+
+pub(crate) struct Throttle {
+    /// The share of the path's capacity that may be used.
+    share: f64,
+    has_met_queue: bool,
+    /// The least delays of this period and the one before. Whatever they include is not a queue.
+    baselines: [f64; 2],
+    period_began: Instant,
+    round: Round,
+}
+
+/// Probes sent since the share was last changed.
+struct Round {
+    began: Instant,
+    probes: u32,
+    least_delay: f64,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, probes: 0, least_delay: f64::INFINITY }
+    }
+}
+
+impl Throttle {
+    pub fn new(now: Instant) -> Self {
+        let baselines = [f64::INFINITY; 2];
+        Self {
+            share: FIRST_SHARE,
+            has_met_queue: false,
+            baselines,
+            period_began: now,
+            round: Round::new(now),
+        }
+    }
+
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// Takes in the echo of a probe. `light` is the round trip of an empty path, and `used` is the
+    /// share of the capacity that shipments have been granted.
+    pub fn observe(&mut self, sent: Instant, now: Instant, light: Duration, used: f64) {
+        let round_trip = now.saturating_duration_since(sent).as_secs_f64();
+        let delay = round_trip - light.as_secs_f64();
+        if now >= self.period_began + BASELINE_LIFE {
+            (self.baselines, self.period_began) = ([f64::INFINITY, self.baselines[0]], now);
+        }
+        self.baselines[0] = self.baselines[0].min(delay);
+        if sent < self.round.began {
+            return;
+        }
+        self.round.probes += 1;
+        self.round.least_delay = self.round.least_delay.min(delay);
+        if self.round.probes < PROBES_PER_ROUND {
+            return;
+        }
+
+        let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
+        let share = if queue > TOLERATED_QUEUE {
+            self.has_met_queue = true;
+            // Enough to drain the queue in about two round trips.
+            self.share.min(used) * (1.0 - queue / (2.0 * round_trip)).clamp(0.5, 0.9)
+        } else {
+            let raised = if self.has_met_queue { self.share * 1.02 + 0.005 } else { self.share * 1.3 };
+            // A share that is not being used has not been tested, so it does not grow.
+            if used >= 0.75 * self.share { raised } else { self.share }
+        };
+        self.share = share.clamp(LEAST_SHARE, 1.0);
+        self.round = Round::new(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
+    /// link's use and its longest queue in seconds, over the last eight.
+    fn share_a_link(senders: usize, noise: impl Fn(u32) -> f64) -> (f64, f64) {
+        let (start, light, step) = (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
+        let mut throttles: Vec<_> = (0..senders).map(|_| Throttle::new(start)).collect();
+        let (mut queue, mut echoes, mut carried, mut longest) = (0.0_f64, Vec::new(), 0.0, 0.0_f64);
+        for tick in 0..10_000 {
+            let now = start + step * tick;
+            let offered: f64 = throttles.iter().map(|throttle| 0.8 * throttle.share()).sum();
+            if tick % 3 == 0 {
+                echoes.push((now, now + light + Duration::from_secs_f64(queue + noise(tick / 3))));
+            }
+            queue = (queue + (offered - 1.0) * step.as_secs_f64()).max(0.0);
+            for (sent, back) in echoes.extract_if(.., |(_, back)| *back <= now) {
+                throttles.iter_mut().for_each(|t| t.observe(sent, back, light, t.share()));
+            }
+            if tick >= 2_000 {
+                carried += if queue > 0.0 { 1.0 } else { offered };
+                longest = longest.max(queue);
+            }
+        }
+        (carried / 8_000.0, longest)
+    }
+
+    #[test]
+    fn senders_that_know_nothing_of_each_other_fill_a_link_but_not_its_queue() {
+        for senders in [2, 5, 16] {
+            let (used, longest) = share_a_link(senders, |_| 0.0);
+            assert!(used > 0.85 && longest < 0.005, "{senders} senders: {used}, {longest}");
+        }
+    }
+
+    #[test]
+    fn stray_late_probes_and_a_constant_excess_are_not_a_queue() {
+        let (used, _) = share_a_link(1, |probe| if probe % 4 == 0 { 0.02 } else { 0.005 });
+        assert!(used > 0.79, "{used}");
+    }
+}

@@ -1,0 +1,97 @@
+//! What couriers say to each other: a version byte, a message, and for some a payload after it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_net::{Endpoint, Lane, SendError};
+use statite_protocol::{HostId, SessionId};
+
+const VERSION: u8 = 1;
+const CONTROL: Lane = Lane(0);
+pub(crate) const DATA: Lane = Lane(1);
+
+/// The size of a piece, which leaves in one burst: 0.4 ms of a 2.5 Gbit/s link.
+pub(crate) const PIECE: usize = 128 << 10;
+/// How far a donor may be ahead of what the receiver has consumed.
+pub(crate) const WINDOW: u64 = 24 << 20;
+/// How often a receiver says that it still wants a transfer.
+pub(crate) const PULSE: Duration = Duration::from_millis(150);
+/// Either end gives a transfer up after hearing nothing of it for this long.
+pub(crate) const SILENCE: Duration = Duration::from_secs(1);
+
+/// Drawn at random by the receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TransferId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Want {
+    Bundle([u8; 32]),
+    Base(SessionId),
+    Leap(SessionId),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Donor(ToDonor),
+    Receiver(TransferId, ToReceiver),
+    /// Answered at once with an echo of the same number.
+    Probe(u64),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToDonor {
+    Ask {
+        id: TransferId,
+        want: Want,
+        within: Duration,
+    },
+    /// The payload is the hash of each page that a leaping receiver has.
+    Hashes(TransferId),
+    /// The receiver's pulse. It also opens the window, and may bring the deadline forward.
+    Waiting {
+        id: TransferId,
+        consumed: u64,
+        within: Duration,
+    },
+    Cancel(TransferId),
+    Echo(u64),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToReceiver {
+    /// The payload is the stream from `offset` on.
+    Piece {
+        offset: u64,
+        last: bool,
+    },
+    /// The answer to a pulse.
+    Working,
+    Refused(String),
+}
+
+impl Message {
+    pub fn decode(bytes: &Bytes) -> Option<(Self, Bytes)> {
+        let (message, payload) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        Some((message, bytes.slice_ref(payload)))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("writing to memory cannot fail")
+    }
+
+    /// A message that cannot be sent is dropped: the other end's timeout covers for it.
+    pub fn send(&self, endpoint: &mut Endpoint, to: HostId) {
+        let _: Result<(), SendError> = match self {
+            Self::Probe(_)
+            | Self::Donor(ToDonor::Waiting { .. } | ToDonor::Echo(_))
+            | Self::Receiver(_, ToReceiver::Working) => endpoint.send_datagram(to, &self.encode()),
+            _ => endpoint.send(to, CONTROL, self.encode()),
+        };
+    }
+
+    /// Sends a message with a payload, in order behind whatever [`send`](Self::send) has queued.
+    pub fn send_with(&self, payload: &[u8], endpoint: &mut Endpoint, to: HostId) {
+        endpoint.send(to, CONTROL, [&self.encode(), payload].concat()).ok();
+    }
+}
