@@ -1,0 +1,98 @@
+# Link emulation
+
+## The problem
+
+Windows, delay, jitter, loss and shared capacity have to be imposed where the runtime cannot see or bypass them,
+without root. The product's main number is a pause of about 5 ms, and latency may exceed light time by 2 ms in all. An
+input crosses four emulated paths before it is served, so whatever the emulator adds to one is paid four times.
+
+## What was ruled out without building it
+
+- **`tc netem` in network namespaces** needs root or user namespaces, which many containers forbid. It also shapes
+  an interface, where we need one queue for each of 6,400 links, on paths that change as the sky turns.
+- **A shim inside the host's socket layer** would be the cheapest, but then the code under test emulates its own network.
+- **One relay socket for each pair of parties** would be millions of sockets for 1,600 hosts.
+
+What is left is a relay with one port for each lane. All of 127.0.0.0/8 is loopback, so each party gets an address.
+`IP_PKTINFO` tells the relay which address a packet was for, and lets it send from the sender's. QUIC sees ordinary peers.
+
+## Measurements
+
+`cargo run --release -p statite-emulator --example precision -- PACKETS_PER_S BULK_MBIT MACHINES [LIVE_THREADS]` at
+353a847, on a 32-core virtual machine with no build running but a load average of 6 to 8 left over from builds. "Added"
+is the time beyond a hop of 3.6 ms, from just before the send to the kernel's stamp on the arrival. Each row is a single
+run of 3 s, so the medians can be trusted and the tails only roughly.
+
+### How a thread waits
+
+All three were built (353a847, chosen with `WAITING=watch` or `spin`), and the losers removed in 01cc21f.
+
+| | Load | Added µs: p50 | p99 | p99.9 | Relay's cores |
+|---|---|---|---|---|---|
+| **Nap**: sleep through waits under 250 µs, and let arrivals lie | 200,000/s and 2.3 Gbit/s, 6 threads | 67 | 1,155 | 4,463 | 4.1 |
+| Watch: wake for every arrival and delivery | the same | 55 | 731 | 2,923 | 5.0 |
+| Spin | the same | 16 | 25,183 | 34,079 | 11.0 |
+| **Nap** | 10,000/s, 1 thread | 67 | 173 | 923 | 0.38 |
+| Watch | the same | 70 | 215 | 1,640 | 0.52 |
+
+Napping works because the kernel stamps each packet as it is sent: the relay can read it late and still deliver it on time.
+Watching had the better tail in one pair and the worse in the other, so the tails decide nothing, and processor time does.
+I expected spinning to be the precise option. Its median is, but its tail was the worst by far. I did not find out why;
+a thread that never sleeps gets no preference from the scheduler when it shares a core, which would explain it.
+
+### What each precaution buys
+
+Each row changes one line of the same commit.
+
+| 10,000 packets/s, 1 thread | Added µs: p50 | p99 |
+|---|---|---|
+| As built | 67 | 173 |
+| With the default timer slack of 50 µs | 123 | 414 |
+| Timing a packet from when the relay reads it, not from the kernel's stamp | 217 | 632 |
+
+| 2.3 Gbit/s of bulk in one flow | Delivered | Relay's cores |
+|---|---|---|
+| Packets that were sent with segmentation offload stay together | 2,296 Mbit/s | 0.57 |
+| Each is queued and sent by itself | 919 Mbit/s, and the socket overflowed | 1.02 |
+
+### A wrong guess: the cost of a packet
+
+I planned on 2 to 3 µs for each packet. It is about 12 µs on this machine, spread thinly over the kernel's UDP path; the
+relay's own functions are under a tenth of the profile. Two threads fell over at 157,000 packets/s, with 45 ms added. So one
+thread carries about 80,000 packets/s, and the default went from a third of the cores to half, at most six. This is why the
+record has the relay's own lateness and overflows: past that rate, a run measures the emulator.
+
+`sendmmsg` is not used. Each packet needs its own source address, the safe wrappers give a whole batch one, and entering the
+kernel is a few percent of the profile.
+
+## Queues
+
+A link's queue is one atomic number, the time at which it will be idle. Threads of both lanes share it and never wait for
+each other, while their packets do.
+
+The obvious way to cross several links is to book each for the time at which the packet will get there. That is wrong: a
+booking 20 ms ahead makes a packet that is at the link now wait 20 ms. Adding up every link's present backlog is wrong too,
+since a burst that queued at the first link is already smooth at the second. So a packet enters each queue when it leaves
+the one before, and all its light time is added at the end. The only error is that a flow meets cross traffic a few
+milliseconds early.
+
+## Several machines
+
+Relays exchange trunk datagrams that hold many packets, because real networks between virtual machines limit packets
+long before bytes. Four relays on loopback, with two live threads each, carrying 200,000 packets/s and 2.3 Gbit/s:
+
+| A packet may wait for company | Trunk datagrams/s | Added µs: p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| **0.5 ms** | 23,702 | 65 | 1,101 | 4,651 |
+| Not at all | 105,680 | 60 | 1,292 | 19,631 |
+
+Waiting costs nothing, since a packet is shipped at once with the time at which it is due, and spends its light time on
+the way. The receiver translates that time with an offset taken from the least delay seen in each direction, so the real
+network's delay and jitter count towards the emulated ones. What remains approximate:
+
+- If the real network is slower one way than the other, one direction is short and the other long by half the difference.
+  Round trips are right.
+- A path cannot be quicker than the real network plus the wait. The excess is recorded as lateness.
+- Each relay has its own queue for a link. Ten times a second they tell each other their rates and backlogs. Each then takes
+  what the others leave, or a fair share if that is more, and delays its packets by the longest backlog. When another machine
+  starts to use a link, it can be overfilled for 0.1 s; the record adds up all machines' bytes, so this shows as use above 1.
