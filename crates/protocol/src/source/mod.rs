@@ -137,7 +137,7 @@ impl Source {
             if !enquiry.alive {
                 self.roster.mark_dead(enquiry.member);
             }
-        } else if crew.since > enquiry.committed && self.roster.is_self_sufficient(member) {
+        } else if crew.since >= enquiry.committed && self.roster.is_self_sufficient(member) {
             let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None });
             ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
         }
