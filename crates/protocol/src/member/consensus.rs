@@ -211,6 +211,8 @@ impl Consensus {
     fn patience(&self, duty: Duty) -> usize {
         let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
         let by_duty = match duty {
+            // A member on its way out would have to step down again at once.
+            _ if !self.log().newest_crew().voters.contains(&self.me) => 8 + rank,
             Duty::Standby | Duty::Successor { standby: true, .. } => 1,
             Duty::Successor { .. } | Duty::Witness => 4 + rank,
         };
@@ -321,6 +323,10 @@ impl Consensus {
                 self.write_papers(ctx);
                 ctx.notice(Notice::CrewChanged(crew));
             }
+        }
+        // The library leaves a leader that has removed itself in office, and then panics.
+        if self.is_leader() && !self.crew().contains(self.me) {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
         let applied = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         self.raft.commit_apply(applied);
