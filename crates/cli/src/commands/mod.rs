@@ -4,6 +4,7 @@ mod keys;
 mod scenario;
 mod terminal;
 mod token;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -13,6 +14,7 @@ pub enum Command {
     Keys(keys::Args),
     Token(token::Args),
     Terminal(terminal::Args),
+    Sim(sim::Args),
 }
 
 impl Command {
@@ -22,6 +24,7 @@ impl Command {
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
             Self::Terminal(args) => terminal::run(args),
+            Self::Sim(args) => sim::run(args),
         }
     }
 }

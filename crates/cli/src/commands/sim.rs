@@ -1,0 +1,87 @@
+//! `statite sim`: the protocol under a virtual clock, network and disk.
+
+use std::io::{self, Write};
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Instant;
+
+use statite_sim::{Detail, Report, Trace};
+
+/// More failures than this are counted and not printed.
+const FAILURES_SHOWN: usize = 20;
+const SEEDS_PER_PROGRESS_LINE: u64 = 10_000;
+
+/// Run the protocol for a whole cluster in virtual time, with faults drawn from a seed
+#[derive(clap::Args)]
+#[command(after_help = "One seed always gives the same run. The exit status is 1 if any check fails.
+
+Examples:
+  statite sim --seed 7 --trace
+  statite sim --seed 0 --count 100000")]
+pub struct Args {
+    /// The seed, or the first of several
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many consecutive seeds to run
+    #[arg(long, default_value = "1")]
+    count: NonZero<u64>,
+    /// How many seeds to run at once [default: one per core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Print the run line by line
+    #[arg(long, num_args = 0..=1, default_missing_value = "story", conflicts_with = "count")]
+    trace: Option<Level>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Level {
+    /// Faults, changes of role and crew, and what clients are told
+    Story,
+    /// Also every message, write and order
+    Everything,
+}
+
+pub fn run(args: Args) -> miette::Result<ExitCode> {
+    let passed = if args.count.get() == 1 { run_one(args.seed, args.trace) } else { run_many(&args) };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Traces are often piped into `head`, and a closed pipe is no reason to panic.
+fn print(line: &str) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
+fn run_one(seed: u64, level: Option<Level>) -> bool {
+    let trace = match level {
+        None => Trace::off(),
+        Some(Level::Story) => Trace::to(Detail::Story, print),
+        Some(Level::Everything) => Trace::to(Detail::Everything, print),
+    };
+    let report = statite_sim::run(seed, trace);
+    print(&format!("{}\n{report}", report.tally));
+    report.violation.is_none()
+}
+
+fn run_many(args: &Args) -> bool {
+    let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let (began, done) = (Instant::now(), AtomicU64::new(0));
+    let progress = |_: &Report| {
+        let done = done.fetch_add(1, Ordering::Relaxed) + 1;
+        if done % SEEDS_PER_PROGRESS_LINE == 0 {
+            eprintln!("{done} of {} seeds", args.count);
+        }
+    };
+    let sweep = statite_sim::sweep(args.seed..args.seed.saturating_add(args.count.get()), threads, progress);
+    print(&sweep.tally.to_string());
+    sweep.failures.iter().take(FAILURES_SHOWN).for_each(|report| print(&report.to_string()));
+    print(&format!(
+        "{} of {} seeds failed; {:.1} simulated hours in {:.1} s",
+        sweep.failures.len(),
+        sweep.seeds,
+        sweep.simulated.as_secs_f64() / 3600.0,
+        began.elapsed().as_secs_f64(),
+    ));
+    sweep.failures.is_empty()
+}

@@ -1,0 +1,147 @@
+//! The simulated application. Every event and host call feeds its state, and every emission shows
+//! that state, so an event that is lost, repeated or reordered changes all that follows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use statite_protocol::{App, Digest, Effect, Emission, Event, Seq, Trap};
+
+use crate::dice::ms;
+
+/// Each input's last byte says what it asks for.
+pub const ORDINARY: u8 = 0;
+pub const POISON: u8 = 1;
+
+const OVERLAY_TIMER: u64 = 0;
+const REMINDER_TIMER: u64 = 1;
+const MOST_UNANSWERED: u64 = 4;
+
+/// The bytes of a client's input are a function of its number, so anyone can check them.
+pub fn input(number: Seq, length: usize, kind: u8) -> Bytes {
+    let mut bytes = number.0.to_le_bytes().to_vec();
+    bytes.resize(length.max(8), number.0 as u8);
+    bytes.push(kind);
+    bytes.into()
+}
+
+pub fn input_number(payload: &[u8]) -> Option<Seq> {
+    payload.first_chunk().map(|bytes| Seq(u64::from_le_bytes(*bytes)))
+}
+
+/// What travels in a base.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    digest: Digest,
+    clock: Duration,
+    timers: BTreeMap<u64, Duration>,
+    unanswered: u64,
+}
+
+/// What a host binds. A projection never looks at it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Surroundings {
+    pub monotonic: Duration,
+    /// The wall clock, randomness and the host's probe in one: it differs by host and by call.
+    pub noise: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Mixer {
+    pub state: State,
+    pub surroundings: Surroundings,
+    /// The host's clock at the last turn, from which the app's clock runs on.
+    anchor: Duration,
+    /// An injected fault: the next replayed turn goes wrong.
+    pub glitch: bool,
+}
+
+impl Mixer {
+    pub fn restore(state: State, surroundings: Surroundings) -> Self {
+        Self { state, surroundings, anchor: surroundings.monotonic, glitch: false }
+    }
+
+    fn clock(&self) -> Duration {
+        self.state.clock + self.surroundings.monotonic.saturating_sub(self.anchor)
+    }
+
+    fn turn(&mut self, event: &Event, tape: [u8; 16], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        let state = &mut self.state;
+        self.anchor = self.surroundings.monotonic;
+        state.clock = Duration::from_micros(u128::from_le_bytes(tape) as u64);
+        state.digest = state.digest.chain(&tape);
+        let (roll, now) = (state.digest.0, state.clock);
+        match event {
+            Event::Start { args } => {
+                state.digest = state.digest.chain(args);
+                state.timers.insert(OVERLAY_TIMER, now);
+            }
+            Event::Joined { client } => {
+                emitted.push(Emission::Output { to: Some(*client), payload: state.show(0) })
+            }
+            Event::Input { payload, .. } if payload.last() == Some(&POISON) => {
+                return Err(Trap("the input was poison".into()));
+            }
+            Event::Input { client, payload } => {
+                state.digest = state.digest.chain(&client.0.to_le_bytes()).chain(payload);
+                emitted.push(Emission::Output { to: Some(*client), payload: state.show(payload.len() / 2) });
+                if roll % 8 == 0 {
+                    state.timers.entry(REMINDER_TIMER).or_insert(now + ms(roll % 31));
+                }
+            }
+            Event::Timer { id } => {
+                state.timers.remove(id).ok_or_else(|| Trap(format!("timer {id} was not set")))?;
+                if *id == OVERLAY_TIMER {
+                    state.timers.insert(OVERLAY_TIMER, now + ms(100 + roll % 400));
+                    emitted.push(Emission::Output { to: None, payload: state.show(0) });
+                }
+                if state.unanswered < MOST_UNANSWERED {
+                    state.unanswered += 1;
+                    emitted.push(Emission::Effect(Effect { path: "/mix".into(), body: state.show(0) }));
+                }
+            }
+            Event::Answer { body, .. } => {
+                state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap("nothing was asked".into()))?;
+                state.digest = state.digest.chain(body);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn show(&self, padding: usize) -> Bytes {
+        let mut bytes = self.digest.0.to_le_bytes().to_vec();
+        bytes.put_bytes(0, padding);
+        bytes.into()
+    }
+}
+
+impl App for Mixer {
+    fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.surroundings.noise = Digest(self.surroundings.noise).chain(&[]).0;
+        let calls = (u128::from(self.surroundings.noise) << 64 | self.clock().as_micros()).to_le_bytes();
+        tape.extend(calls);
+        self.turn(event, calls, emitted)
+    }
+
+    fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if std::mem::take(&mut self.glitch) {
+            return Err(Trap(GLITCH.into()));
+        }
+        self.turn(event, tape.try_into().map_err(|_| Trap("the tape has the wrong length".into()))?, emitted)
+    }
+
+    fn next_timer(&self) -> Option<(u64, Duration)> {
+        let (&id, due) = self.state.timers.iter().min_by_key(|(_, due)| **due)?;
+        Some((id, due.saturating_sub(self.clock())))
+    }
+
+    fn digest_slice(&self, _: u64) -> u64 {
+        self.state.digest.0
+    }
+}
+
+/// How an injected divergence describes itself.
+pub const GLITCH: &str = "a bit flipped";

@@ -1,0 +1,207 @@
+//! The faults there are, and how a seed chooses among them.
+
+use std::time::Duration;
+
+use statite_protocol::Notice;
+
+use crate::dice::{Dice, ms};
+use crate::host::Damage;
+use crate::network::Meddling;
+use crate::plan::{Plan, Weather};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub session: usize,
+    pub harm: Harm,
+    pub aim: Aim,
+    /// The fault waits for this phase, and strikes so long after it.
+    pub trap: Option<(Phase, Duration)>,
+    pub lasts: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    Kill,
+    PowerLoss,
+    /// A power loss, after which the disk is not what it was.
+    Wreck(Damage),
+    Freeze,
+    SlowDisk,
+    FullDisk,
+    Packets(Meddling, Reach, Way),
+    ClockJump,
+    /// The host's copy goes wrong in its next replayed turn.
+    Glitch,
+    Drain,
+    /// A client is out of touch, and goes on collecting inputs.
+    ClientAway,
+    ClientFrozen,
+    ClientRestart,
+}
+
+/// Whom the packets are exchanged with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    Everyone,
+    Hosts,
+    OneVoter,
+    Clients,
+    Sink,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Way {
+    Both,
+    Out,
+    In,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Aim {
+    Source,
+    Successor,
+    Standby,
+    Voter,
+    AnyHost,
+    /// The host whose notice sprang the trap.
+    Herald,
+    TwoVoters,
+    Crew,
+    Plane,
+    EveryHost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Seeding,
+    Leaping,
+    CrewProposed,
+    Joint,
+    Fence,
+    TakingOver,
+    Retiring,
+    Sealing,
+    Refounding,
+}
+
+impl Phase {
+    pub fn of(notice: &Notice) -> Option<Self> {
+        Some(match notice {
+            Notice::Seeding { .. } => Self::Seeding,
+            Notice::Leaping { .. } => Self::Leaping,
+            Notice::CrewProposed(_) => Self::CrewProposed,
+            Notice::CrewChanged(crew) if crew.is_joint() => Self::Joint,
+            Notice::Fencing { .. } => Self::Fence,
+            Notice::TookOver { .. } => Self::TakingOver,
+            Notice::Retired => Self::Retiring,
+            Notice::Sealed => Self::Sealing,
+            Notice::Refounded { .. } => Self::Refounding,
+            _ => return None,
+        })
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Seeding => "faults aimed at seeding",
+            Self::Leaping => "faults aimed at a leap",
+            Self::CrewProposed | Self::Joint | Self::Retiring => "faults aimed at a change of crew",
+            Self::Fence => "faults aimed at a fence",
+            Self::TakingOver => "faults aimed at a takeover",
+            Self::Sealing | Self::Refounding => "faults aimed at a recovery",
+        }
+    }
+}
+
+impl Harm {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "faults: kill",
+            Self::PowerLoss => "faults: power loss",
+            Self::Wreck(Damage::Emptied) => "faults: empty disk",
+            Self::Wreck(Damage::Old) => "faults: old disk",
+            Self::Wreck(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
+            Self::Freeze => "faults: freeze",
+            Self::SlowDisk | Self::FullDisk => "faults: slow or full disk",
+            Self::Packets(Meddling::Cut, ..) => "faults: partition",
+            Self::Packets(..) => "faults: packets lost, doubled, reordered or held",
+            Self::ClockJump => "faults: wall clock",
+            Self::Glitch => "faults: divergence",
+            Self::Drain => "faults: drain",
+            Self::ClientAway | Self::ClientFrozen | Self::ClientRestart => "faults: client",
+        }
+    }
+
+    fn draw(dice: &mut Dice) -> Self {
+        use Meddling::{Cut, Duplicate, Echo, Hold, Lose, Reorder};
+        use Reach::{Clients, Everyone, Hosts, OneVoter, Sink};
+        match dice.below(20) {
+            0..2 => Self::Kill,
+            2..5 => Self::PowerLoss,
+            5..7 => Self::wreck(dice),
+            7..9 => Self::Freeze,
+            9..11 => dice.pick(&[Self::SlowDisk, Self::FullDisk]),
+            11..17 => Self::Packets(
+                dice.pick(&[Cut, Cut, Cut, Cut, Hold, Hold, Echo, Lose, Duplicate, Reorder]),
+                dice.pick(&[
+                    Everyone, Everyone, Everyone, Hosts, Hosts, OneVoter, OneVoter, Clients, Clients, Sink,
+                ]),
+                dice.pick(&[Way::Both, Way::Both, Way::Out, Way::In]),
+            ),
+            17 => dice.pick(&[Self::ClockJump, Self::Glitch, Self::Glitch, Self::Drain, Self::Drain]),
+            _ => dice.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
+        }
+    }
+
+    fn wreck(dice: &mut Dice) -> Self {
+        use Damage::{BasesRotten, Emptied, LogsCutShort, Old};
+        Self::Wreck(dice.pick(&[Emptied, Emptied, Old, Old, LogsCutShort, BasesRotten]))
+    }
+}
+
+/// A run's faults. Each run draws on only a few kinds, since a kind that is one in twenty everywhere
+/// never meets itself.
+pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
+    use Aim::{AnyHost, Crew, EveryHost, Herald, Plane, Source, Standby, Successor, TwoVoters, Voter};
+    use Phase::{CrewProposed, Fence, Joint, Leaping, Refounding, Retiring, Sealing, Seeding, TakingOver};
+    let rough = plan.weather >= Weather::Storm;
+    let count = match plan.weather {
+        Weather::Calm => 0,
+        Weather::Single => dice.number(1..=2),
+        Weather::Storm | Weather::Disaster => dice.number(2..=14),
+    };
+    let mut harms: Vec<_> = (0..dice.number(2..=8)).map(|_| Harm::draw(dice)).collect();
+    if plan.weather == Weather::Disaster {
+        harms.extend([Harm::wreck(dice), Harm::wreck(dice)]);
+    }
+    let aims = [
+        Source, Source, Source, Successor, Standby, Voter, AnyHost, Herald, Herald, TwoVoters, Crew, Plane,
+        EveryHost,
+    ];
+    let phases = [
+        Seeding,
+        Leaping,
+        CrewProposed,
+        Joint,
+        Fence,
+        Fence,
+        TakingOver,
+        Retiring,
+        Sealing,
+        Refounding,
+        Refounding,
+    ];
+    let (aims, phases) = if rough { (&aims[..], &phases[..]) } else { (&aims[..9], &phases[..8]) };
+
+    let fault = |_| {
+        let (delay, lasts) =
+            (ms(dice.pick(&[0, 0, 4, 12, 60])), ms(dice.pick(&[30, 300, 600, 1_500, 4_000])));
+        Fault {
+            session: dice.below(plan.sessions),
+            harm: dice.pick(&harms),
+            aim: dice.pick(aims),
+            trap: dice.percent(50).then(|| (dice.pick(phases), dice.span(Duration::ZERO, delay))),
+            lasts: dice.span(lasts / 3, lasts),
+        }
+    };
+    (0..count).map(fault).collect()
+}

@@ -1,0 +1,199 @@
+//! Carries out what a node asks for, and shows the oracle whatever leaves the host.
+
+use std::time::Duration;
+
+use statite_protocol::wire::{self, HostMessage, PeerMessage};
+use statite_protocol::{
+    Action, Call, ClientId, HostId, Input, Notice, ServiceAnswer, SessionId, Term, Ticket, Write,
+};
+
+use super::HostEvent;
+use crate::app::GLITCH;
+use crate::dice::{ms, us};
+use crate::network::End;
+use crate::report::{Checked, ensure};
+use crate::terminal::TerminalEvent;
+use crate::trace::tell;
+use crate::world::{Event, World};
+
+const CALL_TIMEOUT: Duration = ms(1_000);
+
+/// A call on its way to the sink.
+#[derive(Clone, Debug)]
+pub struct Request {
+    host: HostId,
+    life: u32,
+    session: SessionId,
+    term: Term,
+    call: Call,
+    /// When the host gives up. A request that is held up may still arrive after that.
+    expires: Duration,
+    /// False of a double, and of one that has been given up.
+    awaited: bool,
+}
+
+impl World {
+    pub(super) fn act(&mut self, id: HostId, action: Action) -> Checked {
+        if !matches!(action, Action::Notice { .. }) {
+            tell!(self, Everything, "host {} -> {action:?}", id.0);
+        }
+        match action {
+            Action::Send { to, message } => self.send(id, to, message)?,
+            Action::Reply { session, client, message } => self.reply(id, session, client, message)?,
+            Action::Write { ticket, writes, patience } => {
+                self.write(id, ticket, writes)?;
+                if patience.is_zero() {
+                    self.flush(id, ticket)
+                } else {
+                    self.later(id, patience, HostEvent::Flush(ticket))
+                }
+            }
+            Action::ReadLog { session, from, max_bytes } => {
+                let delay = self.disk_delay(id);
+                self.later(id, delay, HostEvent::Read { session, from, max_bytes });
+            }
+            Action::Build { session, copy, from, .. } => self.build(id, session, copy, from),
+            Action::Order { session, copy, order } => self.order(id, session, copy, order),
+            Action::DropCopy { session } => self.drop_copy(id, session),
+            Action::FetchBase { session, donor, within } => self.fetch(id, session, donor, within),
+            Action::DropBase { session, base } => self.host(id).disk.drop_bases(session, Some(base)),
+            Action::Forget { session } => {
+                self.process(id).into_iter().for_each(|process| _ = process.transfers.remove(&session));
+                self.host(id).disk.drop_bases(session, None);
+            }
+            Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
+            Action::Plan { session, situation } => {
+                let advice = self.sky.advise(&situation, self.agenda.now());
+                let delay = self.dice.span(us(20), ms(2));
+                self.later(id, delay, HostEvent::Input(Input::Advice { session, advice }));
+            }
+            Action::Notice { session, notice } => self.observe(id, session, &notice)?,
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: HostId, to: HostId, mut message: PeerMessage) -> Checked {
+        ensure!(
+            (to.0 as usize) < self.hosts.len(),
+            Contract,
+            "host {} sent to {}, which does not exist",
+            from.0,
+            to.0
+        );
+        if self.plan.encodes {
+            let bytes = wire::encode(&message);
+            self.link_bytes += bytes.len() as u64;
+            let decoded = wire::decode::<PeerMessage>(&bytes).ok().filter(|decoded| *decoded == message);
+            ensure!(decoded.is_some(), Contract, "{message:?} does not survive the wire");
+            message = decoded.unwrap_or(message);
+        }
+        self.transmit(End::Host(from), End::Host(to), message, |message| Event::Host {
+            host: to,
+            life: None,
+            event: HostEvent::Input(Input::Peer { from, message }),
+        });
+        Ok(())
+    }
+
+    fn reply(&mut self, from: HostId, id: SessionId, client: ClientId, message: HostMessage) -> Checked {
+        let log_end = self.host(from).disk.written_end(id);
+        let session = self.session(id)?;
+        session.oracle.replied(from, log_end, client, &message)?;
+        let terminal = session.first_terminal + client.0 as usize;
+        self.transmit(End::Host(from), End::Terminal(terminal), message, |message| Event::Terminal {
+            terminal,
+            event: TerminalEvent::Message { from, message },
+        });
+        Ok(())
+    }
+
+    pub(super) fn disk_delay(&mut self, id: HostId) -> Duration {
+        if self.agenda.now() < self.host(id).slow_disk_until {
+            self.dice.span(ms(50), ms(900))
+        } else {
+            self.dice.span(self.plan.sync / 2, self.plan.sync * 2)
+        }
+    }
+
+    fn write(&mut self, id: HostId, ticket: Ticket, writes: Vec<(SessionId, Write)>) -> Checked {
+        for (session, write) in writes {
+            if let Write::Append(entries) = &write
+                && let Some(first) = entries.first()
+                && let Some(before) = self.host(id).disk.written_at(session, first.position.index - 1)
+            {
+                self.session(session)?.oracle.written(before, entries)?;
+            }
+            self.host(id).disk.write(ticket, session, write)?;
+        }
+        Ok(())
+    }
+
+    /// Begins to sync, unless a later write with less patience has done so already.
+    pub(super) fn flush(&mut self, id: HostId, ticket: Ticket) {
+        let now = self.agenda.now();
+        let done = now.max(self.host(id).full_disk_until) + self.disk_delay(id);
+        let Some(process) = self.process(id).filter(|process| process.flushed <= ticket) else { return };
+        process.flushed = ticket;
+        process.synced_at = process.synced_at.max(done);
+        let delay = process.synced_at - now;
+        self.later(id, delay, HostEvent::Sync(ticket));
+    }
+
+    fn call(&mut self, host: HostId, session: SessionId, term: Term, call: Call) -> Checked {
+        let (now, life) = (self.agenda.now(), self.host(host).life);
+        let log_end = self.host(host).disk.written_end(session);
+        self.session(session)?.oracle.called(host, log_end, term, &call)?;
+
+        let mut request =
+            Request { host, life, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
+        let (arrival, double) = self.network.carry(End::Host(host), End::Sink, now).unzip();
+        if let Some(arrival) = double.flatten() {
+            self.agenda.at(arrival, Event::Sink(request.clone()));
+        }
+        request.awaited = arrival.is_some_and(|arrival| arrival < request.expires);
+        if !request.awaited {
+            self.answer(&request, request.expires, ServiceAnswer::Failed);
+        }
+        arrival.into_iter().for_each(|arrival| self.agenda.at(arrival, Event::Sink(request.clone())));
+        Ok(())
+    }
+
+    pub(crate) fn on_request(&mut self, request: Request) -> Checked {
+        let keeps_position = self.plan.sink_keeps_position;
+        let session = self.session(request.session)?;
+        let answer = session.sink.serve(request.term, request.call.clone(), keeps_position)?;
+        session.oracle.sink_applied(session.sink.applied());
+        if request.awaited {
+            match self.network.carry(End::Sink, End::Host(request.host), self.agenda.now()) {
+                Some((arrival, _)) if arrival < request.expires => self.answer(&request, arrival, answer),
+                _ => self.answer(&request, request.expires, ServiceAnswer::Failed),
+            }
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, request: &Request, at: Duration, answer: ServiceAnswer) {
+        let &Request { host, life, session, term, .. } = request;
+        let event = HostEvent::Input(Input::Service { session, term, answer });
+        self.agenda.at(at, Event::Host { host, life: Some(life), event });
+    }
+
+    fn observe(&mut self, id: HostId, session: SessionId, notice: &Notice) -> Checked {
+        tell!(self, Story, "host {} {session:?}: {notice:?}", id.0);
+        match notice {
+            Notice::TookOver { fenced_from: Some(_), .. } => self.tally.count("handovers by fence"),
+            Notice::TookOver { fenced_from: None, .. } => self.tally.count("elections won"),
+            Notice::CrewProposed(_) => self.tally.count("crew changes"),
+            Notice::Seeding { .. } => self.tally.count("seedings"),
+            Notice::Leaping { .. } => self.tally.count("leaps"),
+            Notice::Refounded { .. } => self.tally.count("recoveries"),
+            Notice::Retired => self.tally.count("retirements"),
+            Notice::Diverged { position, why } => {
+                ensure!(why.contains(GLITCH), NoDivergence, "host {} diverged at {position}: {why}", id.0);
+                self.tally.count("injected divergences caught");
+            }
+            _ => {}
+        }
+        self.spring_traps(id, session, notice)
+    }
+}

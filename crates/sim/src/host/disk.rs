@@ -1,0 +1,218 @@
+//! A host's disk: logs whose writes become durable in order, and bases.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use statite_protocol::{Entry, Index, Position, SessionId, Stored, StoredLog, Ticket, Write};
+
+use crate::dice::Dice;
+use crate::report::{Checked, Promise, ensure};
+
+#[derive(Clone, Debug)]
+pub struct Base {
+    pub position: Position,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug)]
+enum Record {
+    Member { papers: Bytes, log: Log },
+    Retired(Bytes),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Log {
+    start: Position,
+    entries: VecDeque<Entry>,
+}
+
+impl Log {
+    fn at(&self, index: Index) -> Option<Position> {
+        match index.0.checked_sub(self.start.index.0)? {
+            0 => Some(self.start),
+            offset => self.entries.get(offset as usize - 1).map(|entry| entry.position),
+        }
+    }
+
+    fn end(&self) -> Position {
+        self.entries.back().map_or(self.start, |entry| entry.position)
+    }
+
+    fn outline(&self) -> StoredLog {
+        let mut term_starts: Vec<_> = self.entries.iter().map(|entry| entry.position).collect();
+        term_starts.dedup_by_key(|position| position.term);
+        StoredLog { start: self.start, term_starts, last: self.end().index }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Records(BTreeMap<SessionId, Record>);
+
+impl Records {
+    fn log(&self, session: SessionId) -> Option<&Log> {
+        match self.0.get(&session)? {
+            Record::Member { log, .. } => Some(log),
+            Record::Retired(_) => None,
+        }
+    }
+
+    fn apply(&mut self, session: SessionId, write: &Write) -> Checked {
+        match (write, self.0.get_mut(&session)) {
+            (Write::Retire(tombstone), _) => _ = self.0.insert(session, Record::Retired(tombstone.clone())),
+            (Write::Papers(new), Some(Record::Member { papers, .. })) => *papers = new.clone(),
+            (Write::Papers(papers), _) => {
+                self.0.insert(session, Record::Member { papers: papers.clone(), log: Log::default() });
+            }
+            (Write::Restart(start), Some(Record::Member { log, .. })) => {
+                *log = Log { start: *start, entries: VecDeque::new() };
+            }
+            (Write::Trim(through), Some(Record::Member { log, .. })) => {
+                ensure!(
+                    log.at(through.index) == Some(*through),
+                    Contract,
+                    "a trim to {through} is not in the log"
+                );
+                log.entries.drain(..through.index.beyond(log.start.index) as usize);
+                log.start = *through;
+            }
+            (Write::Append(entries), Some(Record::Member { log, .. })) => {
+                for entry in entries {
+                    let (position, end) = (entry.position, log.end());
+                    let follows = log.at(position.index - 1).is_some_and(|before| before < position);
+                    ensure!(follows, Contract, "{position} does not fit a log from {} to {end}", log.start);
+                    log.entries.truncate(position.index.beyond(log.start.index) as usize - 1);
+                    log.entries.push_back(entry.clone());
+                }
+            }
+            _ => return Promise::Contract.broken("a session's log was written before its papers".into()),
+        }
+        Ok(())
+    }
+}
+
+/// What a disk holds for certain.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    records: Records,
+    bases: BTreeMap<(SessionId, Position), Bytes>,
+}
+
+/// What is wrong with a disk when its host starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Emptied,
+    /// Put back to a backup.
+    Old,
+    /// The logs are read only as far as a corrupt record, while the bases are current.
+    LogsCutShort,
+    /// The bases are there, and fail their checksums.
+    BasesRotten,
+}
+
+#[derive(Debug, Default)]
+pub struct Disk {
+    durable: Contents,
+    /// What the logs will be once `unsynced` is done.
+    written: Records,
+    unsynced: VecDeque<(Ticket, SessionId, Write)>,
+    backups: Vec<Contents>,
+}
+
+impl Disk {
+    pub fn write(&mut self, ticket: Ticket, session: SessionId, write: Write) -> Checked {
+        self.written.apply(session, &write)?;
+        self.unsynced.push_back((ticket, session, write));
+        Ok(())
+    }
+
+    /// Makes one more write durable, if its ticket is no later than this, and returns it.
+    pub fn sync_next(&mut self, through: Ticket) -> Checked<Option<(SessionId, Write)>> {
+        let Some((_, session, write)) = self.unsynced.pop_front_if(|(ticket, ..)| *ticket <= through) else {
+            return Ok(None);
+        };
+        self.durable.records.apply(session, &write)?;
+        Ok(Some((session, write)))
+    }
+
+    /// Loses power: only some first part of the unsynced writes is left, and its last may be torn.
+    pub fn tear(&mut self, dice: &mut Dice) {
+        let kept = dice.below(self.unsynced.len() + 1);
+        self.unsynced.truncate(kept);
+        if let Some((.., Write::Append(entries))) = self.unsynced.back_mut() {
+            entries.truncate(dice.below(entries.len() + 1));
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        self.backups.push(self.durable.clone());
+    }
+
+    pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
+        let backup = self.backups.get(dice.below(self.backups.len().max(1))).cloned().unwrap_or_default();
+        match damage {
+            Damage::Emptied => self.durable = Contents::default(),
+            Damage::Old => self.durable = backup,
+            Damage::LogsCutShort => self.durable.records = backup.records,
+            Damage::BasesRotten => self.durable.bases.values_mut().for_each(Bytes::clear),
+        }
+    }
+
+    /// What a starting host finds.
+    pub fn mount(&mut self) -> Vec<Stored> {
+        self.written = self.durable.records.clone();
+        let stored = |(&session, record): (&SessionId, &Record)| match record {
+            Record::Retired(tombstone) => Stored::Retired { session, tombstone: tombstone.clone() },
+            Record::Member { papers, log } => {
+                let bases =
+                    self.durable.bases.keys().filter(|key| key.0 == session).map(|key| key.1).collect();
+                Stored::Member { session, papers: papers.clone(), log: log.outline(), bases }
+            }
+        };
+        self.written.0.iter().map(stored).collect()
+    }
+
+    /// The position of an entry that has been written, synced or not.
+    pub fn written_at(&self, session: SessionId, index: Index) -> Option<Position> {
+        self.written.log(session)?.at(index)
+    }
+
+    pub fn written_end(&self, session: SessionId) -> Position {
+        self.written.log(session).map(Log::end).unwrap_or_default()
+    }
+
+    pub fn read(&self, session: SessionId, from: Index, max_bytes: usize) -> Vec<Entry> {
+        let Some(log) = self.durable.records.log(session).filter(|log| from > log.start.index) else {
+            return Vec::new();
+        };
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.data.len() + 1;
+            before <= max_bytes
+        };
+        log.entries.iter().skip(from.beyond(log.start.index) as usize - 1).take_while(fits).cloned().collect()
+    }
+
+    pub fn base(&self, session: SessionId, position: Position) -> Option<Base> {
+        self.durable.bases.get(&(session, position)).map(|bytes| Base { position, bytes: bytes.clone() })
+    }
+
+    pub fn store_base(&mut self, session: SessionId, base: Base) {
+        self.durable.bases.insert((session, base.position), base.bytes);
+    }
+
+    /// Deletes one base, or all of a session's.
+    pub fn drop_bases(&mut self, session: SessionId, only: Option<Position>) {
+        self.durable.bases.retain(|key, _| key.0 != session || only.is_some_and(|only| only != key.1));
+    }
+
+    pub fn bytes(&self) -> usize {
+        let record = |record: &Record| match record {
+            Record::Retired(tombstone) => tombstone.len(),
+            Record::Member { papers, log } => {
+                papers.len() + log.entries.iter().map(|e| e.data.len()).sum::<usize>()
+            }
+        };
+        self.durable.records.0.values().map(record).chain(self.durable.bases.values().map(Bytes::len)).sum()
+    }
+}

@@ -1,0 +1,252 @@
+//! A host: one process at a time around a [`Node`], and the disk that outlives it.
+
+mod actions;
+mod copy;
+mod courier;
+mod disk;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::{HostId, Index, Input, Node, SessionId, Ticket, Time, Write};
+
+pub use self::actions::Request;
+use self::copy::LiveCopy;
+use self::courier::{Errand, Transfers};
+pub use self::disk::{Damage, Disk};
+use crate::agenda::Alarm;
+use crate::dice::{Dice, us};
+use crate::report::{Checked, ensure};
+use crate::trace::tell;
+use crate::world::{Event, World};
+
+/// A node whose deadline is past this many times in a row would keep a real core busy.
+const SPIN_LIMIT: u32 = 1_000;
+
+pub struct Host {
+    pub process: Option<Process>,
+    /// Counts starts, so that what an earlier process was waiting for is dropped.
+    pub life: u32,
+    pub disk: Disk,
+    pub speed: f64,
+    pub slow_disk_until: Duration,
+    pub full_disk_until: Duration,
+    pub frozen_until: Duration,
+    pub wall_clock_offset: u64,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub clock: Clock,
+    alarm: Alarm,
+    spins: u32,
+    /// The last write whose sync has begun, and when that will be over.
+    flushed: Ticket,
+    synced_at: Duration,
+    /// What arrived while the process was frozen.
+    backlog: Vec<HostEvent>,
+    pub copies: BTreeMap<SessionId, LiveCopy>,
+    transfers: BTreeMap<SessionId, Transfers>,
+}
+
+/// A monotonic clock with its own origin, running up to 2% fast or slow.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    origin: Duration,
+    per_mille: u64,
+}
+
+impl Clock {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let drifting = dice.number(980..=1020);
+        Self { origin: us(dice.number(0..=100_000_000)), per_mille: dice.pick(&[1000, drifting]) }
+    }
+
+    pub fn read(self, now: Duration) -> Time {
+        Time::at(self.origin + us(now.as_micros() as u64 * self.per_mille / 1000))
+    }
+
+    /// The first true time at which the clock shows `reading`.
+    pub fn reaches(self, reading: Time) -> Option<Duration> {
+        let elapsed = reading.since(Time::at(self.origin)).as_micros() as u64;
+        elapsed.checked_mul(1000).map(|scaled| us(scaled.div_ceil(self.per_mille)))
+    }
+}
+
+#[derive(Debug)]
+pub enum HostEvent {
+    Wake,
+    Thaw,
+    DiskFailing,
+    Input(Input),
+    Flush(Ticket),
+    Sync(Ticket),
+    Read { session: SessionId, from: Index, max_bytes: usize },
+    Errand(SessionId, Errand),
+}
+
+impl Host {
+    pub fn new(speed: f64) -> Self {
+        Self {
+            process: None,
+            life: 0,
+            disk: Disk::default(),
+            speed,
+            slow_disk_until: Duration::ZERO,
+            full_disk_until: Duration::ZERO,
+            frozen_until: Duration::ZERO,
+            wall_clock_offset: 0,
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn host(&mut self, host: HostId) -> &mut Host {
+        &mut self.hosts[host.0 as usize]
+    }
+
+    pub(crate) fn process(&mut self, host: HostId) -> Option<&mut Process> {
+        self.host(host).process.as_mut()
+    }
+
+    /// The process, unless it is dead or frozen.
+    pub(crate) fn running(&mut self, host: HostId) -> Option<&mut Process> {
+        let now = self.agenda.now();
+        let host = self.hosts.get_mut(host.0 as usize)?;
+        host.process.as_mut().filter(|_| host.frozen_until <= now)
+    }
+
+    /// Adds an event for the host's present process only.
+    pub(crate) fn later(&mut self, host: HostId, delay: Duration, event: HostEvent) {
+        let life = Some(self.host(host).life);
+        self.agenda.after(delay, Event::Host { host, life, event });
+    }
+
+    pub(crate) fn start(&mut self, id: HostId) -> Checked {
+        let (now, clock, seed) = (self.agenda.now(), Clock::draw(&mut self.dice), self.dice.bits());
+        let host = &mut self.hosts[id.0 as usize];
+        let mut node = Node::new(id, self.plan.settings.clone(), seed, host.disk.mount(), clock.read(now));
+        node.set_disk_failing(host.full_disk_until > now);
+        (host.life, host.frozen_until) = (host.life + 1, Duration::ZERO);
+        host.process = Some(Process {
+            node,
+            clock,
+            alarm: Alarm::default(),
+            spins: 0,
+            flushed: Ticket::default(),
+            synced_at: now,
+            backlog: Vec::new(),
+            copies: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+        });
+        self.poll(id)
+    }
+
+    /// Ends the process. Without power, its unsynced writes may be lost too.
+    pub(crate) fn kill(&mut self, id: HostId, loses_power: bool) -> Checked {
+        let host = &mut self.hosts[id.0 as usize];
+        host.process = None;
+        if loses_power {
+            host.disk.tear(&mut self.dice);
+        }
+        self.sync(id, Ticket(u64::MAX))
+    }
+
+    pub(crate) fn on_host_event(&mut self, id: HostId, life: Option<u32>, event: HostEvent) -> Checked {
+        let now = self.agenda.now();
+        let host = self.host(id);
+        let Some(process) = host.process.as_mut().filter(|_| life.is_none_or(|life| life == host.life))
+        else {
+            return Ok(());
+        };
+        if host.frozen_until > now {
+            process.backlog.push(event);
+            return Ok(());
+        }
+        if process.backlog.is_empty() && matches!(event, HostEvent::Wake) && !process.alarm.rings(now) {
+            return Ok(());
+        }
+        if !process.backlog.is_empty() {
+            // A process that wakes may look at its clock before its sockets, or after.
+            let backlog = std::mem::take(&mut process.backlog);
+            process.alarm = Alarm::default();
+            if self.dice.percent(50) {
+                self.poll(id)?;
+            }
+            backlog.into_iter().try_for_each(|event| self.feed(id, event))?;
+        }
+        self.feed(id, event)?;
+        self.poll(id)
+    }
+
+    fn feed(&mut self, id: HostId, event: HostEvent) -> Checked {
+        let now = self.agenda.now();
+        if self.process(id).is_none() {
+            return Ok(());
+        }
+        let input = match event {
+            HostEvent::Wake | HostEvent::Thaw => return Ok(()),
+            HostEvent::DiskFailing => {
+                let failing = self.host(id).full_disk_until > now;
+                self.process(id).into_iter().for_each(|process| process.node.set_disk_failing(failing));
+                return Ok(());
+            }
+            HostEvent::Flush(ticket) => {
+                self.flush(id, ticket);
+                return Ok(());
+            }
+            HostEvent::Errand(session, errand) => return self.run_errand(id, session, errand),
+            HostEvent::Input(input) => input,
+            HostEvent::Sync(ticket) => {
+                self.sync(id, ticket)?;
+                Input::Synced(ticket)
+            }
+            HostEvent::Read { session, from, max_bytes } => {
+                Input::LogRead { session, from, entries: self.host(id).disk.read(session, from, max_bytes) }
+            }
+        };
+        self.tell_node(id, input);
+        Ok(())
+    }
+
+    fn tell_node(&mut self, id: HostId, input: Input) {
+        tell!(self, Everything, "host {} <- {input:?}", id.0);
+        let now = self.agenda.now();
+        if let Some(process) = self.process(id) {
+            process.node.handle(process.clock.read(now), input);
+        }
+    }
+
+    fn sync(&mut self, id: HostId, through: Ticket) -> Checked {
+        while let Some((session, write)) = self.host(id).disk.sync_next(through)? {
+            if let Write::Append(entries) = write {
+                self.session(session)?.oracle.synced(id, &entries);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll(&mut self, id: HostId) -> Checked {
+        let (now, mut actions) = (self.agenda.now(), std::mem::take(&mut self.actions));
+        if let Some(process) = self.process(id) {
+            process.node.poll(process.clock.read(now), &mut actions);
+        }
+        for action in actions.drain(..) {
+            // A fault aimed at a notice can kill the process between two actions.
+            if self.process(id).is_some() {
+                self.act(id, action)?;
+            }
+        }
+        self.actions = actions;
+
+        let Some(process) = self.process(id) else { return Ok(()) };
+        let Some(deadline) = process.clock.reaches(process.node.deadline()) else { return Ok(()) };
+        process.spins = if deadline <= now { process.spins + 1 } else { 0 };
+        ensure!(process.spins < SPIN_LIMIT, Contract, "host {}'s deadline stays in the past", id.0);
+        let deadline = deadline.max(now + us(1));
+        if process.alarm.set(deadline) {
+            self.later(id, deadline - now, HostEvent::Wake);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! A whole cluster in one thread: the production [`Node`](statite_protocol::Node),
+//! [`Client`](statite_protocol::Client) and [`Machine`](statite_protocol::Machine) under a virtual
+//! clock, network, disk and courier.
+//!
+//! A seed decides everything: the sky, the load, the settings and the faults (a [`Plan`]), and then
+//! every delay. A run injects its faults while an oracle that sees everything checks each promise,
+//! then heals and demands progress. Nothing here opens a socket or reads a clock.
+
+mod agenda;
+mod app;
+mod dice;
+mod faults;
+mod host;
+mod network;
+mod operator;
+mod oracle;
+mod plan;
+mod report;
+mod sink;
+mod sweep;
+mod terminal;
+mod trace;
+mod world;
+
+pub use plan::{Plan, Weather};
+pub use report::{Promise, Report, Tally, Violation};
+pub use sweep::{Sweep, sweep};
+pub use trace::{Detail, Trace};
+pub use world::{Footprint, World};
+
+/// Runs one seed to its end.
+pub fn run(seed: u64, trace: Trace) -> Report {
+    World::new(Plan::draw(seed), trace).finish()
+}

@@ -1,0 +1,169 @@
+//! Delays, loss, and the harm that faults do to packets.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::{HostId, SiteId};
+use statite_sky::Sky;
+
+use crate::dice::{Dice, ms};
+use crate::plan::Plan;
+
+pub const SITE: SiteId = SiteId(0);
+/// The sink is on the ground, and any host can reach it through the mesh.
+const SINK_DELAY: Duration = ms(12);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    Host(HostId),
+    Terminal(usize),
+    Sink,
+}
+
+/// A set of ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ends(u64);
+
+impl Ends {
+    pub const HOSTS: Self = Self((1 << 32) - 1);
+    pub const SINK: Self = Self(1 << 63);
+    pub const TERMINALS: Self = Self(!(Self::HOSTS.0 | Self::SINK.0));
+    pub const ALL: Self = Self(!0);
+
+    pub fn of(ends: impl IntoIterator<Item = End>) -> Self {
+        Self(ends.into_iter().fold(0, |set, end| match end {
+            End::Host(host) => set | 1 << host.0,
+            End::Terminal(terminal) => set | 1 << (32 + terminal),
+            End::Sink => set | Self::SINK.0,
+        }))
+    }
+
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    fn contains(self, end: End) -> bool {
+        self.0 & Self::of([end]).0 != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meddling {
+    Cut,
+    Lose,
+    Duplicate,
+    Reorder,
+    /// Packets are kept, and delivered when the rule ends.
+    Hold,
+    /// Packets get through, and again, long after, when the rule ends.
+    Echo,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Rule {
+    pub from: Ends,
+    pub to: Ends,
+    pub meddling: Meddling,
+    pub until: Duration,
+}
+
+pub struct Network {
+    dice: Dice,
+    rules: Vec<Rule>,
+    jitter: Duration,
+    ground_loss_percent: u64,
+    laser_loss_percent: u64,
+    /// The sky as it was when last looked at.
+    in_range: Vec<HostId>,
+    ground: Vec<Option<Duration>>,
+    hop: Duration,
+    /// Hosts talk over streams, so jitter alone does not reorder their messages.
+    last_arrival: BTreeMap<(HostId, HostId), Duration>,
+}
+
+impl Network {
+    pub fn new(plan: &Plan, dice: Dice) -> Self {
+        Self {
+            dice,
+            rules: Vec::new(),
+            jitter: plan.jitter,
+            ground_loss_percent: plan.ground_loss_percent,
+            laser_loss_percent: plan.laser_loss_percent,
+            in_range: Vec::new(),
+            ground: Vec::new(),
+            hop: Duration::from_secs_f64(plan.sky.hop_ms / 1e3),
+            last_arrival: BTreeMap::new(),
+        }
+    }
+
+    /// Looks at the sky again, and returns the next time at which it may have changed.
+    pub fn follow(&mut self, sky: &Sky, now: Duration) -> Duration {
+        self.rules.retain(|rule| rule.until > now);
+        self.ground = sky.hosts().map(|host| sky.ground_delay(host, SITE, now)).collect();
+        self.in_range = sky.hosts().filter(|host| self.ground[host.0 as usize].is_some()).collect();
+        let horizon = now + ms(1_000);
+        let edges = sky.windows(SITE, now, horizon).into_iter().flat_map(|window| [window.rise, window.set]);
+        edges.filter(|&edge| edge >= now).fold(horizon, Duration::min) + Duration::from_micros(10)
+    }
+
+    pub fn in_range(&self) -> &[HostId] {
+        &self.in_range
+    }
+
+    pub fn hop(&self) -> Duration {
+        self.hop
+    }
+
+    pub fn impose(&mut self, rule: Rule) {
+        self.rules.push(rule);
+    }
+
+    /// Ends the steady loss between hosts, which is a fault too.
+    pub fn heal(&mut self) {
+        self.laser_loss_percent = 0;
+    }
+
+    /// Whether a stream between two hosts can make progress.
+    pub fn connects(&self, a: HostId, b: HostId, now: Duration) -> bool {
+        let (a, b) = (End::Host(a), End::Host(b));
+        let mut rules = applying(&self.rules, a, b, now).chain(applying(&self.rules, b, a, now));
+        rules.all(|rule| !matches!(rule.meddling, Meddling::Cut | Meddling::Hold))
+    }
+
+    /// When a packet sent now arrives, and when its double does. The second needs the first.
+    pub fn carry(&mut self, from: End, to: End, now: Duration) -> Option<(Duration, Option<Duration>)> {
+        let (delay, loss_percent) = match (from, to) {
+            (End::Host(_), End::Host(_)) => (self.hop, self.laser_loss_percent),
+            (End::Host(host), End::Terminal(_)) | (End::Terminal(_), End::Host(host)) => {
+                ((*self.ground.get(host.0 as usize)?)?, self.ground_loss_percent)
+            }
+            _ => (SINK_DELAY, 0),
+        };
+        if self.dice.percent(loss_percent) {
+            return None;
+        }
+        let mut arrival = now + delay + self.dice.span(Duration::ZERO, self.jitter);
+        if let (End::Host(from), End::Host(to)) = (from, to) {
+            let last = self.last_arrival.entry((from, to)).or_default();
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        let mut double = None;
+        for rule in applying(&self.rules, from, to, now) {
+            match rule.meddling {
+                Meddling::Cut => return None,
+                Meddling::Lose if self.dice.percent(30) => return None,
+                Meddling::Lose => {}
+                Meddling::Duplicate => double = Some(arrival + self.dice.span(Duration::ZERO, ms(30))),
+                Meddling::Reorder => arrival += self.dice.span(Duration::ZERO, ms(30)),
+                Meddling::Hold => arrival = arrival.max(rule.until),
+                Meddling::Echo => double = Some(arrival.max(rule.until)),
+            }
+        }
+        Some((arrival, double))
+    }
+}
+
+fn applying(rules: &[Rule], from: End, to: End, now: Duration) -> impl Iterator<Item = &Rule> {
+    rules.iter().filter(move |rule| rule.until > now && rule.from.contains(from) && rule.to.contains(to))
+}

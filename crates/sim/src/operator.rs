@@ -1,0 +1,130 @@
+//! What an operator does: create sessions, move and close them, and look at how they are.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::wire::{Duty, Request, Response, Role, SessionStatus};
+use statite_protocol::{Charter, HostId, MemberId, Needs, SessionId};
+
+use crate::network::SITE;
+use crate::plan::Finale;
+use crate::report::{Checked, Promise};
+use crate::trace::tell;
+use crate::world::World;
+
+/// What each host that is running says of one session.
+pub struct Survey(pub Vec<(HostId, SessionStatus)>);
+
+impl Survey {
+    pub fn source(&self) -> Option<&(HostId, SessionStatus)> {
+        let leads = |(_, status): &&(HostId, SessionStatus)| matches!(status.role, Role::Source { .. });
+        self.0.iter().filter(leads).max_by_key(|(_, status)| status.term)
+    }
+
+    pub fn voters(&self) -> Vec<HostId> {
+        let newest = self.0.iter().map(|(_, status)| &status.crew).max_by_key(|crew| crew.since);
+        newest.map(|crew| crew.electors().map(MemberId::host).collect()).unwrap_or_default()
+    }
+
+    /// What keeps the crew from being three voters that each have the log and a base.
+    pub fn defect(&self) -> Option<String> {
+        let Some((_, source)) = self.source() else { return Some("there is no source".into()) };
+        if source.crew.is_joint() || source.crew.voters.len() != 3 {
+            return Some(format!("the crew is {:?}", source.crew));
+        }
+        let sound = |voter: &&MemberId| {
+            let Some((_, status)) = self.0.iter().find(|(host, _)| *host == voter.host()) else {
+                return false;
+            };
+            let follows = status.role != Role::Remnant && status.term == source.term;
+            let current = source.committed.beyond(status.committed) < 50;
+            let hot = status.lag.is_some() || status.role == Role::Follower(Duty::Witness);
+            follows && current && hot && status.crew.since == source.crew.since && status.base.is_some()
+        };
+        source
+            .crew
+            .voters
+            .iter()
+            .find(|voter| !sound(voter))
+            .map(|voter| format!("voter {voter:?} is not sound"))
+    }
+
+    /// Hosts outside the crew that still keep the session.
+    pub fn stragglers(&self) -> Vec<HostId> {
+        let crew = self.source().map(|(_, source)| source.crew.hosts()).unwrap_or_default();
+        self.0.iter().map(|(host, _)| *host).filter(|host| !crew.contains(host)).collect()
+    }
+}
+
+impl World {
+    pub(crate) fn operate(&mut self, host: HostId, request: Request) -> Checked<Option<Response>> {
+        let now = self.agenda.now();
+        let Some(process) = self.running(host) else { return Ok(None) };
+        let response = process.node.operate(process.clock.read(now), request.clone());
+        tell!(self, Story, "operator to host {}: {request:?}: {response:?}", host.0);
+        self.poll(host)?;
+        Ok(Some(response))
+    }
+
+    /// Gets identities from three hosts and draws up the charter.
+    pub(crate) fn draw_charter(&mut self, number: usize) -> Checked<Charter> {
+        let crew = self.sky.first_crew(SITE, self.dice.bits(), &[], self.agenda.now());
+        let mut founders = Vec::new();
+        for host in crew.into_iter().flatten() {
+            if let Some(Response::Reserved(member)) =
+                self.operate(host, Request::Reserve(Needs::default()))?
+            {
+                founders.push(member);
+            }
+        }
+        let Ok(founders) = founders.try_into() else {
+            return Promise::Progress.broken("three hosts would not take a new session".into());
+        };
+        Ok(Charter {
+            name: format!("session-{number}"),
+            site: SITE,
+            bundle: [0; 32],
+            args: Bytes::new(),
+            founders,
+        })
+    }
+
+    pub(crate) fn survey(&mut self, session: SessionId) -> Survey {
+        let (now, mut found) = (self.agenda.now(), Vec::new());
+        for host in self.sky.hosts() {
+            if let Some(process) = self.running(host)
+                && let Response::Status(status) =
+                    process.node.operate(process.clock.read(now), Request::Status)
+            {
+                found.extend(status.sessions.into_iter().filter(|s| s.session == session).map(|s| (host, s)));
+            }
+        }
+        Survey(found)
+    }
+
+    /// Asks the source to move, to a named host in range or to any.
+    pub(crate) fn request_move(&mut self, session: SessionId) -> Checked {
+        let in_range = self.sky.in_range(SITE, self.agenda.now());
+        let lasting =
+            in_range.last().filter(|window| window.set > self.agenda.now() + Duration::from_secs(3));
+        let to = lasting.map(|window| window.host).filter(|_| self.dice.percent(40));
+        match self.survey(session).source() {
+            Some(&(source, _)) => self.operate(source, Request::Move { session, to }).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// An operator whose request dies with the source asks again, so this is called repeatedly.
+    pub(crate) fn press_finale(&mut self, finale: Finale) -> Checked {
+        let session = &mut self.sessions[0];
+        session.finale = Some(finale);
+        self.terminals[session.first_terminal].poisons = finale == Finale::Trap;
+        let session = session.id;
+        match self.survey(session).source() {
+            Some((source, status)) if finale == Finale::Close && status.ending.is_none() => {
+                self.operate(*source, Request::Close { session }).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The safety checks of one session. The oracle sees every write, every sync and every packet at the
+//! true time when it leaves, and believes nothing that a host says of itself.
+//!
+//! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
+//! entries then become history, and every later emitter's log must contain it.
+
+mod entries;
+mod history;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use statite_protocol::wire::{Emit, HostMessage};
+use statite_protocol::{Call, ClientId, Entry, HostId, Index, Position, Seq, Term};
+
+use self::entries::Entries;
+use self::history::History;
+use crate::report::{Checked, Promise, ensure};
+
+/// How many entries a forgetful oracle keeps.
+const MEMORY: u64 = 2_000;
+
+pub struct Oracle {
+    entries: Entries,
+    history: History,
+    emitter: Option<(Term, HostId)>,
+    forgets: bool,
+    /// Two disks have been damaged, so the newest entries may exist nowhere.
+    pub may_lose: bool,
+    /// The last entry that each client, and the sink, has seen a consequence of.
+    seen: BTreeMap<ClientId, Index>,
+    sink_seen: Index,
+    /// Clients that saw something which a recovery then left out. They must never be served again.
+    bereft: BTreeSet<ClientId>,
+    pub rollbacks: u64,
+}
+
+impl Oracle {
+    pub fn new(forgets: bool) -> Self {
+        Self {
+            entries: Entries::default(),
+            history: History::new(),
+            emitter: None,
+            forgets,
+            may_lose: false,
+            seen: BTreeMap::new(),
+            sink_seen: Index(0),
+            bereft: BTreeSet::new(),
+            rollbacks: 0,
+        }
+    }
+
+    pub fn effects(&self) -> Seq {
+        self.history.effects.last()
+    }
+
+    pub fn outputs(&self, client: ClientId) -> Seq {
+        self.history.outputs(client)
+    }
+
+    pub fn written(&mut self, before: Position, entries: &[Entry]) -> Checked {
+        self.entries.add(before, entries)
+    }
+
+    pub fn synced(&mut self, host: HostId, entries: &[Entry]) {
+        self.entries.synced(host, entries);
+    }
+
+    /// A host whose log ends at `log` sends a client a message.
+    pub fn replied(
+        &mut self,
+        host: HostId,
+        log: Position,
+        client: ClientId,
+        message: &HostMessage,
+    ) -> Checked {
+        match message {
+            HostMessage::Emit(emit) => self.emitted(host, log, client, emit),
+            HostMessage::Refused { refusal, .. } if !self.may_lose => {
+                self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
+            }
+            HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
+        }
+    }
+
+    fn emitted(&mut self, host: HostId, log: Position, client: ClientId, emit: &Emit) -> Checked {
+        self.authorise(host, log, emit.term)?;
+        let last = emit.first + emit.outputs.len() as u64 - 1;
+        self.justify(host, log, |history| {
+            history.inputs(client) >= emit.acknowledged && history.outputs(client) >= last
+        })?;
+        (0..).zip(&emit.outputs).try_for_each(|(i, payload)| self.compare(client, emit.first + i, payload))
+    }
+
+    pub fn called(&mut self, host: HostId, log: Position, term: Term, call: &Call) -> Checked {
+        let Call::Effect { number, effect } = call else { return Ok(()) };
+        self.authorise(host, log, term)?;
+        self.justify(host, log, |history| history.effects.last() >= *number)?;
+        let agrees = self.history.effects.get(*number).is_none_or(|body| *body == effect.body);
+        ensure!(agrees, OneValuePerNumber, "host {} sent another effect {number} than history's", host.0);
+        Ok(())
+    }
+
+    pub fn sink_applied(&mut self, number: Seq) {
+        self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
+    }
+
+    /// A client's application is told that its inputs are saved this far.
+    pub fn acknowledged(&mut self, client: ClientId, through: Seq) -> Checked {
+        let index = self.history.clients.get(&client).map(|streams| streams.inputs.index_of(through));
+        self.saw(client, index)?;
+        ensure!(
+            self.history.inputs(client) >= through,
+            AcknowledgedMeansKept,
+            "{client:?}'s input {through} is not in history"
+        );
+        Ok(())
+    }
+
+    /// A client's application is given an output.
+    pub fn delivered(&mut self, client: ClientId, number: Seq, payload: &Bytes) -> Checked {
+        let index = self.history.clients.get(&client).map(|streams| streams.outputs.index_of(number));
+        self.saw(client, index)?;
+        self.compare(client, number, payload)
+    }
+
+    fn saw(&mut self, client: ClientId, index: Option<Index>) -> Checked {
+        ensure!(
+            !self.bereft.contains(&client),
+            HonestRefusal,
+            "{client:?} is served from older state than it saw"
+        );
+        let seen = self.seen.entry(client).or_default();
+        *seen = index.unwrap_or_default().max(*seen);
+        Ok(())
+    }
+
+    fn compare(&self, client: ClientId, number: Seq, payload: &Bytes) -> Checked {
+        let outputs = self.history.clients.get(&client).map(|streams| &streams.outputs);
+        let agrees = outputs
+            .is_some_and(|all| number <= all.last() && all.get(number).is_none_or(|ours| ours == payload));
+        ensure!(agrees, OneValuePerNumber, "output {number} of {client:?} differs from history's");
+        Ok(())
+    }
+
+    /// Terms never go back, each has one host, and a new one begins with all of history.
+    fn authorise(&mut self, host: HostId, log: Position, term: Term) -> Checked {
+        match self.emitter.replace((term, host)) {
+            Some(same) if same == (term, host) => return Ok(()),
+            Some((newest, other)) if newest >= term => {
+                let what =
+                    format!("host {} emits in term {term} after host {} has in {newest}", host.0, other.0);
+                return Promise::OneEmitter.broken(what);
+            }
+            _ => {}
+        }
+        let (end, fork) = (self.history.end(), self.entries.fork(self.history.end(), log));
+        if fork == end {
+            return Ok(());
+        }
+        ensure!(self.may_lose, AcknowledgedMeansKept, "host {} emits from a log that lacks {end}", host.0);
+        self.roll_back(fork)
+    }
+
+    /// What nobody received may be lost with its disks. So may what only an absent client received,
+    /// since a recovery cannot wait for every client; but then that client must be refused.
+    fn roll_back(&mut self, fork: Position) -> Checked {
+        ensure!(
+            self.sink_seen <= fork.index,
+            HonestRefusal,
+            "the session went back to {fork}, behind its sink"
+        );
+        self.bereft
+            .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
+        self.rollbacks += 1;
+        self.history = History::new();
+        let kept: Vec<_> = self.entries.back_from(fork).collect();
+        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry))
+    }
+
+    /// Takes entries from a host's log into history until `enough` holds.
+    fn justify(&mut self, host: HostId, log: Position, enough: impl Fn(&History) -> bool) -> Checked {
+        if enough(&self.history) {
+            return Ok(());
+        }
+        let end = self.history.end();
+        ensure!(
+            self.entries.fork(end, log) == end,
+            AcknowledgedMeansKept,
+            "host {}'s log lacks {end}",
+            host.0
+        );
+        let mut ahead: Vec<_> =
+            self.entries.back_from(log).take(log.index.beyond(end.index) as usize).collect();
+        while !enough(&self.history) {
+            let Some(written) = ahead.pop() else {
+                return Promise::AcknowledgedMeansKept
+                    .broken(format!("host {} emits more than its log holds", host.0));
+            };
+            let (position, disks) = (written.entry.position, written.disks());
+            ensure!(
+                disks >= 2,
+                AcknowledgedMeansKept,
+                "host {} releases {position}, which {disks} disks hold",
+                host.0
+            );
+            self.history.extend(&written.entry)?;
+        }
+        if self.forgets {
+            self.entries.forget(end.index - MEMORY);
+            self.history.forget(end.index - MEMORY);
+        }
+        Ok(())
+    }
+}

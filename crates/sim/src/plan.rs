@@ -1,0 +1,190 @@
+//! What a seed decides before a run begins.
+//!
+//! Settings are drawn far from their defaults on purpose. With a log cache of a few hundred bytes or
+//! a base after every kilobyte, paths that a real host takes once an hour are taken every second.
+
+use std::time::Duration;
+
+use statite_protocol::{CatchUp, ClientSettings, Settings};
+use statite_sky::{SkyConfig, Topology, Train, WrittenPass};
+
+use crate::dice::{Dice, ms, us};
+
+/// How hard a run is, and so what may be demanded of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Weather {
+    /// Handovers and operator's moves only.
+    Calm,
+    /// One fault at a time. Service must resume within two seconds, and the crew must be repaired.
+    Single,
+    /// Overlapping faults, of which at most one damages a disk. Nothing may be lost.
+    Storm,
+    /// Any number of disks are damaged. The session may be lost, but only if its clients are told.
+    Disaster,
+}
+
+/// How the operator or the app ends a session, once the faults are half over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finale {
+    Close,
+    Trap,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub weather: Weather,
+    /// For how long faults and moves are begun.
+    pub span: Duration,
+    pub sky: SkyConfig,
+    /// Two hosts are in range at all times.
+    pub always_standby: bool,
+    pub settings: Settings,
+    pub client_settings: ClientSettings,
+    pub sessions: usize,
+    pub clients: u32,
+    /// The mean time between one client's inputs.
+    pub input_gap: Duration,
+    pub longest_input: usize,
+    /// What a turn takes on a host of speed 1.
+    pub turn_cost: Duration,
+    pub state_bytes: u64,
+    /// The least time that moving a base takes.
+    pub transfer: Duration,
+    pub sync: Duration,
+    pub jitter: Duration,
+    pub ground_loss_percent: u64,
+    pub laser_loss_percent: u64,
+    /// The mean time between an operator's moves.
+    pub move_gap: Option<Duration>,
+    pub sink_keeps_position: bool,
+    /// Every message goes through the wire format.
+    pub encodes: bool,
+    pub finale: Option<Finale>,
+    /// The oracle forgets old history, so that a run of any length has a flat size.
+    pub forgets: bool,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        use Weather::{Calm, Disaster, Single, Storm};
+        let mut dice = Dice::new(seed);
+        let weather =
+            dice.pick(&[Calm, Single, Single, Single, Storm, Storm, Storm, Storm, Disaster, Disaster]);
+        let rough = weather >= Storm;
+        let (sky, always_standby) = draw_sky(&mut dice, rough);
+        let datagram_bytes = dice.pick(&[200, 1380]);
+        let input_gap = ms(dice.pick(&[10, 40, 80, 80, 150, 700]));
+        let (sessions, clients) = (dice.pick(&[1, 1, 1, 1, 2]), dice.pick(&[1, 1, 2, 3]));
+        let load_percent = dice.pick(&[1, 1, 5, if rough { 40 } else { 10 }]);
+        Self {
+            seed,
+            weather,
+            span: ms(dice.number(4_000..=12_000)),
+            sky,
+            always_standby,
+            settings: Settings {
+                datagram_bytes,
+                batch_interval: us(dice.pick(&[0, 0, 500, 3_000])),
+                replay_interval: ms(dice.pick(&[0, 10, 10])),
+                witness_replays: dice.percent(50),
+                catch_up: dice.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),
+                log_cache_bytes: dice.pick(&[300, 5_000, 2 << 20]),
+                least_log_bytes: dice.pick(&[1_000, 10_000, 16 << 20]),
+                ..Settings::default()
+            },
+            client_settings: ClientSettings {
+                datagram_bytes,
+                buffer_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
+                ..ClientSettings::default()
+            },
+            sessions,
+            clients,
+            input_gap,
+            longest_input: dice.pick(&[8, 8, 100, 3_000]),
+            turn_cost: (input_gap * load_percent / 100 / clients).min(ms(5)),
+            state_bytes: dice.pick(&[100, 100, 256 << 20]),
+            transfer: ms(dice.pick(&[5, 50, if rough { 900 } else { 300 }])),
+            sync: us(dice.pick(&[100, 400, 5_000])),
+            jitter: us(dice.pick(&[0, 300, 3_000])),
+            ground_loss_percent: dice.pick(&[0, 0, 1, if rough { 10 } else { 2 }]),
+            laser_loss_percent: if rough { dice.pick(&[0, 0, 0, 1, 5]) } else { 0 },
+            move_gap: dice.pick(&[None, Some(ms(700)), Some(ms(3_000))]),
+            sink_keeps_position: weather == Disaster || dice.percent(80),
+            encodes: dice.percent(10),
+            finale: dice.percent(6).then(|| dice.pick(&[Finale::Close, Finale::Trap])),
+            forgets: false,
+        }
+    }
+
+    /// One session under a sky that moves it about once a second, without faults and without end.
+    pub fn endurance(seed: u64) -> Self {
+        let train = Train {
+            hosts: 8,
+            in_range: 2,
+            overlap_s: 60.0,
+            window_s: [120.0, 160.0],
+            seed,
+            ..Train::default()
+        };
+        Self {
+            weather: Weather::Calm,
+            span: Duration::from_secs(u32::MAX.into()),
+            sky: SkyConfig { speedup: 40.0, train: Some(train), ..empty_sky() },
+            always_standby: true,
+            settings: Settings { least_log_bytes: 4_000, ..Settings::default() },
+            client_settings: ClientSettings::default(),
+            sessions: 1,
+            clients: 1,
+            input_gap: ms(50),
+            longest_input: 100,
+            turn_cost: us(10),
+            state_bytes: 100,
+            transfer: ms(20),
+            sync: us(400),
+            jitter: us(300),
+            ground_loss_percent: 0,
+            laser_loss_percent: 0,
+            move_gap: None,
+            encodes: true,
+            finale: None,
+            forgets: true,
+            ..Self::draw(seed)
+        }
+    }
+}
+
+/// Hosts stay within reach of each other, as they do in a real mesh.
+fn empty_sky() -> SkyConfig {
+    let sites = vec!["site".to_owned()];
+    SkyConfig {
+        sites,
+        topology: Topology::Mesh,
+        reach_before_s: 1e6,
+        reach_after_s: 1e6,
+        ..SkyConfig::default()
+    }
+}
+
+fn draw_sky(dice: &mut Dice, rough: bool) -> (SkyConfig, bool) {
+    let sky = SkyConfig {
+        speedup: if rough { dice.pick(&[5.0, 10.0, 20.0, 30.0]) } else { dice.pick(&[5.0, 10.0]) },
+        start_s: dice.number(0..=500) as f64,
+        hop_ms: dice.pick(&[2.0, 3.6, 5.8, 25.0]),
+        ..empty_sky()
+    };
+    if dice.percent(10) {
+        // Five passes of 110 s, and then 20 s with nothing overhead.
+        let pass = |host: u32| {
+            let rise_s = 80.0 * f64::from(host);
+            WrittenPass { host, rise_s, set_s: rise_s + 110.0, ..WrittenPass::default() }
+        };
+        let (passes, start_s) = ((0..5).map(pass).collect(), dice.number(330..=400) as f64);
+        return (SkyConfig { passes, period_s: Some(450.0), start_s, ..sky }, false);
+    }
+    let in_range = dice.pick(&[1, 2, 2, 2, 3]);
+    let hosts = in_range + dice.number(4..=6) as u32;
+    let planes = dice.pick(&[None, Some(3)]);
+    let train = Train { hosts, in_range, planes, seed: dice.bits(), ..Train::default() };
+    (SkyConfig { train: Some(train), ..sky }, in_range >= 2)
+}

@@ -1,0 +1,252 @@
+//! A client on the ground: the real [`Client`], an application that offers inputs on a schedule, and
+//! the checks of what that application is told and when.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::wire::{HostMessage, Reason, Refusal};
+use statite_protocol::{Client, ClientEvent, ClientId, Digest, Ending, HostId, Input, Seq, Start, Term};
+
+use crate::agenda::Alarm;
+use crate::app;
+use crate::dice::{ms, us};
+use crate::host::{Clock, HostEvent};
+use crate::network::End;
+use crate::plan::{Finale, Plan, Weather};
+use crate::report::{Checked, ensure};
+use crate::trace::tell;
+use crate::world::{Event, World};
+
+const RESUMPTION: Duration = ms(2_000);
+
+#[derive(Debug)]
+pub enum TerminalEvent {
+    Wake,
+    Offer,
+    Message { from: HostId, message: HostMessage },
+}
+
+pub struct Terminal {
+    pub session: usize,
+    pub id: ClientId,
+    client: Client,
+    clock: Clock,
+    alarm: Alarm,
+    /// The inputs after `acknowledged`, each with the time when it was offered.
+    unacknowledged: VecDeque<(Duration, Bytes)>,
+    pub acknowledged: Seq,
+    pub delivered: Seq,
+    digest: Digest,
+    term: Term,
+    pub refusal: Option<Refusal>,
+    /// When it was last acknowledged or refused, or a refusal ended.
+    answered_at: Duration,
+    /// When the last fault on this client ends. No wait is held against the session before then.
+    pub excused_until: Duration,
+    pub asleep_until: Duration,
+    pub poisons: bool,
+}
+
+impl Terminal {
+    pub fn new(session: usize, id: ClientId, plan: &Plan, clock: Clock, joins: Duration) -> Self {
+        Self {
+            session,
+            id,
+            client: Client::new(Start::Fresh, plan.client_settings.clone(), clock.read(joins)),
+            clock,
+            alarm: Alarm::default(),
+            unacknowledged: VecDeque::new(),
+            acknowledged: Seq(0),
+            delivered: Seq(0),
+            digest: Digest::default(),
+            term: Term(0),
+            refusal: None,
+            answered_at: joins,
+            excused_until: Duration::ZERO,
+            asleep_until: joins,
+            poisons: false,
+        }
+    }
+
+    pub fn offered(&self) -> Seq {
+        self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|refusal| !refusal.can_reopen())
+    }
+
+    /// The application starts again at `when`, from what it had saved, and offers the rest anew.
+    pub fn restart(&mut self, plan: &Plan, when: Duration) {
+        let start =
+            Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
+        self.client = Client::new(start, plan.client_settings.clone(), self.clock.read(when));
+        self.unacknowledged.iter().for_each(|(_, payload)| _ = self.client.offer(payload.clone()));
+        (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
+    }
+
+    fn waited(&self, now: Duration) -> Duration {
+        let since = self.unacknowledged.front().map_or(now, |(offered, _)| *offered);
+        now.saturating_sub(since.max(self.excused_until))
+    }
+}
+
+impl World {
+    /// Whether every input must be acknowledged within two seconds, with no refusal.
+    fn is_gentle(&self, terminal: usize) -> bool {
+        let ending = self.sessions[self.terminals[terminal].session].finale.is_some();
+        self.plan.weather <= Weather::Single && self.plan.always_standby && !ending
+    }
+
+    pub(crate) fn on_terminal_event(&mut self, index: usize, event: TerminalEvent) -> Checked {
+        let now = self.agenda.now();
+        let terminal = &mut self.terminals[index];
+        let awake = terminal.asleep_until <= now;
+        match event {
+            TerminalEvent::Wake if !terminal.alarm.rings(now) => return Ok(()),
+            TerminalEvent::Wake => {}
+            TerminalEvent::Offer => self.offer(index),
+            TerminalEvent::Message { from, message } if awake => {
+                tell!(self, Everything, "client {index} <- host {} {message:?}", from.0);
+                terminal.client.handle(terminal.clock.read(now), from, message);
+            }
+            TerminalEvent::Message { .. } => {}
+        }
+        self.poll_terminal(index)
+    }
+
+    fn offer(&mut self, index: usize) {
+        let terminal = &mut self.terminals[index];
+        let burst = self.dice.pick(&[1, 1, 1, 1, 1, 1, 2, 8]);
+        for _ in 0..burst {
+            let kind = if terminal.poisons { app::POISON } else { app::ORDINARY };
+            let payload =
+                app::input(terminal.offered().next(), self.dice.below(self.plan.longest_input), kind);
+            if terminal.client.offer(payload.clone()).is_ok() {
+                terminal.unacknowledged.push_back((self.agenda.now(), payload));
+            }
+        }
+        let gap = self.dice.span(Duration::ZERO, self.plan.input_gap * 2 * burst);
+        self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
+    }
+
+    pub(crate) fn poll_terminal(&mut self, index: usize) -> Checked {
+        let now = self.agenda.now();
+        let terminal = &mut self.terminals[index];
+        let mut wake = Some(terminal.asleep_until);
+        if terminal.asleep_until <= now {
+            let (client, session, mut sent) = (terminal.id, self.sessions[terminal.session].id, Vec::new());
+            terminal.client.set_hosts_in_range(self.network.in_range());
+            terminal.client.poll(terminal.clock.read(now), &mut sent);
+            for (host, message) in sent {
+                self.transmit(End::Terminal(index), End::Host(host), message, |message| Event::Host {
+                    host,
+                    life: None,
+                    event: HostEvent::Input(Input::Client { session, client, message }),
+                });
+            }
+            self.check_wait(index)?;
+            while let Some(event) = self.terminals[index].client.next_event() {
+                self.on_client_event(index, event)?;
+            }
+            let terminal = &self.terminals[index];
+            wake = terminal.clock.reaches(terminal.client.deadline());
+        }
+        if let Some(wake) = wake.map(|wake| wake.max(now + us(1)))
+            && self.terminals[index].alarm.set(wake)
+        {
+            self.agenda.at(wake, Event::Terminal { terminal: index, event: TerminalEvent::Wake });
+        }
+        Ok(())
+    }
+
+    fn check_wait(&mut self, index: usize) -> Checked {
+        let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
+        let (waited, input) = (terminal.waited(now), terminal.acknowledged.next());
+        if self.is_gentle(index) {
+            ensure!(
+                waited <= RESUMPTION,
+                Resumption,
+                "client {index} has waited {waited:.2?} for input {input}"
+            );
+            self.tally.longest_wait = self.tally.longest_wait.max(waited);
+        }
+        let silence = waited.min(now.saturating_sub(terminal.answered_at));
+        let told = terminal.refusal.is_some();
+        ensure!(
+            told || silence <= RESUMPTION,
+            Resumption,
+            "client {index} has been told nothing for {silence:.2?}"
+        );
+        Ok(())
+    }
+
+    fn on_client_event(&mut self, index: usize, event: ClientEvent) -> Checked {
+        if !matches!(event, ClientEvent::Acknowledged(_) | ClientEvent::Output { .. }) {
+            tell!(self, Story, "client {index}: {event:?}");
+        }
+        let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
+        let oracle = &mut self.sessions[terminal.session].oracle;
+        match event {
+            ClientEvent::Moved { term, .. } => {
+                ensure!(
+                    term > terminal.term,
+                    OneEmitter,
+                    "client {index} went from term {} to {term}",
+                    terminal.term
+                );
+                terminal.term = term;
+            }
+            ClientEvent::Acknowledged(through) => {
+                let fits = through > terminal.acknowledged && through <= terminal.offered();
+                ensure!(
+                    fits,
+                    Order,
+                    "client {index} had {} acknowledged, and now {through}",
+                    terminal.acknowledged
+                );
+                oracle.acknowledged(terminal.id, through)?;
+                terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize);
+                (terminal.acknowledged, terminal.answered_at) = (through, now);
+            }
+            ClientEvent::Output { number, payload } => {
+                ensure!(
+                    number == terminal.delivered.next(),
+                    Order,
+                    "client {index} got output {number} after {}",
+                    terminal.delivered
+                );
+                oracle.delivered(terminal.id, number, &payload)?;
+                (terminal.delivered, terminal.digest) = (number, terminal.digest.chain(&payload));
+                self.fingerprint = self.fingerprint.chain(&payload);
+            }
+            ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
+            ClientEvent::Reopened => (terminal.refusal, terminal.answered_at) = (None, now),
+            ClientEvent::Congested(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_refusal(&mut self, index: usize, refusal: Refusal) -> Checked {
+        let terminal = &self.terminals[index];
+        let session = &self.sessions[terminal.session];
+        let reason = &refusal.reason;
+        let (truthful, kind) = match reason {
+            Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
+            Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
+            Reason::Ended(Ending::Closed) => (session.finale == Some(Finale::Close), "refusals: closed"),
+            Reason::Ended(Ending::Trapped(_)) => (session.finale == Some(Finale::Trap), "refusals: trapped"),
+            Reason::Ended(Ending::Lost) | Reason::OutOfStep { .. } => {
+                (session.oracle.may_lose, "refusals: lost")
+            }
+            Reason::FellBehind | Reason::TooManyClients => (false, ""),
+        };
+        ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
+        let excused = self.agenda.now() < terminal.excused_until + ms(500);
+        ensure!(excused || !self.is_gentle(index), RefusalIsRare, "client {index} was told that {reason}");
+        self.tally.count(kind);
+        self.terminals[index].refusal = Some(refusal);
+        Ok(())
+    }
+}

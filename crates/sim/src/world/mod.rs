@@ -1,0 +1,227 @@
+//! Everything in one run, and the loop that moves it on.
+
+mod course;
+
+use std::time::Duration;
+
+use statite_protocol::wire::Request as Operation;
+use statite_protocol::{Action, ClientId, Digest, HostId, SessionId};
+use statite_sky::Sky;
+
+use self::course::Stage;
+use crate::agenda::Agenda;
+use crate::dice::{Dice, ms};
+use crate::faults::{self, FaultEvent, Faults};
+use crate::host::{Clock, Host, HostEvent, Request};
+use crate::network::{End, Network};
+use crate::oracle::Oracle;
+use crate::plan::{Finale, Plan, Weather};
+use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
+use crate::sink::Sink;
+use crate::terminal::{Terminal, TerminalEvent};
+use crate::trace::{Trace, tell};
+
+/// More events than this within one inspection mean that messages are breeding.
+const FLOOD: u64 = 500_000;
+
+pub(crate) enum Event {
+    /// With a `life`, the event is for that process only.
+    Host {
+        host: HostId,
+        life: Option<u32>,
+        event: HostEvent,
+    },
+    Terminal {
+        terminal: usize,
+        event: TerminalEvent,
+    },
+    Sink(Request),
+    Fault(FaultEvent),
+    Begin,
+    SkyMoves,
+    OperatorMoves,
+    Inspect,
+}
+
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub first_terminal: usize,
+    pub oracle: Oracle,
+    pub sink: Sink,
+    /// Set once the session has been asked to end.
+    pub finale: Option<Finale>,
+}
+
+pub struct World {
+    pub(crate) plan: Plan,
+    pub(crate) agenda: Agenda<Event>,
+    pub(crate) dice: Dice,
+    pub(crate) sky: Sky,
+    pub(crate) network: Network,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) terminals: Vec<Terminal>,
+    pub(crate) sessions: Vec<Session>,
+    pub(crate) faults: Faults,
+    pub(crate) trace: Trace,
+    pub(crate) tally: Tally,
+    pub(crate) fingerprint: Digest,
+    pub(crate) link_bytes: u64,
+    /// Kept between polls for its allocation.
+    pub(crate) actions: Vec<Action>,
+    stage: Stage,
+    events: u64,
+    events_at_inspection: u64,
+}
+
+/// What a run has used so far.
+#[derive(Clone, Copy, Debug)]
+pub struct Footprint {
+    pub handovers: u64,
+    pub elections: u64,
+    pub events: u64,
+    /// Between hosts, if the plan encodes messages.
+    pub link_bytes: u64,
+    /// On all disks now.
+    pub disk_bytes: u64,
+}
+
+impl World {
+    pub fn new(plan: Plan, trace: Trace) -> Self {
+        // The plan was drawn from the seed itself, so the run takes another stream.
+        let mut dice = Dice::new(Digest(plan.seed).chain(b"run").0);
+        let sky = plan.sky.build().expect("plans hold only valid skies");
+        let slowest = if plan.weather >= Weather::Storm { 0.2 } else { 0.5 };
+        let hosts = sky.hosts().map(|_| Host::new(dice.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
+        let mut agenda = Agenda::new();
+        [Event::SkyMoves, Event::Begin, Event::Inspect]
+            .into_iter()
+            .for_each(|event| agenda.at(Duration::ZERO, event));
+        let mut faults = Faults::default();
+        faults.waiting = faults::draw(&plan, &mut dice);
+        Self {
+            network: Network::new(&plan, Dice::new(dice.bits())),
+            plan,
+            agenda,
+            dice,
+            sky,
+            hosts,
+            terminals: Vec::new(),
+            sessions: Vec::new(),
+            faults,
+            trace,
+            tally: Tally::default(),
+            fingerprint: Digest::default(),
+            link_bytes: 0,
+            actions: Vec::new(),
+            stage: Stage::Opening,
+            events: 0,
+            events_at_inspection: 0,
+        }
+    }
+
+    /// Runs until the cluster has recovered from its last fault, or a check fails.
+    pub fn finish(mut self) -> Report {
+        let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
+        self.tally.add("events", self.events);
+        self.tally.add("inputs acknowledged", self.terminals.iter().map(|t| t.acknowledged.0).sum());
+        self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
+        self.tally.add(
+            "recoveries that lost an unseen tail",
+            self.sessions.iter().map(|s| s.oracle.rollbacks).sum(),
+        );
+        let Self { plan: Plan { seed, weather, .. }, fingerprint, tally, .. } = self;
+        Report { seed, weather, elapsed: self.agenda.now(), fingerprint, tally, violation }
+    }
+
+    /// Runs until there have been this many handovers in all.
+    pub fn run_until_handover(&mut self, count: u64) -> Result<Footprint, Violation> {
+        self.run_while(|world| world.tally.get("handovers by fence") < count)?;
+        Ok(Footprint {
+            handovers: self.tally.get("handovers by fence"),
+            elections: self.tally.get("elections won"),
+            events: self.events,
+            link_bytes: self.link_bytes,
+            disk_bytes: self.hosts.iter().map(|host| host.disk.bytes() as u64).sum(),
+        })
+    }
+
+    fn run_while(&mut self, unfinished: impl Fn(&Self) -> bool) -> Checked {
+        while unfinished(self)
+            && let Some(event) = self.agenda.advance()
+        {
+            self.events += 1;
+            self.fingerprint = self.fingerprint.chain(&self.agenda.now().subsec_nanos().to_le_bytes());
+            ensure!(self.events - self.events_at_inspection < FLOOD, Contract, "events come without end");
+            match event {
+                Event::Host { host, life, event } => self.on_host_event(host, life, event)?,
+                Event::Terminal { terminal, event } => self.on_terminal_event(terminal, event)?,
+                Event::Sink(request) => self.on_request(request)?,
+                Event::Fault(event) => self.on_fault_event(event)?,
+                Event::Begin => self.begin()?,
+                Event::SkyMoves => self.follow_sky()?,
+                Event::OperatorMoves => self.move_something()?,
+                Event::Inspect => self.inspect()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self) -> Checked {
+        tell!(self, Story, "{:?}", self.plan);
+        self.sky.hosts().try_for_each(|host| self.start(host))?;
+        for number in 0..self.plan.sessions {
+            let charter = self.draw_charter(number)?;
+            let (oracle, sink) = (Oracle::new(self.plan.forgets), Sink::default());
+            self.sessions.push(Session {
+                id: charter.id(),
+                first_terminal: self.terminals.len(),
+                oracle,
+                sink,
+                finale: None,
+            });
+            for founder in charter.founders {
+                self.operate(founder.host(), Operation::Found(charter.clone()))?;
+            }
+            for client in 0..self.plan.clients {
+                let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
+                let (joins, clock) = (self.dice.span(Duration::ZERO, latest), Clock::draw(&mut self.dice));
+                self.agenda.at(
+                    joins,
+                    Event::Terminal { terminal: self.terminals.len(), event: TerminalEvent::Offer },
+                );
+                self.terminals.push(Terminal::new(number, ClientId(client), &self.plan, clock, joins));
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_sky(&mut self) -> Checked {
+        let before = self.network.in_range().to_vec();
+        let next = self.network.follow(&self.sky, self.agenda.now());
+        self.agenda.at(next, Event::SkyMoves);
+        if before != self.network.in_range() {
+            tell!(
+                self,
+                Story,
+                "in range: {:?}",
+                self.network.in_range().iter().map(|host| host.0).collect::<Vec<_>>()
+            );
+            (0..self.terminals.len()).try_for_each(|terminal| self.poll_terminal(terminal))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn session(&mut self, id: SessionId) -> Checked<&mut Session> {
+        let found = self.sessions.iter_mut().find(|session| session.id == id);
+        found.map_or_else(|| Promise::Contract.broken(format!("nobody created session {id}")), Ok)
+    }
+
+    /// Puts a packet on the network, which may lose it or double it.
+    pub(crate) fn transmit<M: Clone>(&mut self, from: End, to: End, message: M, arrive: impl Fn(M) -> Event) {
+        let Some((arrival, double)) = self.network.carry(from, to, self.agenda.now()) else { return };
+        if let Some(again) = double {
+            self.agenda.at(again, arrive(message.clone()));
+        }
+        self.agenda.at(arrival, arrive(message));
+    }
+}

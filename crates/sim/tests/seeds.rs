@@ -1,0 +1,47 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use statite_sim::{Detail, Footprint, Plan, Trace, World, run, sweep};
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
+    let sweep = sweep(0..400, 4, |_| {});
+    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+
+    let met = |prefix| sweep.tally.counts.keys().filter(|what| what.starts_with(prefix)).count();
+    assert_eq!((met("faults: "), met("faults aimed at ")), (13, 6), "\n{}", sweep.tally);
+    for what in
+        ["handovers by fence", "elections won", "recoveries", "leaps", "retirements", "refusals: lost"]
+    {
+        assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
+fn one_seed_gives_one_trace_whether_or_not_it_is_printed() {
+    let traced = |seed| {
+        let lines = Rc::new(RefCell::new(Vec::new()));
+        let sink = Rc::clone(&lines);
+        let report =
+            run(seed, Trace::to(Detail::Everything, move |line| sink.borrow_mut().push(line.to_owned())));
+        (report, lines.take())
+    };
+    for seed in 0..6 {
+        let (report, lines) = traced(seed);
+        assert!((report.clone(), lines) == traced(seed), "seed {seed} ran differently the second time");
+        assert_eq!(report, run(seed, Trace::off()));
+        assert_ne!(report.fingerprint, run(seed + 1, Trace::off()).fingerprint);
+    }
+}
+
+#[test]
+fn disks_and_links_do_not_grow_with_the_number_of_handovers() {
+    let mut world = World::new(Plan::endurance(1), Trace::off());
+    let marks: Vec<_> = (1..=600).map(|count| world.run_until_handover(count).unwrap()).collect();
+    let (early, late) = (&marks[200..400], &marks[400..600]);
+    let disks = |marks: &[Footprint]| marks.iter().map(|mark| mark.disk_bytes).sum::<u64>();
+    let links = |marks: &[Footprint]| marks[199].link_bytes - marks[0].link_bytes;
+    assert!(disks(late) * 10 <= disks(early) * 11, "disks grew from {} to {}", disks(early), disks(late));
+    assert!(links(late) * 10 <= links(early) * 11, "links grew from {} to {}", links(early), links(late));
+}
