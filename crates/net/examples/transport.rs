@@ -1,4 +1,5 @@
 //! Measures the transport on loopback: `cargo run --release -p statite-net --example transport`.
+//! An argument picks one part: `keys`, `live`, `bulk` or `recovery`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -14,30 +15,30 @@ use statite_net::*;
 const HOP: Duration = Duration::from_micros(3600);
 
 fn main() {
-    match std::env::args().nth(1).as_deref() {
-        Some("live") => cost(),
-        _ => {
-            cost();
-            everything_else();
+    let wanted = |part: &str| std::env::args().nth(1).is_none_or(|only| only == part);
+    if wanted("keys") {
+        let (key, began) = (ClusterKey::generate(), Instant::now());
+        (0..1600).for_each(|host| drop(key.host(HostId(host))));
+        println!("1,600 credentials: {:.0?}", began.elapsed());
+    }
+    if wanted("live") {
+        warm();
+        for clients in [1, 12] {
+            plain(clients);
+            live(clients);
         }
     }
-}
-
-fn cost() {
-    warm();
-    for clients in [1, 12] {
-        plain(clients);
-        live(clients);
+    if wanted("bulk") {
+        for (delay, loss) in [(HOP, 0), (HOP, 1), (8 * HOP, 0), (8 * HOP, 1)] {
+            bulk(delay, loss);
+        }
+    }
+    if wanted("recovery") {
+        recoveries();
     }
 }
 
-fn everything_else() {
-    let (key, began) = (ClusterKey::generate(), Instant::now());
-    (0..1600).for_each(|host| drop(key.host(HostId(host))));
-    println!("1,600 credentials: {:.0?}", began.elapsed());
-    for (delay, loss) in [(HOP, 0), (HOP, 1), (8 * HOP, 0), (8 * HOP, 1)] {
-        bulk(delay, loss);
-    }
+fn recoveries() {
     for fault in [Fault::Partition, Fault::Restart, Fault::Rise] {
         let mut times: Vec<_> = thread::scope(|scope| {
             let outages = (0..16).map(|n| Duration::from_millis(500 + 270 * n));
@@ -56,7 +57,7 @@ fn thread_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap().into()
 }
 
-/// One base at the default rate of 2.5 Gbit/s.
+/// One base at the default rate of 2.5 Gbit/s, or as much of it as arrives in three seconds.
 fn bulk(delay: Duration, loss: u32) {
     const CHUNKS: usize = 1024;
     let mut pair = Pair::new(Identity::Host(A), delay, |config| config.plane = Plane::Bulk);
@@ -65,16 +66,16 @@ fn bulk(delay: Duration, loss: u32) {
     let Pair { caller: Party { endpoint: sender, .. }, host: Party { endpoint: receiver, .. }, .. } =
         &mut pair;
     let (chunk, began, used) = (numbered(0, 256 << 10), Instant::now(), thread_time());
-    let (took, receiving) = thread::scope(|scope| {
+    let (received, took, receiving) = thread::scope(|scope| {
         let receiving = scope.spawn(|| {
             let (mut events, mut received) = (Vec::new(), 0);
-            while received < CHUNKS {
+            while received < CHUNKS && (received == 0 || began.elapsed() < Duration::from_secs(3)) {
                 receiver.wait(None);
                 receiver.receive(&mut events);
                 receiver.flush();
                 received += events.drain(..).filter(|event| matches!(event, Event::Message { .. })).count();
             }
-            (began.elapsed(), thread_time())
+            (received, began.elapsed(), thread_time())
         });
         let mut sent = 0;
         while !receiving.is_finished() {
@@ -87,10 +88,10 @@ fn bulk(delay: Duration, loss: u32) {
         }
         receiving.join().unwrap()
     });
-    let gbit = (CHUNKS * chunk.len() * 8) as f64 / took.as_secs_f64() / 1e9;
+    let gbit = (received * chunk.len() * 8) as f64 / took.as_secs_f64() / 1e9;
     let sending = thread_time() - used;
     println!(
-        "256 MiB, {delay:?} one way, {loss}% loss: {gbit:.2} Gbit/s; processor {sending:.0?} to send, {receiving:.0?} to receive"
+        "{delay:?} one way, {loss}% loss: {gbit:.3} Gbit/s; processor {sending:.0?} to send, {receiving:.0?} to receive"
     );
 }
 
