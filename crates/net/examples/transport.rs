@@ -39,15 +39,15 @@ fn main() {
 }
 
 fn recoveries() {
-    for fault in [Fault::Partition, Fault::Restart, Fault::Rise] {
+    for fault in [Fault::Partition, Fault::QuietPartition, Fault::Restart, Fault::Rise] {
         let mut times: Vec<_> = thread::scope(|scope| {
-            let outages = (0..16).map(|n| Duration::from_millis(500 + 270 * n));
+            let outages = (0..16).map(|n| Duration::from_millis(500 + 150 * n));
             let runs: Vec<_> = outages.map(|outage| scope.spawn(move || recovery(fault, outage))).collect();
             runs.into_iter().map(|run| run.join().unwrap()).collect()
         });
         times.sort();
         println!(
-            "{fault:?} of 0.5 to 4.6 s: talking again after {:.0?}, at worst {:.0?}",
+            "{fault:?} of 0.5 to 2.75 s: talking again after {:.0?}, at worst {:.0?}",
             times[8], times[15]
         );
     }
@@ -179,6 +179,8 @@ fn warm() {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Partition,
+    /// Only one message is sent, at the start, so the transport has to find the peer by itself.
+    QuietPartition,
     Restart,
     Rise,
 }
@@ -197,7 +199,7 @@ fn recovery(fault: Fault, outage: Duration) -> Duration {
     let (mut next, healed) = (Instant::now(), Instant::now() + outage);
     run([caller, host], |[caller, host]| {
         if Instant::now() >= next {
-            next += Duration::from_millis(20);
+            next += if fault == Fault::QuietPartition { 100 * outage } else { Duration::from_millis(20) };
             let _ = caller.endpoint.send(B, Lane(0), numbered(0, 100));
         }
         path.lose(if Instant::now() < healed { 100 } else { 0 });
