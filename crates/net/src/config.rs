@@ -17,13 +17,6 @@ const CONNECTION_ID_BYTES: usize = 8;
 /// A handshake's first packet is padded to full size, and `quinn` gives its length 14 bits.
 const MAX_MTU: u16 = 16_000;
 
-/// For comparison: `STATITE_STOCK` names the parts (`cubic`, `bbr`, `acks`, `backoff`) left as `quinn` has them.
-pub(crate) fn is_stock(part: &str) -> bool {
-    static PARTS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("STATITE_STOCK").unwrap_or_default());
-    PARTS.contains(part)
-}
-
 #[derive(Clone, Debug)]
 pub struct Config {
     pub bind: SocketAddr,
@@ -126,15 +119,6 @@ impl Config {
             .mtu_discovery_config(None)
             .ack_frequency_config(Some(acks))
             .congestion_controller_factory(Arc::new(Factory { ceiling: window.into(), gauge }));
-        if is_stock("cubic") {
-            config.congestion_controller_factory(Arc::new(quinn_proto::congestion::CubicConfig::default()));
-        }
-        if is_stock("bbr") {
-            config.congestion_controller_factory(Arc::new(quinn_proto::congestion::BbrConfig::default()));
-        }
-        if is_stock("acks") {
-            config.ack_frequency_config(None);
-        }
         Arc::new(config)
     }
 }

@@ -217,8 +217,7 @@ impl Link {
     /// Starts, restarts or ends the watch after a flush, and says when the link next needs attention.
     pub fn next_deadline(&mut self, now: Instant) -> Option<Instant> {
         let acks = self.gauge.acks();
-        let unwatched = ["cubic", "bbr", "backoff"].into_iter().any(crate::config::is_stock);
-        if unwatched || !self.gauge.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {
+        if !self.gauge.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {
             self.watch = None;
         } else if self.watch.as_ref().is_none_or(|watch| watch.acks != acks) {
             let until = now + PROBE_INTERVAL + self.quic.min_rtt().min(4 * PROBE_INTERVAL);

@@ -57,7 +57,6 @@ impl From<ConnectionError> for Ending {
 
 pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
     match link.stage {
-        _ if crate::config::is_stock("backoff") => None,
         Stage::Dialling { heard: false, .. } => Some(link.since + ANSWER_TIMEOUT),
         Stage::Dialling { heard: true, .. } | Stage::Accepting => Some(link.since + HANDSHAKE_TIMEOUT),
         Stage::Open(_) => None,
@@ -105,7 +104,6 @@ impl Endpoint {
         let answering = route.attempts.iter().map(|&handle| self.links.get(handle)).any(|link| {
             link.stage == Stage::Dialling { host, heard: true } && now < link.since + ANSWER_TIMEOUT
         });
-        let answering = answering || (crate::config::is_stock("backoff") && !route.attempts.is_empty());
         if now < route.wanted_at + CALLING_TIME && !answering {
             self.dial(host, now);
         } else if route.attempts.is_empty() {
