@@ -17,7 +17,7 @@ use std::{
     },
 };
 
-use wasmtime::{AsContextMut, LinearMemory, Memory, MemoryCreator, MemoryType};
+use wasmtime::{Instance, LinearMemory, Memory, MemoryCreator, MemoryType, Module, Store};
 
 /// The unit in which WebAssembly memories grow.
 pub(crate) const WASM_PAGE: usize = 64 << 10;
@@ -101,17 +101,37 @@ impl Region {
         Ok(())
     }
 
-    /// Makes this region a linear memory of `store`, whose engine must use [`Lender`].
-    pub fn lend(self, store: impl AsContextMut, max_len: u64) -> wasmtime::Result<(Memory, Lent)> {
-        let pages = |bytes: u64| (bytes / WASM_PAGE as u64) as u32;
-        let ty = MemoryType::new(pages(self.size() as u64), Some(pages(max_len)));
+    /// Makes this region a linear memory of `store`. `holder` is a [`holder`] module, on an engine with a [`Lender`].
+    pub fn lend<T>(self, store: &mut Store<T>, holder: &Module) -> wasmtime::Result<(Memory, Lent)> {
         let region = Arc::new(self);
         // Wasmtime's hook belongs to the engine and takes no argument, but it runs on this thread.
         OFFERED.set(Some(region.clone()));
-        let memory = Memory::new(store, ty);
+        let instance = Instance::new(&mut *store, holder, &[]);
         OFFERED.take();
-        Ok((memory?, Lent(region)))
+        let memory = instance?.get_memory(&mut *store, HELD).expect("a holder exports its memory");
+        memory.grow(&mut *store, (region.size() / WASM_PAGE) as u64)?;
+        assert_eq!(memory.data_ptr(&*store), region.base, "Wasmtime uses the region that it was offered");
+        Ok((memory, Lent(region)))
     }
+}
+
+const HELD: &str = "memory";
+
+/// A module that is only an empty memory. Wasmtime consults a [`Lender`] for the memories that modules
+/// define, but not for those that a host makes.
+pub(crate) fn holder(engine: &wasmtime::Engine, max_len: u64) -> wasmtime::Result<Module> {
+    let maximum = Some(max_len / WASM_PAGE as u64);
+    let ty = wasm_encoder::MemoryType {
+        minimum: 0,
+        maximum,
+        memory64: false,
+        shared: false,
+        page_size_log2: None,
+    };
+    let mut module = wasm_encoder::Module::new();
+    module.section(wasm_encoder::MemorySection::new().memory(ty));
+    module.section(wasm_encoder::ExportSection::new().export(HELD, wasm_encoder::ExportKind::Memory, 0));
+    Module::from_binary(engine, &module.finish())
 }
 
 impl Deref for Region {
@@ -169,23 +189,32 @@ impl Lent {
     }
 }
 
-// SAFETY: the memory is page-aligned, zeroed beyond its initial contents, never moves, and is followed by
-// inaccessible space up to `ADDRESS_SPACE + GUARD`. Wasmtime is its only writer while it is lent.
-unsafe impl LinearMemory for Lent {
+/// Wasmtime's view of a region, which starts empty and grows over what the region already holds.
+struct Borrowed {
+    region: Arc<Region>,
+    len: usize,
+}
+
+// SAFETY: the memory is page-aligned, never moves, and is followed by inaccessible space up to
+// `ADDRESS_SPACE + GUARD`. `lend` grows the view to the whole region before any code can run, so further
+// growth adds only zeroes. Wasmtime is its only writer.
+unsafe impl LinearMemory for Borrowed {
     fn byte_size(&self) -> usize {
-        self.size()
+        self.len
     }
 
     fn byte_capacity(&self) -> usize {
         ADDRESS_SPACE
     }
 
-    fn grow_to(&mut self, new_size: usize) -> wasmtime::Result<()> {
-        Ok(self.0.grow(new_size)?)
+    fn grow_to(&mut self, len: usize) -> wasmtime::Result<()> {
+        self.region.grow(len)?;
+        self.len = len;
+        Ok(())
     }
 
     fn as_ptr(&self) -> *mut u8 {
-        self.0.base
+        self.region.base
     }
 }
 
@@ -196,8 +225,7 @@ thread_local! {
 /// Gives Wasmtime the region that [`Region::lend`] is offering.
 pub(crate) struct Lender;
 
-// SAFETY: a region is handed over only if it has the size, reservation and guard that Wasmtime asks for.
-// Wasmtime expects zeroes only so as to initialise data segments, and prepared modules have no active ones.
+// SAFETY: a region is handed over only if it has the reservation and guard that Wasmtime asks for.
 unsafe impl MemoryCreator for Lender {
     fn new_memory(
         &self,
@@ -208,12 +236,8 @@ unsafe impl MemoryCreator for Lender {
         guard: usize,
     ) -> Result<Box<dyn LinearMemory>, String> {
         match OFFERED.take() {
-            Some(region)
-                if region.size() == minimum
-                    && reservation.unwrap_or(0) <= ADDRESS_SPACE
-                    && guard <= GUARD =>
-            {
-                Ok(Box::new(Lent(region)))
+            Some(region) if minimum == 0 && reservation.unwrap_or(0) <= ADDRESS_SPACE && guard <= GUARD => {
+                Ok(Box::new(Borrowed { region, len: 0 }))
             }
             _ => Err("no suitable region was offered for this memory".into()),
         }

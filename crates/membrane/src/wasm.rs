@@ -81,8 +81,8 @@ impl Wasm {
             }
         });
         let instantiate = || {
-            let (memory, lent) = memory.lend(&mut store, program.outline.summary.max_memory)?;
-            let (cards, _) = cards.lend(&mut store, CARD_BYTES as u64)?;
+            let (memory, lent) = memory.lend(&mut store, &program.memory_holder)?;
+            let (cards, _) = cards.lend(&mut store, &program.cards_holder)?;
             store.data_mut().memory = Some(memory);
             let mut linker = program.linker.clone();
             linker.define(&store, names::MODULE, names::MEMORY, memory)?;

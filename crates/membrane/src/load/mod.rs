@@ -20,7 +20,7 @@ pub(crate) use self::{
     instrument::{CARD_BYTES, OVERHANG, STACK_BUDGET, Variant},
     rewrite::names,
 };
-use crate::{Bundle, Engine, calls, membrane::Membrane};
+use crate::{Bundle, Engine, calls, membrane::Membrane, region::holder};
 
 /// Programs that stay compiled with no session using them, because hosts come round again.
 const KEPT: usize = 8;
@@ -32,6 +32,8 @@ pub struct Program {
     pub(crate) outline: Outline,
     pub(crate) plain: Module,
     pub(crate) marking: Module,
+    pub(crate) memory_holder: Module,
+    pub(crate) cards_holder: Module,
     pub(crate) linker: Linker<Membrane>,
 }
 
@@ -91,8 +93,16 @@ impl Program {
             (compile(Variant::Plain), marking.join().expect("compilation does not panic"))
         });
         let (plain, marking) = (plain?, marking?);
-        let linker = calls::linker(&plain).map_err(refused)?;
-        Ok(Self { bundle: bundle.clone(), engine, outline, plain, marking, linker })
+        Ok(Self {
+            bundle: bundle.clone(),
+            engine,
+            memory_holder: holder(&wasmtime, outline.summary.max_memory).map_err(refused)?,
+            cards_holder: holder(&wasmtime, CARD_BYTES as u64).map_err(refused)?,
+            linker: calls::linker(&plain).map_err(refused)?,
+            outline,
+            plain,
+            marking,
+        })
     }
 
     pub fn bundle(&self) -> &Bundle {
