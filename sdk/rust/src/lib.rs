@@ -1,0 +1,206 @@
+//! Write Statite apps in Rust.
+//!
+//! An app is a value that handles one event at a time. It keeps its state in its own fields, has no code
+//! to save or restore them, and cannot tell when it moves to another host.
+//!
+//! ```ignore
+//! use statite_sdk::{App, Client};
+//!
+//! struct Counter(u64);
+//!
+//! impl App for Counter {
+//!     fn start(_args: &[u8]) -> Self {
+//!         Counter(0)
+//!     }
+//!
+//!     fn input(&mut self, from: Client, _payload: &[u8]) {
+//!         self.0 += 1;
+//!         from.send(self.0.to_string()).expect("one short output is within the limits");
+//!     }
+//! }
+//!
+//! statite_sdk::app!(Counter);
+//! ```
+//!
+//! Each function here needs a capability in the app's manifest. A module that uses one without its
+//! grant is rejected when it is loaded.
+
+#[doc(hidden)]
+pub mod glue;
+mod sys;
+
+use std::{
+    fmt,
+    time::{Duration, SystemTime},
+};
+
+/// Each method is one turn. Nothing that a turn emits is seen until the turn is on two hosts' disks.
+pub trait App: Sized + 'static {
+    /// The first turn, with the arguments that the session was created with.
+    fn start(args: &[u8]) -> Self;
+
+    /// A client attached for the first time. It gets this turn's broadcasts and all later ones.
+    fn joined(&mut self, _client: Client) {}
+
+    /// Each client's inputs arrive exactly once and in order.
+    fn input(&mut self, from: Client, payload: &[u8]);
+
+    /// A timer set with [`set_timer`] is due.
+    fn timer(&mut self, _id: u64) {}
+
+    /// The service answered the [`effect`] with this number. Answers arrive in order.
+    fn answer(&mut self, _effect: u64, _status: u16, _body: &[u8]) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Client(pub u32);
+
+impl Client {
+    /// Sends an output of up to 64 KiB to this client. Needs `output`.
+    pub fn send(self, payload: impl AsRef<[u8]>) -> Result<(), Error> {
+        let payload = payload.as_ref();
+        // SAFETY: the host only reads the slice.
+        checked(unsafe { sys::send(self.0, payload.as_ptr(), payload.len()) }).map(drop)
+    }
+}
+
+/// Why the host declined a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Error {
+    TooLarge,
+    /// Too many outputs in one turn, timers, or unanswered effects.
+    TooMany,
+    /// A reserved timer id, or a path that would leave the service.
+    Invalid,
+    NotFound,
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::TooLarge => "the message is over 64 KiB",
+            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects",
+            Self::Invalid => "the timer id or the path is not allowed",
+            Self::NotFound => "there is no such asset",
+        })
+    }
+}
+
+impl std::error::Error for Error {}
+
+fn checked(result: impl Into<i64>) -> Result<u64, Error> {
+    match result.into() {
+        value @ 0.. => Ok(value as u64),
+        -1 => Err(Error::TooLarge),
+        -2 => Err(Error::TooMany),
+        -4 => Err(Error::NotFound),
+        _ => Err(Error::Invalid),
+    }
+}
+
+/// Sends an output to every client that has joined. Needs `output`.
+pub fn broadcast(payload: impl AsRef<[u8]>) -> Result<(), Error> {
+    let payload = payload.as_ref();
+    // SAFETY: the host only reads the slice.
+    checked(unsafe { sys::broadcast(payload.as_ptr(), payload.len()) }).map(drop)
+}
+
+/// The time since the session started. It never goes back. Needs `clock`.
+pub fn clock() -> Duration {
+    Duration::from_nanos(sys::clock())
+}
+
+/// The current host's time of day, which may jump when the session moves. Needs `wall_clock`.
+pub fn wall_clock() -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(sys::wall_clock())
+}
+
+/// Fills `bytes` with cryptographically secure randomness. Needs `random`.
+pub fn random(bytes: &mut [u8]) {
+    // SAFETY: the host writes only within the slice.
+    unsafe { sys::random(bytes.as_mut_ptr(), bytes.len()) }
+}
+
+/// A value that is local to the current host. Needs `probe`.
+pub fn probe() -> u64 {
+    sys::probe()
+}
+
+/// Asks for [`App::timer`] once [`clock`] reaches `at`. Setting an id again moves it. Needs `timers`.
+pub fn set_timer(id: u64, at: Duration) -> Result<(), Error> {
+    checked(sys::timer_set(id, at.as_nanos().try_into().unwrap_or(u64::MAX))).map(drop)
+}
+
+/// Needs `timers`.
+pub fn cancel_timer(id: u64) {
+    sys::timer_cancel(id)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    Error,
+    Warn,
+    Info,
+    Debug,
+}
+
+/// Writes a line to the current host's log. Needs `log`.
+pub fn log(level: Level, line: impl AsRef<str>) {
+    let line = line.as_ref();
+    // SAFETY: the host only reads the string.
+    unsafe { sys::log(level as u32, line.as_ptr(), line.len()) }
+}
+
+/// Reads a file from the bundle, by its path below the assets directory. Needs `assets`.
+pub fn asset(name: &str) -> Result<Vec<u8>, Error> {
+    // SAFETY: the host only reads the name, and writes only within the slice.
+    let read = |into: &mut [u8]| unsafe { sys::asset_read(name.as_ptr(), name.len(), 0, into.as_mut_ptr(), into.len()) };
+    let mut bytes = vec![0; checked(read(&mut []))? as usize];
+    read(&mut bytes);
+    Ok(bytes)
+}
+
+/// Posts `body` to `path` of the granted service, once this turn is safe, and returns the effect's number.
+/// The answer comes to [`App::answer`]. Needs `service`.
+pub fn effect(path: &str, body: impl AsRef<[u8]>) -> Result<u64, Error> {
+    let body = body.as_ref();
+    // SAFETY: the host only reads the path and the body.
+    checked(unsafe { sys::effect(path.as_ptr(), path.len(), body.as_ptr(), body.len()) })
+}
+
+/// Exports an [`App`]'s handlers from the module. Use it once.
+#[macro_export]
+macro_rules! app {
+    ($app:ty) => {
+        const _: () = {
+            use $crate::{App, Client, glue::Slot};
+
+            ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
+
+            #[unsafe(no_mangle)]
+            extern "C" fn statite_start(len: usize) {
+                SLOT.with(|slot| slot.start(len))
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn statite_joined(client: u32) {
+                SLOT.with(|slot| slot.turn(0, |app, _| App::joined(app, Client(client))))
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn statite_input(client: u32, len: usize) {
+                SLOT.with(|slot| slot.turn(len, |app, payload| App::input(app, Client(client), payload)))
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn statite_timer(id: u64) {
+                SLOT.with(|slot| slot.turn(0, |app, _| App::timer(app, id)))
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn statite_answer(effect: u64, status: u32, len: usize) {
+                SLOT.with(|slot| slot.turn(len, |app, body| App::answer(app, effect, status as u16, body)))
+            }
+        };
+    };
+}
