@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use statite_sky::forecast::{Demand, Resources, SessionDemand};
-use statite_sky::{ConfigError, Rule, Shell, SiteList, SkyConfig};
+use statite_sky::{ConfigError, Shell, SiteList, SkyConfig};
 
 /// Name, planes, hosts in each, altitude, inclination, arc of nodes, least elevation.
 const SHELLS: [(&str, u32, u32, f64, f64, f64, f64); 5] = [
@@ -20,10 +20,7 @@ fn main() -> Result<(), ConfigError> {
         "| Shell | Hops | Under 8 ms | p50 | p95 | Pause p95 | Stay p50 | Served | Standby / offered | Bases per hop | 2 / 3 in a plane | Most copies | Took |"
     );
     println!("|---|---|---|---|---|---|---|---|---|---|---|---|---|");
-    let rules = [Rule::LongestWindow, Rule::Nearest, Rule::Chain];
-    let cases = SHELLS.into_iter().flat_map(|shell| rules.map(|rule| (shell, rule)));
-    for ((name, planes, sats, altitude_km, inclination, arc_of_ascending_nodes, min_elevation), rule) in cases
-    {
+    for (name, planes, sats, altitude_km, inclination, arc_of_ascending_nodes, min_elevation) in SHELLS {
         let shell = Shell {
             planes,
             sats,
@@ -35,12 +32,8 @@ fn main() -> Result<(), ConfigError> {
             phasing: 1,
             bandwidth_kbits: None,
         };
-        let config = SkyConfig {
-            rule,
-            shells: vec![shell],
-            site_list: Some(SiteList::WindFarms),
-            ..SkyConfig::default()
-        };
+        let config =
+            SkyConfig { shells: vec![shell], site_list: Some(SiteList::WindFarms), ..SkyConfig::default() };
         let sky = config.build()?;
         let session = |(site, salt)| SessionDemand {
             site,
@@ -61,7 +54,7 @@ fn main() -> Result<(), ConfigError> {
         let hops = forecast.hops_ms(None);
         let figure = |value: Option<f64>| value.unwrap_or(f64::NAN);
         println!(
-            "| {name}, {rule:?} | {} | {:.1}% | {:.1} ms | {:.1} ms | {:.1} ms | {:.0} s | {:.2}% | {:.2}% / {:.2}% | {:.2} | {:.0}% / {:.1}% | {} | {:.1} s |",
+            "| {name} | {} | {:.1}% | {:.1} ms | {:.1} ms | {:.1} ms | {:.0} s | {:.2}% | {:.2}% / {:.2}% | {:.2} | {:.0}% / {:.1}% | {} | {:.1} s |",
             hops.values().len(),
             100.0 * figure(hops.share_under(8.0)),
             figure(hops.quantile(0.5)),

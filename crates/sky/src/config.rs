@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::geometry::Geometry;
 use crate::hosts::{HostClass, Roster};
 use crate::orbital::{ElementSets, Orbital, Shell};
-use crate::placement::Rule;
 use crate::sites::{self, Place, SiteList};
 use crate::sky::Sky;
 use crate::written::{Topology, Train, Written, WrittenLink, WrittenPass};
@@ -37,8 +36,6 @@ pub struct SkyConfig {
     pub link_mbit: f64,
     /// The capacity between one host and one site, each way.
     pub ground_mbit: f64,
-    /// How successors are chosen.
-    pub rule: Rule,
     /// The speeds and engines of hosts.
     pub classes: Vec<HostClass>,
 
@@ -80,7 +77,6 @@ impl Default for SkyConfig {
             places: Vec::new(),
             link_mbit: 2500.0,
             ground_mbit: 2500.0,
-            rule: Rule::Chain,
             classes: Vec::new(),
             shells: Vec::new(),
             elements: None,

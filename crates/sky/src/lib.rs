@@ -24,7 +24,6 @@ pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
 pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};
 pub use orbital::{ElementSets, Shell};
-pub use placement::Rule;
 pub use routing::{Link, Route};
 pub use sites::{Place, SiteList};
 pub use sky::{Sky, Window};

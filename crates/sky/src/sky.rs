@@ -27,7 +27,6 @@ pub struct Sky {
     pub(crate) geometry: Box<dyn Geometry>,
     pub(crate) timing: Timing,
     timetables: Timetables,
-    rule: crate::Rule,
 }
 
 impl fmt::Debug for Sky {
@@ -48,7 +47,6 @@ impl Sky {
     ) -> Self {
         Self {
             timetables: Timetables::new(sites.len()),
-            rule: config.rule,
             sites,
             roster,
             ground_bits_per_second: (config.ground_mbit * 1e6) as u64,
@@ -167,7 +165,7 @@ impl Sky {
     fn planner(&self, site: SiteId, now: SkyTime) -> Option<Planner<'_>> {
         let (geometry, now) = (&*self.geometry, self.timing.orbit_time(now));
         let timetable = self.timetables.get(geometry, &self.timing, site, now)?;
-        Some(Planner { geometry, timing: &self.timing, timetable, site, now, rule: self.rule })
+        Some(Planner { geometry, timing: &self.timing, timetable, site, now })
     }
 
     fn window_of(&self, pass: Pass) -> Window {

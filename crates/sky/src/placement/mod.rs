@@ -19,18 +19,6 @@ pub(crate) use self::timing::Timing;
 use crate::advice::{Advice, HostId, Move, SiteId, Situation};
 use crate::geometry::{Geometry, Pass, Span};
 
-/// How successors are chosen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Rule {
-    /// The host that sets last.
-    LongestWindow,
-    /// The nearest host that offers a stay of at least a minute.
-    Nearest,
-    /// The start of the cheapest chain.
-    Chain,
-}
-
 /// One site at one instant of orbit time.
 pub(crate) struct Planner<'a> {
     pub geometry: &'a dyn Geometry,
@@ -38,7 +26,6 @@ pub(crate) struct Planner<'a> {
     pub timetable: Arc<Timetable>,
     pub site: SiteId,
     pub now: f64,
-    pub rule: Rule,
 }
 
 impl Planner<'_> {

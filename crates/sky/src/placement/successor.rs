@@ -1,7 +1,7 @@
 //! Choosing one session's next host, and the instant of its fence.
 
 use super::timetable::Entry;
-use super::{Planner, Rule, View, cost};
+use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
 use crate::geometry::Pass;
 use crate::salt::scatter;
@@ -50,18 +50,7 @@ impl Planner<'_> {
         let from = view.pass?;
         let priced = self.options(situation).filter_map(|entry| {
             let chain = entry.chain_from(self.geometry, self.timing, from, &view.near)?;
-            let (to, bias) = (entry.pass, bias(situation, entry.pass.host));
-            let usable = 100.0 * cost::overlap(self.timing, from.set - to.rise);
-            let price = match self.rule {
-                Rule::LongestWindow => usable + from.set - to.set,
-                Rule::Nearest => {
-                    usable
-                        + 100.0 * cost::short_stay(self.timing, to.set - from.set)
-                        + view.near.hop_ms(to.host)
-                }
-                Rule::Chain => chain + bias,
-            };
-            Some((price, to))
+            Some((chain + bias(situation, entry.pass.host), entry.pass))
         });
         let to = cheapest(priced).filter(|to| to.host != situation.source)?;
         Some(if to.rise < from.set {
