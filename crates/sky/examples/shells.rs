@@ -1,4 +1,5 @@
 //! Placement on several shells, over the forty wind farms: `cargo run --release -p statite-sky --example shells`.
+//! With `--spread-planes` after a `--` it sets that key.
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ fn main() -> Result<(), ConfigError> {
         "| Shell | Hops | Under 8 ms | p50 | p95 | Pause p95 | Stay p50 | Served | Standby / offered | Bases per hop | 2 / 3 in a plane | Most copies | Took |"
     );
     println!("|---|---|---|---|---|---|---|---|---|---|---|---|---|");
+    let spread_planes = std::env::args().any(|argument| argument == "--spread-planes");
     for (name, planes, sats, altitude_km, inclination, arc_of_ascending_nodes, min_elevation) in SHELLS {
         let shell = Shell {
             planes,
@@ -32,8 +34,12 @@ fn main() -> Result<(), ConfigError> {
             phasing: 1,
             bandwidth_kbits: None,
         };
-        let config =
-            SkyConfig { shells: vec![shell], site_list: Some(SiteList::WindFarms), ..SkyConfig::default() };
+        let config = SkyConfig {
+            spread_planes,
+            shells: vec![shell],
+            site_list: Some(SiteList::WindFarms),
+            ..SkyConfig::default()
+        };
         let sky = config.build()?;
         let session = |(site, salt)| SessionDemand {
             site,

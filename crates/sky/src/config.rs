@@ -36,6 +36,9 @@ pub struct SkyConfig {
     pub link_mbit: f64,
     /// The capacity between one host and one site, each way.
     pub ground_mbit: f64,
+    /// Placement keeps one member of a crew outside the plane of the other two. With this it tries to
+    /// put all three in different planes, which takes more bases and some longer hops.
+    pub spread_planes: bool,
     /// The speeds and engines of hosts.
     pub classes: Vec<HostClass>,
 
@@ -77,6 +80,7 @@ impl Default for SkyConfig {
             places: Vec::new(),
             link_mbit: 2500.0,
             ground_mbit: 2500.0,
+            spread_planes: false,
             classes: Vec::new(),
             shells: Vec::new(),
             elements: None,

@@ -46,7 +46,7 @@ impl Sky {
         geometry: Box<dyn Geometry>,
     ) -> Self {
         Self {
-            timetables: Timetables::new(sites.len()),
+            timetables: Timetables::new(sites.len(), config.spread_planes),
             sites,
             roster,
             ground_bits_per_second: (config.ground_mbit * 1e6) as u64,

@@ -1,6 +1,7 @@
 //! The subcommands. An error means that the command could not run.
 
 mod keys;
+mod plan;
 mod scenario;
 mod terminal;
 mod token;
@@ -10,6 +11,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Plan(plan::Args),
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
@@ -20,6 +22,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> miette::Result<ExitCode> {
         match self {
+            Self::Plan(args) => plan::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),

@@ -63,8 +63,11 @@ impl Source {
         inherit_load(&mut root);
 
         let explain = |mistake| self.explain(mistake, overrides);
-        let scenario: Scenario = serde_path_to_error::deserialize(root)
+        let mut scenario: Scenario = serde_path_to_error::deserialize(root)
             .map_err(|error| explain(Mistake::new(error.path().to_string(), error.inner().message())))?;
+        let directory = Path::new(&self.name).parent().unwrap_or(Path::new(""));
+        let embedded = scenario.sky.embed_files(directory);
+        embedded.map_err(|error| explain(Mistake::new(format!("sky.{}", error.key), error.problem)))?;
         scenario.validate().map_err(explain)?;
         Ok(scenario)
     }

@@ -1,6 +1,7 @@
 //! What hosts hold and links carry as a rehearsal goes on, and the peaks of both.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Demand, HostPeak, LinkPeak, Resources, SessionDemand};
 use crate::advice::{HostId, SkyTime};
@@ -114,22 +115,23 @@ impl<'a> Load<'a> {
         self.fleet = self.fleet.max(fleet);
     }
 
-    pub fn note_links(&mut self, now: SkyTime, flows: impl Iterator<Item = Flow>) {
+    pub fn note_links(&mut self, now: SkyTime, step: Duration, flows: impl Iterator<Item = Flow>) {
         let mut carried: BTreeMap<(HostId, HostId), LinkPeak> = BTreeMap::new();
         for flow in flows {
             for &Link { from, to, bits_per_second, .. } in self.route(flow.from, flow.to, now) {
                 let capacity_mbit = bits_per_second as f64 / 1e6;
-                let idle = LinkPeak { from, to, capacity_mbit, at: now, ..LinkPeak::default() };
+                let idle = LinkPeak { from, to, capacity_mbit, ..LinkPeak::default() };
                 let link = carried.entry((from, to)).or_insert(idle);
                 link.live_mbit += flow.live_mbit;
                 link.total_mbit += flow.live_mbit + flow.base_mbit;
             }
         }
         for (&ends, link) in &carried {
-            let peak = self.links.entry(ends).or_insert_with(|| link.clone());
+            let peak = self.links.entry(ends).or_insert_with(|| LinkPeak { total_mbit: 0.0, ..link.clone() });
             peak.live_mbit = peak.live_mbit.max(link.live_mbit);
-            if link.total_mbit > peak.total_mbit {
-                (peak.total_mbit, peak.at) = (link.total_mbit, now);
+            peak.total_mbit = peak.total_mbit.max(link.total_mbit.min(link.capacity_mbit));
+            if link.total_mbit > link.capacity_mbit {
+                peak.full_s += step.as_secs_f64();
             }
         }
         self.carried = carried;
@@ -140,7 +142,8 @@ impl<'a> Load<'a> {
         let mut hosts: Vec<_> = self.hosts.into_values().collect();
         hosts.sort_by_key(|host| std::cmp::Reverse(host.copies));
         let mut links: Vec<_> = self.links.into_values().collect();
-        links.sort_by(|a, b| (b.total_mbit / b.capacity_mbit).total_cmp(&(a.total_mbit / a.capacity_mbit)));
+        let strain = |link: &LinkPeak| link.full_s + link.total_mbit / link.capacity_mbit;
+        links.sort_by(|a, b| strain(b).total_cmp(&strain(a)));
         (hosts, links, self.fleet)
     }
 }

@@ -162,8 +162,8 @@ pub struct HostPeak {
     pub at: SkyTime,
 }
 
-/// The most that is asked of one direction of one link, with each base paced evenly to its deadline.
-/// It can exceed the capacity, and bases then share what logs leave.
+/// The most that one direction of one link carries. Each base is paced evenly to its deadline, and
+/// when that asks too much of a link, bases share what logs leave.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LinkPeak {
     pub from: HostId,
@@ -173,7 +173,8 @@ pub struct LinkPeak {
     pub live_mbit: f64,
     /// Logs and bases.
     pub total_mbit: f64,
-    pub at: SkyTime,
+    /// For how many real seconds more is asked of it than it can carry.
+    pub full_s: f64,
 }
 
 impl Sky {

@@ -57,7 +57,7 @@ impl Canvas {
     }
 
     fn bars(&mut self, frame: Frame, bars: &[Bar]) {
-        let (left, room, pitch) = (frame.x + 100.0, frame.width - 150.0, frame.height / BARS as f64);
+        let (left, room, pitch) = (frame.x + 100.0, frame.width - 165.0, frame.height / BARS as f64);
         let longest = bars.iter().map(|bar| bar.whole).fold(f64::MIN_POSITIVE, f64::max);
         for (row, bar) in bars.iter().enumerate() {
             let y = frame.y + pitch * row as f64;
@@ -115,7 +115,7 @@ impl Forecast {
         let shown = self.duration.min(sky.timing.real(TIMELINE_S)).max(Duration::from_millis(1));
         let x = |t: SkyTime| frame.x + frame.width * t.min(shown).div_duration_f64(shown);
         let windows = sky.windows(site.site, Duration::ZERO, shown);
-        let pitch = (frame.height / windows.len().max(1) as f64).min(28.0);
+        let pitch = (frame.height / windows.len().max(1) as f64).min(48.0);
         // Windows come in order of setting, so a host's first that has not set is the one meant.
         let row = |host, t| windows.iter().position(|window: &Window| window.host == host && window.set >= t);
         let top = |row: usize| frame.y + pitch * row as f64;
@@ -137,7 +137,8 @@ impl Forecast {
         let stays = || self.stays.iter().filter(|stay| stay.site == site.site && stay.from < shown);
         canvas.0 += &format!("<g fill-opacity='{:.2}'>\n", (3.0 / site.sessions as f64).clamp(0.2, 1.0));
         for (stay, row) in stays().filter_map(|stay| Some((stay, row(stay.host, stay.from)?))) {
-            canvas.rect(x(stay.from), top(row), x(stay.until) - x(stay.from), pitch * 0.8, BLUE);
+            let until = stay.until.min(windows[row].set);
+            canvas.rect(x(stay.from), top(row), x(until) - x(stay.from), pitch * 0.8, BLUE);
         }
         canvas.0 += "</g>\n";
         for (stay, hop) in
@@ -196,13 +197,17 @@ impl Forecast {
     }
 
     fn draw_links(&self, canvas: &mut Canvas, frame: Frame) {
-        canvas.heading(frame, "Busiest links", "Greatest share of capacity asked for; dark: logs alone");
+        canvas.heading(frame, "Busiest links", "Greatest share of capacity used; dark: logs alone");
         let bars = self.links.iter().take(BARS).map(|link| Bar {
             name: format!("{} → {}", link.from, link.to),
             whole: link.total_mbit / link.capacity_mbit,
             part: link.live_mbit / link.capacity_mbit,
             colour: BLUE,
-            figure: format!("{:.0}%", 100.0 * link.total_mbit / link.capacity_mbit),
+            figure: if link.full_s > 0.0 {
+                format!("full {:.0} s", link.full_s)
+            } else {
+                format!("{:.0}%", 100.0 * link.total_mbit / link.capacity_mbit)
+            },
         });
         canvas.bars(frame, &bars.collect::<Vec<_>>());
     }

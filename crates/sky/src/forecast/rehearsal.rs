@@ -32,7 +32,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         stage
             .load
             .note_hosts(stage.now, sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)));
-        stage.load.note_links(stage.now, sessions.iter().flat_map(Session::flows));
+        stage.load.note_links(stage.now, step, sessions.iter().flat_map(Session::flows));
         stage.now += step;
     }
 

@@ -61,9 +61,9 @@ impl Forecast {
             )
         });
         let links = self.links.iter().map(|link| {
-            let (from, to, at) = (link.from.0, link.to.0, link.at.as_secs_f64());
+            let (from, to, full_s) = (link.from.0, link.to.0, link.full_s);
             format!(
-                "{from},{to},{:.0},{:.1},{:.1},{at:.1}",
+                "{from},{to},{:.0},{:.1},{:.1},{full_s:.1}",
                 link.capacity_mbit, link.live_mbit, link.total_mbit
             )
         });
@@ -81,7 +81,7 @@ impl Forecast {
             ),
             ("gaps.csv", csv("site,from_s,until_s", gaps)),
             ("hosts.csv", csv("host,plane,copies,sources,cores,memory_mib,disk_mib,at_s", hosts)),
-            ("links.csv", csv("from,to,capacity_mbit,live_mbit,total_mbit,at_s", links)),
+            ("links.csv", csv("from,to,capacity_mbit,live_mbit,total_mbit,full_s", links)),
         ]
     }
 
@@ -124,11 +124,11 @@ impl Forecast {
         writeln!(out, "  All at once    {}", self.fleet_peak)?;
         writeln!(out, "\nBusiest links")?;
         for link in self.links.iter().take(BUSIEST) {
-            let (ends, at) = (format!("{} > {}", link.from, link.to), link.at.as_secs_f64());
+            let (ends, full_s) = (format!("{} > {}", link.from, link.to), link.full_s);
             let (total, capacity, live) = (link.total_mbit, link.capacity_mbit, link.live_mbit);
             writeln!(
                 out,
-                "  {ends:<14} {total:>5.0} of {capacity:.0} Mbit/s at {at:>5.0} s; logs alone up to {live:.0}"
+                "  {ends:<14} {total:>5.0} of {capacity:.0} Mbit/s, logs alone {live:>4.0}; full for {full_s:.0} s"
             )?;
         }
         Ok(())

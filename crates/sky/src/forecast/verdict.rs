@@ -1,4 +1,4 @@
-//! Whether a sky leaves room for each promise. A promise that fails here fails in any run; one that
+//! Whether a sky leaves room for each promise. Expect one that fails here to fail in a run; one that
 //! holds here still has to be shown in a run.
 
 use std::fmt;
@@ -84,7 +84,7 @@ impl Forecast {
                 100.0 * served,
                 100.0 * covered
             ),
-            remedy: "The hosts in range are full, too slow or not linked to the crew: raise their limits or link them.",
+            remedy: "The hosts in range are full, too slow, or not seeded in time: raise their limits or link_mbit.",
         }
     }
 
@@ -107,13 +107,13 @@ impl Forecast {
         let count = stays.values().len();
         let mean = (count > 0).then(|| stays.values().iter().sum::<f64>() / count as f64 * self.speedup);
         let forced = if mean.is_some_and(|mean| mean < STAY_S) { ", forced by the windows" } else { "" };
-        let shortest = stays.quantile(0.0);
+        let short = stays.quantile(0.05);
         Verdict {
             promise: "moves",
             // Short windows excuse frequent moves, but a pause is measured against the 2.5 s before it.
-            can_be_met: shortest.is_none_or(|shortest| shortest >= 3.0),
-            finding: mean.zip(shortest).map_or("no stay ends within the forecast".to_owned(), |(mean, shortest)| {
-                format!("one per {mean:.0} s of orbit time{forced}; the shortest stay lasts {shortest:.1} real seconds")
+            can_be_met: short.is_none_or(|short| short >= 3.0),
+            finding: mean.zip(short).map_or("no stay ends within the forecast".to_owned(), |(mean, short)| {
+                format!("one per {mean:.0} s of orbit time{forced}; 95% of stays last {short:.1} real seconds or more")
             }),
             remedy: "Handovers less than 3 s apart run into each other: lower speedup.",
         }
@@ -130,14 +130,12 @@ impl Forecast {
     }
 
     fn seeding(&self) -> Verdict {
-        let share = self.links.first().map_or(0.0, |link| link.total_mbit / link.capacity_mbit);
         Verdict {
             promise: "seeding",
             can_be_met: self.late_successors == 0,
             finding: format!(
-                "{} successors lack their base 4 s before the source sets; evenly paced, bases and logs ask for up to {:.0}% of one link",
-                self.late_successors,
-                100.0 * share
+                "{} successors lack their base 4 s before their source sets",
+                self.late_successors
             ),
             remedy: "Bases cannot arrive in time: raise link_mbit or reach_before_s, or lower speedup or the state's size.",
         }

@@ -9,10 +9,8 @@ pub const BASE: f64 = 4.0;
 pub const SALT: f64 = 4.0;
 /// The discount for the successor advised last time. It exceeds [`SALT`], so advice holds still.
 pub const LOYALTY: f64 = 8.0;
-/// Two members in one plane: losing it stops the session until they are back.
-pub const SHARED_PLANE: f64 = 1.5;
-/// All three in one plane: losing it can lose the session.
-pub const SINGLE_PLANE: f64 = 12.0;
+/// All three members in one plane: losing it can lose the session.
+pub const SINGLE_PLANE: f64 = 28.0;
 /// No standby in range at present.
 pub const NO_STANDBY: f64 = 60.0;
 /// No standby in range at some time before another could be seeded.
@@ -25,6 +23,12 @@ pub const OUTAGE: f64 = 300.0;
 /// A pause is a little longer than its hop, so from here on it would break the 10 ms promise.
 pub const FAR_MS: f64 = 7.5;
 
+/// Two members in one plane: losing it stops the session until they are back. Neighbours in a plane
+/// make the shortest hops, so keeping them apart is worth extra bases only to those who ask.
+pub fn shared_plane(spread_planes: bool) -> f64 {
+    if spread_planes { 9.0 } else { 1.5 }
+}
+
 /// The promise is about each pause and not their sum, so two short hops must beat one twice as long.
 pub fn hop(delay_ms: f64) -> f64 {
     let near = delay_ms.min(FAR_MS).powi(2) / 3.0;
@@ -32,9 +36,8 @@ pub fn hop(delay_ms: f64) -> f64 {
 }
 
 /// Handing over from one pass to another that sets later.
-pub fn handover(timing: &Timing, from: Pass, to: Pass, hop_ms: f64, same_plane: bool) -> f64 {
-    let plane = if same_plane { SHARED_PLANE } else { 0.0 };
-    BASE + hop(hop_ms) + plane + short_stay(timing, to.set - from.set) + overlap(timing, from.set - to.rise)
+pub fn handover(timing: &Timing, from: Pass, to: Pass, hop_ms: f64) -> f64 {
+    BASE + hop(hop_ms) + short_stay(timing, to.set - from.set) + overlap(timing, from.set - to.rise)
 }
 
 pub fn short_stay(timing: &Timing, stay: f64) -> f64 {

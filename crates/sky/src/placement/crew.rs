@@ -113,8 +113,7 @@ impl Planner<'_> {
         } else {
             // A member that is of use for longer puts off the next base.
             let useful = window.map_or(0.0, |window| window.end - self.now).min(4.0 * self.timing.seed);
-            2.0 * cost::BASE - cost::BASE * useful / (4.0 * self.timing.seed)
-                + taste(situation.salt, host) / 2.0
+            2.0 * cost::BASE - cost::BASE * useful / (4.0 * self.timing.seed) + taste(situation.salt, host)
         };
         let leaving = cost::LEAVING * (1.0 - (reach_end - self.now) / self.timing.replace).max(0.0).ceil();
         // The log crosses every link to a member, and the far one sets the latency once another is lost.
@@ -140,7 +139,7 @@ impl Planner<'_> {
         let planes = match [a.plane == own, b.plane == own, a.plane == b.plane] {
             [true, true, _] => cost::SINGLE_PLANE,
             [false, false, false] => 0.0,
-            _ => cost::SHARED_PLANE,
+            _ => self.timetable.shared_plane,
         };
 
         // From the fence on, the old source is the standby and its successor plans for itself.

@@ -28,7 +28,7 @@ impl Planner<'_> {
         {
             return Some(handover);
         }
-        self.along_chain(situation, view)
+        self.along_chain(situation)
     }
 
     /// The hosts in range that a new session could start on, best first.
@@ -46,10 +46,11 @@ impl Planner<'_> {
     }
 
     /// The ordinary case: leave near the end of the window, for the start of the best chain.
-    fn along_chain(&self, situation: &Situation, view: &View) -> Option<Handover> {
-        let from = view.pass?;
+    fn along_chain(&self, situation: &Situation) -> Option<Handover> {
+        let own = self.timetable.entry_of(situation.source, self.now)?;
+        let from = own.pass;
         let priced = self.options(situation).filter_map(|entry| {
-            let chain = entry.chain_from(self.geometry, self.timing, from, &view.near)?;
+            let chain = self.timetable.chain(self.geometry, self.timing, own, entry)?;
             Some((chain + bias(situation, entry.pass.host), entry.pass))
         });
         let to = cheapest(priced).filter(|to| to.host != situation.source)?;

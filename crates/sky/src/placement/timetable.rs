@@ -23,6 +23,8 @@ const BEYOND_MS: f64 = 50.0;
 
 pub(crate) struct Timetable {
     epoch: i64,
+    /// The price of two members in one plane.
+    pub(super) shared_plane: f64,
     /// In order of setting.
     pub(super) entries: Vec<Entry>,
 }
@@ -57,7 +59,7 @@ impl Neighbourhood {
 }
 
 impl Timetable {
-    fn new(geometry: &dyn Geometry, timing: &Timing, site: SiteId, epoch: i64) -> Self {
+    fn new(geometry: &dyn Geometry, timing: &Timing, shared_plane: f64, site: SiteId, epoch: i64) -> Self {
         let start = epoch as f64 * EPOCH;
         let horizon = start + EPOCH + LOOKAHEAD;
         let mut passes = geometry.passes(site, Span::new(start, horizon));
@@ -72,53 +74,58 @@ impl Timetable {
             let near = Neighbourhood::of(geometry, pass.host, pass.set - timing.retry);
             Entry { pass, near, onward: 0.0 }
         };
-        let mut entries: Vec<Entry> = passes.into_iter().map(entry).collect();
-        for i in (0..entries.len()).rev() {
-            let Entry { pass, near, .. } = &entries[i];
-            entries[i].onward = if pass.set >= horizon {
-                -cost::PER_SECOND * (pass.set - horizon).min(EPOCH)
+        let mut timetable = Self { epoch, shared_plane, entries: passes.into_iter().map(entry).collect() };
+        for i in (0..timetable.entries.len()).rev() {
+            let (from, later) = (&timetable.entries[i], &timetable.entries[i + 1..]);
+            let short_of_horizon = horizon - from.pass.set;
+            timetable.entries[i].onward = if short_of_horizon <= 0.0 {
+                cost::PER_SECOND * short_of_horizon.max(-EPOCH)
             } else {
-                let stranded = cost::overlap(timing, pass.set - horizon) + cost::OUTAGE;
-                let later = entries[i + 1..].iter();
+                let stranded = 2.0 * cost::OUTAGE + short_of_horizon;
                 later
-                    .filter_map(|next| next.chain_from(geometry, timing, *pass, near))
+                    .iter()
+                    .filter_map(|to| timetable.chain(geometry, timing, from, to))
                     .fold(stranded, f64::min)
             };
         }
-        Self { epoch, entries }
+        timetable
     }
 
     /// The pass of `host` that is under way at `t`, or else its next one.
     pub(super) fn entry_of(&self, host: HostId, t: f64) -> Option<&Entry> {
         self.entries.iter().find(|entry| entry.pass.host == host && entry.pass.set > t)
     }
-}
 
-impl Entry {
-    /// The price of the best chain that goes from `from` straight to this pass, if one can.
-    pub fn chain_from(
+    /// The price of the best chain that goes straight from one pass to another, if one can.
+    pub(super) fn chain(
         &self,
         geometry: &dyn Geometry,
         timing: &Timing,
-        from: Pass,
-        near: &Neighbourhood,
+        from: &Entry,
+        to: &Entry,
     ) -> Option<f64> {
-        let to = self.pass;
-        if to.set <= from.set || !geometry.connected(from.host, to.host) {
+        let (source, successor) = (from.pass.host, to.pass.host);
+        if to.pass.set <= from.pass.set || !geometry.connected(source, successor) {
             return None;
         }
-        let hop_ms = if to.host == from.host { 0.0 } else { near.hop_ms(to.host) };
-        let same_plane = geometry.plane(from.host) == geometry.plane(to.host);
-        Some(cost::handover(timing, from, to, hop_ms, same_plane) + self.onward)
+        let hop_ms = if source == successor { 0.0 } else { from.near.hop_ms(successor) };
+        let plane = if geometry.plane(source) == geometry.plane(successor) { self.shared_plane } else { 0.0 };
+        Some(cost::handover(timing, from.pass, to.pass, hop_ms) + plane + to.onward)
     }
 }
 
 /// The two timetables last used for each site, so that callers on both sides of an edge are served.
-pub(crate) struct Timetables(Vec<Mutex<Vec<Arc<Timetable>>>>);
+pub(crate) struct Timetables {
+    sites: Vec<Mutex<Vec<Arc<Timetable>>>>,
+    shared_plane: f64,
+}
 
 impl Timetables {
-    pub fn new(sites: usize) -> Self {
-        Self((0..sites).map(|_| Mutex::default()).collect())
+    pub fn new(sites: usize, spread_planes: bool) -> Self {
+        Self {
+            sites: (0..sites).map(|_| Mutex::default()).collect(),
+            shared_plane: cost::shared_plane(spread_planes),
+        }
     }
 
     /// Returns nothing only for a site that does not exist.
@@ -130,11 +137,11 @@ impl Timetables {
         t: f64,
     ) -> Option<Arc<Timetable>> {
         let epoch = (t / EPOCH).floor() as i64;
-        let mut kept = self.0.get(site.0 as usize)?.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut kept = self.sites.get(site.0 as usize)?.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(timetable) = kept.iter().find(|timetable| timetable.epoch == epoch) {
             return Some(timetable.clone());
         }
-        let timetable = Arc::new(Timetable::new(geometry, timing, site, epoch));
+        let timetable = Arc::new(Timetable::new(geometry, timing, self.shared_plane, site, epoch));
         kept.insert(0, timetable.clone());
         kept.truncate(2);
         Some(timetable)

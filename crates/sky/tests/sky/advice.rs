@@ -1,0 +1,164 @@
+//! What placement advises, case by case.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use statite_sky::{HostId, SiteId, Situation, Sky};
+
+use crate::{secs, sky};
+
+/// Passes as (host, rise, set).
+fn written(keys: &str, passes: &[(u32, i32, i32)]) -> Sky {
+    let pass =
+        |(host, rise, set): &(u32, i32, i32)| format!("{{ host = {host}, rise_s = {rise}, set_s = {set} }}");
+    sky(&format!(
+        "sites = ['a']\n{keys}\npasses = [{}]",
+        passes.iter().map(pass).collect::<Vec<_>>().join(",")
+    ))
+}
+
+fn hosts<const N: usize>(numbers: [u32; N]) -> Vec<HostId> {
+    numbers.map(HostId).into()
+}
+
+fn on(source: u32, members: [u32; 2]) -> Situation {
+    Situation {
+        site: SiteId(0),
+        salt: 7,
+        source: HostId(source),
+        tenure: secs(100.0),
+        members: hosts(members),
+        successor: None,
+        avoid: Vec::new(),
+        pinned: None,
+    }
+}
+
+/// Host 1 is the source until 200 s. Host 0 came before it, 2 comes after it, and 3 is there throughout but far.
+fn ordinary() -> Sky {
+    let links = "links = [{ between = [1, 3], delay_ms = 30 }, { between = [2, 3], delay_ms = 30 }]";
+    written(links, &[(0, -100, 100), (1, -10, 200), (2, 140, 400), (3, -10, 400)])
+}
+
+#[test]
+fn a_near_successor_is_passed_over_if_it_is_a_dead_end() {
+    let links = "links = [{ between = [0, 1], delay_ms = 2 }, { between = [1, 3], delay_ms = 60 },
+                          { between = [1, 2], delay_ms = 60 }, { between = [0, 2], delay_ms = 5 }]";
+    let sky = written(links, &[(0, 0, 100), (1, 50, 220), (2, 50, 220), (3, 170, 5000)]);
+    for salt in 0..50 {
+        let advice = sky.advise(&Situation { salt, ..on(0, [1, 2]) }, secs(10.0));
+        assert_eq!(advice.next.unwrap().to, HostId(2));
+    }
+}
+
+#[test]
+fn the_successor_joins_a_minute_early_and_the_standby_stays() {
+    let sky = ordinary();
+    let early = sky.advise(&on(1, [0, 3]), secs(50.0));
+    assert_eq!((early.crew, early.standby), (hosts([3, 0]), Some(HostId(3))));
+
+    let fence = secs(50.0) + early.next.unwrap().after;
+    let due = sky.advise(&on(1, [0, 3]), fence - secs(59.0));
+    assert_eq!(due.crew, hosts([2, 3]));
+    assert!((secs(30.0)..secs(59.0)).contains(&due.seed_within[0].1), "{due:?}");
+}
+
+#[test]
+fn fences_are_spread_over_the_overlap_and_hold_still() {
+    let sky = ordinary();
+    let fence = |salt, now: f64| {
+        let situation = Situation { salt, tenure: secs(now), ..on(1, [0, 3]) };
+        let next = sky.advise(&situation, secs(now)).next.unwrap();
+        assert!(next.after < next.latest && now + next.latest.as_secs_f64() < 200.0);
+        now + next.after.as_secs_f64()
+    };
+    let mut seconds = BTreeSet::new();
+    for salt in 0..200 {
+        assert!((143.0..=192.0).contains(&fence(salt, 20.0)));
+        assert!((fence(salt, 20.0) - fence(salt, 130.0)).abs() < 1e-6);
+        seconds.insert(fence(salt, 20.0) as u32);
+    }
+    assert!(seconds.len() > 30);
+}
+
+#[test]
+fn the_deadline_for_a_base_does_not_recede() {
+    let sky = written("", &[(0, -100, 100), (1, -10, 900), (2, -10, 900), (3, -200, -100)]);
+    let learning = Situation { members: hosts([0, 3, 2]), ..on(1, [0, 3]) };
+    let due = |now| sky.advise(&learning, secs(now)).seed_within.into_iter().find(|seat| seat.0 == HostId(2));
+    assert_eq!(due(95.0), Some((HostId(2), Duration::ZERO)));
+}
+
+#[test]
+fn a_member_is_replaced_well_before_it_is_out_of_reach() {
+    let sky = written("reach_after_s = 50", &[(0, -100, 0), (1, -10, 900), (2, -10, 900), (3, -10, 900)]);
+    assert!(sky.advise(&on(1, [0, 2]), secs(10.0)).crew.contains(&HostId(0)));
+    assert_eq!(
+        BTreeSet::from_iter(sky.advise(&on(1, [0, 2]), secs(25.0)).crew),
+        hosts([2, 3]).into_iter().collect()
+    );
+}
+
+#[test]
+fn a_source_out_of_range_hands_on_at_once_to_a_member_however_far() {
+    let next = ordinary().advise(&on(1, [0, 3]), secs(210.0)).next.unwrap();
+    assert_eq!((next.to, next.after, next.latest), (HostId(3), Duration::ZERO, Duration::ZERO));
+}
+
+#[test]
+fn a_draining_source_has_time_to_seed_a_near_host() {
+    let advice = ordinary().advise(&Situation { avoid: hosts([1]), ..on(1, [0, 3]) }, secs(150.0));
+    let next = advice.next.unwrap();
+    assert_eq!((next.to, next.after), (HostId(2), Duration::ZERO));
+    assert_eq!(advice.seed_within[0], (HostId(2), Duration::ZERO));
+}
+
+#[test]
+fn a_pin_moves_the_session_as_soon_as_its_host_is_in_range() {
+    let pinned = |host| {
+        ordinary()
+            .advise(&Situation { pinned: Some(HostId(host)), ..on(1, [0, 3]) }, secs(50.0))
+            .next
+            .unwrap()
+    };
+    assert_eq!((pinned(3).to, pinned(3).after), (HostId(3), Duration::ZERO));
+    assert_eq!((pinned(2).to, pinned(2).after), (HostId(2), secs(93.0)));
+}
+
+#[test]
+fn a_gap_is_bridged_to_the_next_host_to_rise_however_long_it_lasts() {
+    for rise in [130, 5000] {
+        let sky = written(
+            "reach_before_s = 1e4",
+            &[(0, -200, -100), (1, 0, 100), (2, rise, rise + 200), (3, rise + 150, rise + 400)],
+        );
+        let next = sky.advise(&on(1, [0, 2]), secs(50.0)).next.unwrap();
+        assert_eq!((next.to, next.after), (HostId(2), secs(50.0)));
+        // Having arrived, the session waits there.
+        let waiting = sky.advise(&on(2, [0, 1]), secs(110.0));
+        assert!(waiting.next.is_none_or(|next| next.after > secs(f64::from(rise) - 110.0)), "{waiting:?}");
+    }
+}
+
+#[test]
+fn avoided_hosts_are_never_advised() {
+    let sky = sky("sites = ['a']\nreach_before_s = 1e4\ntrain = { hosts = 12 }");
+    let avoiding = |avoid| sky.advise(&Situation { avoid, ..on(0, [1, 2]) }, secs(1.0));
+    let few = avoiding((1..10).map(HostId).collect());
+    assert_eq!(BTreeSet::from_iter(few.crew), hosts([10, 11]).into_iter().collect());
+    assert_eq!(few.next.unwrap().to, HostId(10));
+    let none = avoiding(sky.hosts().collect());
+    assert_eq!((none.next, none.crew), (None, Vec::new()));
+}
+
+#[test]
+fn new_sessions_spread_over_the_hosts_in_range() {
+    let sky = written("", &[(0, -10, 200), (1, -10, 200), (2, -10, 200), (3, -200, 3), (4, 100, 5000)]);
+    let mut led = [0; 5];
+    for salt in 0..300 {
+        let crew = sky.first_crew(SiteId(0), salt, &[], Duration::ZERO).unwrap();
+        assert_eq!(BTreeSet::from(crew).len(), 3);
+        led[crew[0].0 as usize] += 1;
+    }
+    assert!(led[..3].iter().all(|&count| count > 70) && led[3..] == [0, 0], "{led:?}");
+}

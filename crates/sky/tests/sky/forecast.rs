@@ -1,0 +1,90 @@
+//! Placement followed for a long time, and what the forecast makes of it.
+
+use statite_sky::forecast::{Demand, Forecast, Resources, SessionDemand};
+use statite_sky::{SiteId, Sky};
+
+use crate::{REFERENCE_SHELL, secs, sky};
+
+fn demand(sky: &Sky, per_site: usize, seconds: f64) -> Demand {
+    let copy = Resources { cores: 0.05, memory_mib: 256.0, disk_mib: 512.0 };
+    let sites = sky.sites().flat_map(|site| std::iter::repeat_n(site, per_site));
+    let sessions =
+        sites.zip(0..).map(|(site, salt)| SessionDemand { site, salt, copy, base_mib: 256.0, log_mbit: 8.0 });
+    Demand { sessions: sessions.collect(), duration: secs(seconds), host_limit: Resources::UNLIMITED }
+}
+
+fn broken(forecast: &Forecast) -> Vec<&'static str> {
+    forecast.verdicts().iter().filter(|verdict| !verdict.can_be_met).map(|verdict| verdict.promise).collect()
+}
+
+#[test]
+fn the_reference_sky_gives_near_hops_and_a_standby() {
+    let sky = sky(&format!("site_list = 'wind-farms'\n{REFERENCE_SHELL}"));
+    let forecast = sky.forecast(&demand(&sky, 2, 1200.0));
+    assert!(forecast.hops_ms(None).share_under(8.0).unwrap() >= 0.97);
+    assert!(forecast.share(|site| site.standby_s) >= 0.99);
+    assert!(forecast.share(|site| site.plane_s[2]) < 0.01);
+    assert!(forecast.stays_s().quantile(0.05).unwrap() >= 60.0);
+    assert_eq!(broken(&forecast), [""; 0]);
+}
+
+#[test]
+fn no_host_of_a_train_is_seeded_twice_in_one_pass_at_any_speed() {
+    for speedup in [1.0, 4.0, 8.0] {
+        let sky = sky(&format!("sites = ['a']\nspeedup = {speedup}\ntrain = {{ hosts = 12 }}"));
+        let forecast = sky.forecast(&demand(&sky, 4, 4000.0 / speedup));
+        let passes = sky.windows(SiteId(0), secs(0.0), forecast.duration).len();
+        assert!(forecast.bases <= 4 * passes, "{} bases for {passes} passes at {speedup}", forecast.bases);
+        assert_eq!(broken(&forecast), [""; 0], "at {speedup}: {forecast}");
+    }
+}
+
+#[test]
+fn a_chain_that_visits_every_host_costs_one_base_per_handover() {
+    let sky = sky("sites = ['a']\ntopology = 'ring'\ntrain = { window_s = [160, 242] }");
+    let forecast = sky.forecast(&demand(&sky, 4, 4000.0));
+    assert!(forecast.bases <= forecast.hops_ms(None).values().len() + 4, "{forecast}");
+    assert_eq!(broken(&forecast), [""; 0]);
+}
+
+#[test]
+fn hosts_are_never_filled_past_their_limit() {
+    let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
+    let host_limit = Resources { memory_mib: 12.0 * 256.0, ..Resources::UNLIMITED };
+    let free = demand(&sky, 24, 900.0);
+    assert!(!sky.forecast(&free).host_needs().fits(host_limit));
+    let forecast = sky.forecast(&Demand { host_limit, ..free });
+    assert!(forecast.host_needs().fits(host_limit) && forecast.declined > 0);
+    assert!(forecast.share(|site| site.served_s) > 0.99, "{forecast}");
+}
+
+#[test]
+fn each_verdict_fails_under_a_sky_that_breaks_its_promise() {
+    let gap = "period_s = 400\npasses = [{ host = 0, rise_s = 0, set_s = 100 },
+        { host = 1, rise_s = 120, set_s = 300 }, { host = 2, rise_s = 250, set_s = 430 }]";
+    let cases = [
+        ("pause", "train = {}\nhop_ms = 11"),
+        ("coverage", gap),
+        ("overhead", "train = {}\nclasses = [{ hosts = [3, 4, 5], speed = 0.01 }]"),
+        ("standby", "train = { in_range = 1 }"),
+        ("moves", "train = {}\nspeedup = 60"),
+        ("links", "train = {}\nlink_mbit = 9"),
+        ("seeding", "train = {}\nlink_mbit = 60"),
+    ];
+    for (promise, text) in cases {
+        let sky = sky(&format!("sites = ['a']\n{text}"));
+        let forecast = sky.forecast(&demand(&sky, 4, 900.0 / sky.speedup()));
+        assert!(broken(&forecast).contains(&promise), "{text}: {forecast}");
+    }
+}
+
+#[test]
+fn gaps_are_listed_and_names_are_escaped() {
+    let sky = sky(
+        "sites = ['a, <b>']\npasses = [{ host = 0, rise_s = 0, set_s = 100 }, { host = 2, rise_s = 120, set_s = 300 }]",
+    );
+    let forecast = sky.forecast(&demand(&sky, 1, 310.0));
+    let (_, gaps) = forecast.csv_files(&sky).into_iter().find(|(name, _)| *name == "gaps.csv").unwrap();
+    assert_eq!(gaps, "site,from_s,until_s\n\"a, <b>\",100.000,120.000\n\"a, <b>\",300.000,310.000\n");
+    assert!(forecast.picture(&sky, "").contains("a, &lt;b>"));
+}
