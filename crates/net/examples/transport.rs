@@ -41,13 +41,14 @@ fn main() {
 fn recoveries() {
     for fault in [Fault::Partition, Fault::QuietPartition, Fault::Restart, Fault::Rise] {
         let mut times: Vec<_> = thread::scope(|scope| {
-            let outages = (0..16).map(|n| Duration::from_millis(500 + 150 * n));
+            // The step is out of phase with the intervals of probing and dialling.
+            let outages = (0..16).map(|n| Duration::from_millis(500 + 143 * n));
             let runs: Vec<_> = outages.map(|outage| scope.spawn(move || recovery(fault, outage))).collect();
             runs.into_iter().map(|run| run.join().unwrap()).collect()
         });
         times.sort();
         println!(
-            "{fault:?} of 0.5 to 2.75 s: talking again after {:.0?}, at worst {:.0?}",
+            "{fault:?} of 0.5 to 2.6 s: talking again after {:.0?}, at worst {:.0?}",
             times[8], times[15]
         );
     }
