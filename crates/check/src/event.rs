@@ -59,6 +59,9 @@ pub enum Event {
     },
     /// A fault hit this session's hosts, links or client.
     Fault(Fault),
+    /// Every input of the load has been served. What is offered after this inspects the final state,
+    /// which takes long, so it is checked for safety but not timed.
+    LoadEnded,
     /// The load has stopped and has had time to drain. A record without this was cut.
     End {
         /// How many inputs the schedule made due, over all the session's clients.

@@ -23,7 +23,7 @@ mod violation;
 
 pub use event::{Event, Fault, Severity};
 pub use findings::{Findings, SessionFindings};
-pub use limits::Limits;
+pub use limits::{AFTERMATH, Limits};
 pub use safety::{Oracle, Safety};
 pub use service::{Growth, Handover, Latencies, Seeding, Usage};
 pub use session::{SessionCheck, Subject};

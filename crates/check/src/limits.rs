@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// After a fault has ended, this much more time is still put down to it.
-pub(crate) const AFTERMATH: Duration = Duration::from_secs(5);
+pub const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// The defaults are the promises. A scenario may tighten them to state a target.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

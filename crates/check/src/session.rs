@@ -46,6 +46,8 @@ pub struct SessionCheck<O> {
     offered: u64,
     served: u64,
     inputs_due: u64,
+    /// Once the load has ended, how many inputs have been offered since.
+    untimed: Option<u64>,
     first_due: Option<SkyTime>,
     latest: SkyTime,
     next_sweep: SkyTime,
@@ -71,6 +73,7 @@ impl<O: Oracle> SessionCheck<O> {
             offered: 0,
             served: 0,
             inputs_due: 0,
+            untimed: None,
             first_due: None,
             latest: SkyTime::ZERO,
             next_sweep: SkyTime::ZERO,
@@ -86,6 +89,13 @@ impl<O: Oracle> SessionCheck<O> {
     pub fn observe(&mut self, at: SkyTime, event: &Event) {
         self.safety.observe(at, event);
         match *event {
+            Event::End { inputs_due } => {
+                self.inputs_due = inputs_due.saturating_sub(self.untimed.unwrap_or(0))
+            }
+            _ if let Some(untimed) = &mut self.untimed => {
+                return *untimed += u64::from(matches!(event, Event::Offered { .. }));
+            }
+            Event::LoadEnded => self.untimed = Some(0),
             Event::Offered { client, due, .. } => {
                 self.offered += 1;
                 self.first_due.get_or_insert(due);
@@ -115,7 +125,6 @@ impl<O: Oracle> SessionCheck<O> {
                 let waiting_since = self.waiting.oldest().filter(|_| at <= self.latest + SWEEP);
                 return self.abrupt_loss.fault(at, fault, waiting_since);
             }
-            Event::End { inputs_due } => self.inputs_due = inputs_due,
             Event::Arrived { .. } | Event::Effect { .. } => {}
         }
         self.latest = self.latest.max(at);

@@ -107,7 +107,7 @@ impl<O: Oracle> Safety<O> {
                 note(Promise::EffectsOnce, self.effects.arrived(term, effect, applied));
             }
             Event::Fault(ref fault) => self.faults.add(at, fault),
-            Event::Crew { .. } | Event::End { .. } => {}
+            Event::Crew { .. } | Event::LoadEnded | Event::End { .. } => {}
         }
     }
 
