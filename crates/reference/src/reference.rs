@@ -39,6 +39,8 @@ pub struct Verified {
     pub turns: u64,
     pub outputs: u64,
     pub effects: u64,
+    /// Effects that the reference run has emitted, whether or not the sink has seen them yet.
+    pub effects_emitted: u64,
     /// The digest of the whole state, if a client asked for it and got the reference run's.
     pub final_digest: Option<u64>,
     /// Outputs, effects and answers that were seen but could not be compared, because evidence of an
@@ -162,6 +164,7 @@ impl Reference {
             turns: self.turns,
             outputs: outputs().map(|pair| pair.equal).sum(),
             effects: self.effects.equal,
+            effects_emitted: self.effects.equal + self.effects.expected.len() as u64,
             final_digest: self.final_digest,
             unverified: (waiting + self.effects.seen.len() + self.answers.seen.len()) as u64,
         })
