@@ -1,3 +1,41 @@
 //! The lab runs a [`Scenario`](scenario::Scenario) on real processes and judges it from outside.
+//!
+//! [`Lab::start`] builds a `cluster`: keys, the link emulator, and one process for each host, with a
+//! [`Rig`] inside it as its machine. [`Lab::run`] then creates the sessions and follows `run`:
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | two for each session (`load`) | Offer its inputs on schedule, and check all that comes back |
+//! | the `sink`'s | Answer its effects |
+//! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
+//! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
+//! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
+//!
+//! Others watch through the [`feed`] and steer through a [`Handle`]. This crate must not know a
+//! host's internals, and never takes a host's word as proof.
 
+mod clock;
+mod cluster;
+mod error;
+mod faults;
+pub mod feed;
+mod hearsay;
+mod lab;
+mod load;
+mod meter;
+mod preflight;
+pub mod report;
+mod rig;
+mod roles;
+mod run;
 pub mod scenario;
+mod seedings;
+mod sink;
+mod world;
+
+pub use clock::Clock;
+pub use cluster::Usage;
+pub use error::Error;
+pub use faults::FaultRecord;
+pub use lab::{Handle, Lab, Options};
+pub use rig::Rig;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use statite_host::config::{Limits, Tuning};
+use statite_protocol::ClientSettings;
 use statite_sky::SkyConfig;
 
 pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
@@ -31,13 +32,14 @@ pub struct Scenario {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub duration: Duration,
-    /// The first part of `duration`, which is checked for safety but left out of the timings.
+    /// The least time from when every session answers until the first input. Every input is measured.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub warm_up: Duration,
     pub sky: SkyConfig,
     pub links: Links,
     pub hosts: Hosts,
+    pub clients: Clients,
     /// The load of every session, unless its profile says otherwise. The default is the reference load.
     pub load: Load,
     /// Named loads. Keys that a profile leaves out come from `load`.
@@ -55,10 +57,11 @@ impl Default for Scenario {
             description: String::new(),
             seed: 1,
             duration: Duration::from_secs(60),
-            warm_up: Duration::from_secs(2),
+            warm_up: Duration::from_secs(1),
             sky: SkyConfig::default(),
             links: Links::default(),
             hosts: Hosts::default(),
+            clients: Clients::default(),
             load: Load::default(),
             profiles: BTreeMap::new(),
             sessions: Vec::new(),
@@ -73,6 +76,12 @@ impl Default for Scenario {
 impl Scenario {
     pub fn json_schema() -> schemars::Schema {
         schemars::schema_for!(Self)
+    }
+
+    /// The numbers by which the promises are judged. No scenario can loosen them.
+    pub fn limits(&self) -> statite_check::Limits {
+        let least_handovers = if self.expect.timing { self.expect.handovers as usize } else { 0 };
+        statite_check::Limits { lossy: self.links.are_lossy(), least_handovers, ..<_>::default() }
     }
 }
 
@@ -123,6 +132,20 @@ impl Default for LinkQuality {
 pub struct Hosts {
     pub limits: Limits,
     pub protocol: Tuning,
+}
+
+/// Settings for every client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    /// The least time between two packets of new inputs. The wait counts towards their latency.
+    pub batch_ms: f64,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self { batch_ms: ClientSettings::default().batch_interval.as_secs_f64() * 1e3 }
+    }
 }
 
 /// What the run must show besides the promises, so that it cannot pass by doing too little.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use statite_protocol::MAX_PAYLOAD;
 use statite_sky::Sky;
 
-use super::{Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
+use super::{Aftermath, Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
@@ -52,7 +52,9 @@ impl Scenario {
         let sky = self.sky.build().map_err(|error| Mistake::new(error.key, error.problem).under("sky"))?;
         bounded("duration", Some(self.duration))?;
         bounded("lab.setup", self.lab.setup)?;
-        require(self.warm_up < self.duration, "duration", "the run must last longer than its `warm_up`")?;
+        bounded("warm_up", Some(self.warm_up))?;
+        require(!self.duration.is_zero(), "duration", "give a time, such as \"90s\"")?;
+        within("clients.batch_ms", self.clients.batch_ms, 0.0..=100.0)?;
         for (name, quality) in [("ground", self.links.ground), ("laser", self.links.laser)] {
             within(&format!("links.{name}.jitter_ms"), quality.jitter_ms, MILLIS)?;
             within(&format!("links.{name}.loss"), quality.loss, SHARE)?;
@@ -136,6 +138,8 @@ impl Fault {
         let series = self.at.is_some() && self.times > 1;
         require(!series || self.every.is_some(), "times", "say how often it fires with `every`")?;
         require(series || self.every.is_none(), "every", "this needs `at`, and `times` of 2 or more")?;
+        let aged = self.kind == Kind::Kill { disk: Aftermath::Older };
+        require(!aged || self.phase.is_none(), "phase", "a disk must be copied in advance; leave this out")?;
         if let Some(name) = &self.session {
             let problem = format!("there is no session {name}; name one by its site and number, from 1");
             require(sessions.iter().any(|plan| plan.name == *name), "session", problem)?;

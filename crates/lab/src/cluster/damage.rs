@@ -1,0 +1,111 @@
+//! What happens to a dead host's disk. It knows nothing of the files' formats.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use rand::Rng;
+
+use super::scratch::HostDisk;
+use crate::scenario::Aftermath;
+
+/// Close enough that every session's log and base is hit.
+const FLIP_EVERY: u64 = 1 << 20;
+
+impl HostDisk {
+    /// The space that its files take.
+    pub fn bytes(&self) -> u64 {
+        [&self.log, &self.bases].into_iter().flat_map(|d| files(d)).map(|(_, file)| file.blocks() * 512).sum()
+    }
+
+    /// Keeps a copy for [`Aftermath::Older`], as a backup of a running host would. Bases never
+    /// change, so links to them will do.
+    pub fn remember(&self) -> io::Result<()> {
+        let older = self.older();
+        older.empty()?;
+        mirror(&self.bases, &older.bases, |from, to| fs::hard_link(from, to))?;
+        mirror(&self.log, &older.log, |from, to| fs::copy(from, to).map(drop))
+    }
+
+    /// Returns whether there was anything to damage.
+    pub fn suffer(&self, aftermath: Aftermath, random: &mut impl Rng) -> io::Result<bool> {
+        let (mut logs, bases) = (files(&self.log), files(&self.bases));
+        // The smallest file that can be a base. The app's module, which may be larger, suffers too.
+        let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();
+        logs.retain(|(_, file)| file.len() > 4096);
+        match aftermath {
+            Aftermath::Kept => return Ok(true),
+            Aftermath::Emptied => self.empty()?,
+            Aftermath::Older => {
+                self.empty()?;
+                fs::rename(self.older().log, &self.log)?;
+                fs::rename(self.older().bases, &self.bases)?;
+            }
+            Aftermath::TornLog => {
+                // The very newest file may be one that was made ready and not yet used.
+                logs.sort_by_key(|(_, file)| file.modified().ok());
+                for (path, _) in logs.iter().rev().take(2) {
+                    open(path)?.set_len(random.random_range(600..4096))?;
+                }
+            }
+            Aftermath::TornBase => {
+                for (path, file) in &bases {
+                    open(path)?.set_len(random.random_range(0..file.len()))?;
+                }
+            }
+            Aftermath::CorruptLog => logs.iter().try_for_each(|file| flip_bits(file, random))?,
+            Aftermath::CorruptBase => bases.iter().try_for_each(|file| flip_bits(file, random))?,
+        }
+        let of_bases = matches!(aftermath, Aftermath::TornBase | Aftermath::CorruptBase);
+        Ok(!if of_bases { bases } else { logs }.is_empty())
+    }
+
+    fn older(&self) -> Self {
+        Self { log: self.log.with_extension("older"), bases: self.bases.with_extension("older") }
+    }
+
+    fn empty(&self) -> io::Result<()> {
+        [&self.log, &self.bases].into_iter().filter(|d| d.exists()).try_for_each(fs::remove_dir_all)
+    }
+}
+
+/// Every file under `directory`. One that a running host removes meanwhile is left out.
+fn files(directory: &Path) -> Vec<(PathBuf, Metadata)> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => found.extend(files(&entry.path())),
+            Ok(metadata) => found.push((entry.path(), metadata)),
+            Err(_) => {}
+        }
+    }
+    found
+}
+
+fn mirror(from: &Path, to: &Path, copy: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for (path, _) in files(from) {
+        let target = to.join(path.strip_prefix(from).map_err(io::Error::other)?);
+        fs::create_dir_all(target.parent().unwrap_or(to))?;
+        match copy(&path, &target) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
+fn flip_bits((path, metadata): &(PathBuf, Metadata), random: &mut impl Rng) -> io::Result<()> {
+    let (file, len) = (open(path)?, metadata.len());
+    for start in (0..len).step_by(FLIP_EVERY as usize).take(4) {
+        let (offset, mut byte) = (random.random_range(start..len.min(start + FLIP_EVERY)), [0]);
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,169 @@
+//! A cluster on this machine: keys, emulated links, and one process for each host.
+
+mod damage;
+mod process;
+mod scratch;
+pub(crate) mod usage;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::Signal;
+use statite_client::{Cluster, ClusterFile, ClusterKey, Operator, write_secret};
+use statite_emulator::{self as emulator, Emulator, Lane, Quality, Terminal, TerminalId};
+use statite_host::HostConfig;
+use statite_host::config::Bind;
+use statite_net::{AddressBook, AddressRule};
+use statite_protocol::{HostId, SiteId};
+use statite_sky::Sky;
+
+use self::process::Launch;
+pub(crate) use self::process::{HostProcess, Watcher};
+use self::scratch::Scratch;
+pub use self::usage::Usage;
+use crate::clock::Clock;
+use crate::error::{Doing, Error};
+use crate::scenario::{Kind, LinkQuality, Scenario, millis};
+
+const START_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Dropping it ends every process and removes every file.
+pub(crate) struct Testbed {
+    pub clock: Clock,
+    pub key: ClusterKey,
+    pub cluster: Cluster,
+    pub emulator: Emulator,
+    pub hosts: BTreeMap<HostId, Arc<HostProcess>>,
+    /// Whether hosts keep unsynced writes where a power loss can drop them.
+    pub volatile: bool,
+    scratch: Scratch,
+}
+
+pub(crate) struct Blueprint<'a> {
+    pub scenario: &'a Scenario,
+    pub sky: Arc<Sky>,
+    pub clock: Clock,
+    /// The site of each terminal; `None` for an operator's wire.
+    pub terminals: Vec<Option<SiteId>>,
+    /// The `statite` binary.
+    pub program: &'a Path,
+    /// The directory for what hosts print.
+    pub output: &'a Path,
+    pub watcher: Arc<dyn Watcher>,
+}
+
+impl Testbed {
+    /// Returns once every host is listening.
+    pub fn start(blueprint: &Blueprint) -> Result<Self, Error> {
+        let Blueprint { scenario, sky, clock, .. } = blueprint;
+        // Each host takes two descriptors here, and many systems allow a process only 1,024 unasked.
+        let _ = getrlimit(Resource::RLIMIT_NOFILE)
+            .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
+
+        let emulator = Emulator::start(sky.clone(), emulation(blueprint)).doing("start the link emulator")?;
+        let key = ClusterKey::generate();
+        let book = address_book(&emulator, sky);
+        let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
+        file.mtu = scenario.links.mtu as u16;
+        let mut testbed = Self {
+            clock: *clock,
+            key,
+            cluster: Cluster::new(file, sky.clone()),
+            emulator,
+            hosts: BTreeMap::new(),
+            volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
+            scratch: Scratch::new(&scenario.lab)?,
+        };
+
+        let cluster_path = testbed.scratch.directory().join("cluster.toml");
+        testbed.cluster.file.save(&cluster_path).doing("describe the cluster")?;
+        fs::create_dir_all(blueprint.output).doing(format_args!("make {}", blueprint.output.display()))?;
+        for host in sky.hosts() {
+            let process = testbed.prepare(host, &cluster_path, blueprint)?;
+            process.start().doing(format_args!("start {}", blueprint.program.display()))?;
+            testbed.hosts.insert(host, process);
+        }
+        let deadline = Instant::now() + START_PATIENCE;
+        match testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
+            Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.last_words())),
+            None => Ok(testbed),
+        }
+    }
+
+    fn prepare(
+        &self,
+        host: HostId,
+        cluster: &Path,
+        blueprint: &Blueprint,
+    ) -> Result<Arc<HostProcess>, Error> {
+        let file = |extension| self.scratch.directory().join(format!("host-{}.{extension}", host.0));
+        let (addresses, traits) = (self.emulator.addresses(), blueprint.sky.traits(host));
+        let [live, bulk] = Lane::ALL.map(|lane| addresses.bind_host(host, lane));
+        let (disk, bind) = (self.scratch.disk(host), Bind { live, bulk, metrics: None });
+        let config = HostConfig {
+            log_directory: disk.log.clone(),
+            base_directory: disk.bases.clone(),
+            engine: traits.engine.to_string().parse().doing("choose an engine")?,
+            limits: blueprint.scenario.hosts.limits,
+            protocol: blueprint.scenario.hosts.protocol.clone(),
+            ..HostConfig::new(host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
+        };
+        write_secret(&config.credentials, &self.key.host(host)).doing("give a host its key")?;
+        config.save(&file("toml")).doing("configure a host")?;
+
+        let output = blueprint.output.join(format!("{}.log", host.0));
+        fs::write(&output, "").doing(format_args!("write {}", output.display()))?;
+        let launch = Launch {
+            program: blueprint.program.to_owned(),
+            config: file("toml"),
+            output,
+            process_group: self.scratch.process_group(),
+            volatile: self.volatile,
+            watcher: blueprint.watcher.clone(),
+        };
+        Ok(HostProcess::new(host, disk, traits.speed, launch))
+    }
+
+    pub fn operator(&self, wire: TerminalId) -> Result<Operator, Error> {
+        let bind = self.emulator.addresses().bind_terminal(wire);
+        Operator::new(&self.cluster, self.key.operator(), Some(bind)).doing("act as an operator")
+    }
+
+    pub fn stop_hosts(&self) {
+        self.hosts.values().for_each(|host| host.signal(Signal::SIGKILL));
+        self.hosts.values().for_each(|host| _ = host.await_death(START_PATIENCE));
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        self.stop_hosts();
+    }
+}
+
+fn emulation(Blueprint { scenario, clock, terminals, .. }: &Blueprint) -> emulator::Settings {
+    let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
+    let terminals = terminals.iter().map(|&site| Terminal { site, machine: 0 }).collect();
+    let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals);
+    emulator::Settings {
+        ground: quality(scenario.links.ground),
+        laser: quality(scenario.links.laser),
+        queue: millis(scenario.links.queue_ms),
+        mtu: scenario.links.mtu,
+        live_threads: scenario.lab.live_threads.unwrap_or(usual.live_threads),
+        bulk_threads: scenario.lab.bulk_threads.unwrap_or(usual.bulk_threads),
+        ..usual
+    }
+}
+
+fn address_book(emulator: &Emulator, sky: &Sky) -> AddressBook {
+    let [live, bulk]: [SocketAddr; 2] = Lane::ALL.map(|lane| emulator.addresses().reach(HostId(0), lane));
+    let IpAddr::V4(base) = live.ip() else { unreachable!("the emulator's addresses are IPv4") };
+    let count = sky.host_count();
+    AddressBook::following(AddressRule { base, count, live_port: live.port(), bulk_port: bulk.port() })
+}

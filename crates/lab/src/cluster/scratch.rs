@@ -1,0 +1,92 @@
+//! The directories and the process group of one run, and the janitor that clears both away.
+//!
+//! A lab can be killed without a chance to tidy up. So the janitor is a process of its own, which
+//! starts work when its input closes: the kernel sees to that however the lab ends.
+
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{fs, path};
+
+use statite_protocol::HostId;
+
+use crate::error::{Doing, Error};
+use crate::scenario::LabSettings;
+
+/// A host that is being killed may still finish making a file, hence the second try.
+const JANITOR: &str = r#"trap '' HUP INT TERM
+read -r _
+kill -9 "-$1"; shift
+rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }"#;
+
+pub(crate) struct Scratch {
+    logs: PathBuf,
+    bases: PathBuf,
+    /// Leads the hosts' process group, so that the group exists whichever hosts do.
+    anchor: Child,
+    janitor: Child,
+}
+
+/// Where one host keeps its data.
+#[derive(Clone, Debug)]
+pub(crate) struct HostDisk {
+    pub log: PathBuf,
+    pub bases: PathBuf,
+}
+
+impl LabSettings {
+    /// The directories in which a run makes its own for logs and for bases.
+    pub(crate) fn data_parents(&self) -> [PathBuf; 2] {
+        // Unlike /tmp, this is seldom kept in memory, where a sync would cost nothing.
+        let usual = Some(PathBuf::from("/var/tmp")).filter(|directory| directory.is_dir());
+        let named = std::env::var_os("TMPDIR").map(PathBuf::from);
+        let logs = self.log_dir.clone().or(named).or(usual).unwrap_or_else(std::env::temp_dir);
+        let bases = self.base_dir.clone().unwrap_or_else(|| logs.clone());
+        [logs, bases].map(|directory| path::absolute(&directory).unwrap_or(directory))
+    }
+}
+
+impl Scratch {
+    pub fn new(settings: &LabSettings) -> Result<Self, Error> {
+        let name = format!("statite-lab-{:08x}", rand::random::<u32>());
+        let [logs, bases] = settings.data_parents().map(|parent| parent.join(&name));
+        let shell = |script: &str| {
+            let mut command = Command::new("sh");
+            command.args(["-c", script, "statite-janitor"]).process_group(0);
+            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+            command
+        };
+        let anchor = shell("read -r _").spawn().doing("start `sh`")?;
+        let janitor =
+            shell(JANITOR).arg(anchor.id().to_string()).args([&logs, &bases]).spawn().doing("start `sh`")?;
+        let scratch = Self { logs, bases, anchor, janitor };
+        for directory in [&scratch.logs, &scratch.bases] {
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(directory);
+            made.doing(format_args!("make {}; choose another `lab.log_dir`", directory.display()))?;
+        }
+        Ok(scratch)
+    }
+
+    pub fn process_group(&self) -> i32 {
+        self.anchor.id() as i32
+    }
+
+    /// For keys and configuration files. Only its owner can enter it.
+    pub fn directory(&self) -> &Path {
+        &self.logs
+    }
+
+    pub fn disk(&self, host: HostId) -> HostDisk {
+        let [log, bases] = ["log", "bases"].map(|what| format!("{what}-{}", host.0));
+        HostDisk { log: self.logs.join(log), bases: self.bases.join(bases) }
+    }
+}
+
+impl Drop for Scratch {
+    /// Waiting closes a child's input first.
+    fn drop(&mut self) {
+        let _ = self.janitor.wait();
+        let _ = self.anchor.wait();
+    }
+}

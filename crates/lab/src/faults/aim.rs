@@ -1,0 +1,135 @@
+//! Finds out whom a fault hits, at the instant that it fires.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crossbeam_channel::bounded;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use statite_protocol::{HostId, Notice, SessionId};
+
+use super::Director;
+use crate::hearsay::Sprung;
+use crate::rig::wire::{Order, Trap, TrapId};
+use crate::scenario::{Fault, Phase, Role, Target};
+
+/// How often a target that does not exist yet is looked for.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub(super) struct Aim {
+    /// The session whose roles were meant.
+    pub session: Option<SessionId>,
+    pub source: Option<HostId>,
+    pub victim: Victim,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Victim {
+    Hosts(BTreeSet<HostId>),
+    /// The first client of the session with this number.
+    Client(usize),
+    Sink,
+}
+
+/// While this lives, the host that entered the phase stands still.
+pub(super) struct Hold<'a> {
+    director: &'a Director<'a>,
+    trap: TrapId,
+}
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        let world = &self.director.world;
+        world.hearsay.traps.lock().retain(|(trap, _)| trap.id != self.trap);
+        world.testbed.hosts.values().for_each(|host| host.order(&Order::Disarm(self.trap)));
+    }
+}
+
+impl Director<'_> {
+    /// Waits for the fault's phase and for its target to exist. `None` if the load ends first.
+    pub(super) fn aim(&self, fault: &Fault, random: &mut impl Rng) -> Option<(Aim, Option<Hold<'_>>)> {
+        let sessions = &self.world.sessions;
+        let named = sessions.iter().find(|it| Some(&it.plan.name) == fault.session.as_ref()).map(|it| it.id);
+        loop {
+            let (session, sprung, hold) = match fault.phase {
+                Some(phase) => {
+                    let (sprung, hold) = self.await_phase(phase, named, TrapId(random.random()))?;
+                    (Some(sprung.session), Some(sprung), Some(hold))
+                }
+                None => {
+                    let drawn = sessions.choose(random).map(|session| session.id);
+                    let any = || self.world.hearsay.session_ids().first().copied();
+                    (named.or(drawn).or_else(any), None, None)
+                }
+            };
+            if let Some(aim) = self.resolve(&fault.target(), session, sprung.as_ref(), random) {
+                return Some((aim, hold));
+            }
+            drop(hold);
+            self.over.sleep(LOOK_EVERY).then_some(())?;
+        }
+    }
+
+    fn await_phase(
+        &self,
+        phase: Phase,
+        session: Option<SessionId>,
+        id: TrapId,
+    ) -> Option<(Sprung, Hold<'_>)> {
+        let (trap, (sender, sprung)) = (Trap { id, session, phase }, bounded(1));
+        let hold = Hold { director: self, trap: id };
+        self.world.hearsay.traps.lock().push((trap, sender));
+        self.world.testbed.hosts.values().for_each(|host| host.order(&Order::Arm(trap)));
+        while !self.over.is_raised() {
+            if let Ok(sprung) = sprung.recv_timeout(LOOK_EVERY) {
+                return Some((sprung, hold));
+            }
+        }
+        None
+    }
+
+    fn resolve(
+        &self,
+        target: &Target,
+        session: Option<SessionId>,
+        sprung: Option<&Sprung>,
+        random: &mut impl Rng,
+    ) -> Option<Aim> {
+        let (world, sky) = (&self.world, &self.world.testbed.cluster.sky);
+        let roles = session.map(|id| world.hearsay.roles(id)).unwrap_or_default();
+        let (source, successor) = match sprung.map(|sprung| (sprung.host, &sprung.notice)) {
+            Some((host, Notice::Seeding { .. })) => (roles.source, Some(host)),
+            Some((host, &Notice::Fencing { to, .. })) => (Some(host), Some(to)),
+            Some((host, &Notice::TookOver { fenced_from, .. })) => (fenced_from, Some(host)),
+            _ => (roles.source, roles.successor()),
+        };
+        let aim = |victim| Some(Aim { session, source, victim });
+        let mut follower = || {
+            let others: Vec<_> = roles.followers().into_iter().filter(|&host| Some(host) != source).collect();
+            others.choose(random).copied()
+        };
+        let hosts: Vec<HostId> = match target {
+            Target::Host(host) => vec![HostId(*host)],
+            Target::Hosts(hosts) => hosts.iter().copied().map(HostId).collect(),
+            Target::Role(Role::Source) => vec![source?],
+            Target::Role(Role::Successor) => vec![successor?],
+            Target::Role(Role::Standby) => vec![roles.standby()?],
+            Target::Role(Role::Follower) => vec![follower()?],
+            Target::Role(Role::Pair) => vec![source?, follower()?],
+            Target::Role(Role::Crew) => roles.members().into_iter().collect(),
+            Target::Role(Role::Plane) => {
+                let plane = sky.plane(source?);
+                sky.hosts().filter(|&host| sky.plane(host) == plane).collect()
+            }
+            Target::Role(Role::All) => sky.hosts().collect(),
+            Target::Role(Role::Client) => {
+                return aim(Victim::Client(world.sessions.iter().position(|it| Some(it.id) == session)?));
+            }
+            Target::Role(Role::Sink) => return aim(Victim::Sink),
+        };
+        let up = |host: &HostId| world.testbed.hosts.get(host).is_some_and(|process| process.is_up());
+        let hosts: BTreeSet<_> = hosts.into_iter().filter(up).collect();
+        if hosts.is_empty() { None } else { aim(Victim::Hosts(hosts)) }
+    }
+}

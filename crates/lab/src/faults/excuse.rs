@@ -1,0 +1,99 @@
+//! Which sessions a fault hits, and what it is allowed to do to them. The checkers excuse no more.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use statite_check::Severity;
+use statite_protocol::HostId;
+
+use super::aim::Victim;
+use crate::roles::Roles;
+use crate::scenario::{Aftermath, Kind, Peers};
+
+/// One session, as it stands when a fault reaches it.
+pub(super) struct Exposure {
+    pub session: usize,
+    pub roles: Roles,
+    pub in_range: BTreeSet<HostId>,
+}
+
+impl Exposure {
+    /// `None` if the fault is on none of this session's hosts, links or clients.
+    pub fn severity(&self, kind: Kind, victim: &Victim) -> Option<Severity> {
+        match victim {
+            _ if kind.is_planned() => None,
+            Victim::Sink => Some(Severity::Single),
+            &Victim::Client(session) => (session == self.session).then_some(match kind {
+                Kind::ClientDropout {} | Kind::ClientSilence {} => Severity::Absence,
+                Kind::Partition { from: Peers::Source, .. } => Severity::Single,
+                _ if disables(kind) => Severity::Outage,
+                _ => Severity::Single,
+            }),
+            Victim::Hosts(hosts) if self.roles.members().is_disjoint(hosts) => None,
+            Victim::Hosts(hosts) => {
+                let (majority, sky) = (self.roles.needs_some_of(hosts), self.in_range.is_subset(hosts));
+                Some(match kind {
+                    Kind::Kill { disk } if disk != Aftermath::Kept && majority => Severity::Fatal,
+                    _ if disables(kind) && (majority || sky) => Severity::Outage,
+                    _ => Severity::Single,
+                })
+            }
+        }
+    }
+}
+
+/// Whether a victim can be of no use at all while the fault lasts.
+fn disables(kind: Kind) -> bool {
+    match kind {
+        Kind::Partition { from, .. } => from != Peers::Sink,
+        Kind::Lose { chance } | Kind::Hold { chance, .. } => chance >= 0.5,
+        Kind::ClockJump { .. } | Kind::Duplicate { .. } | Kind::Reorder { .. } | Kind::ClientMove {} => false,
+        _ => true,
+    }
+}
+
+/// For how long a fault goes on acting, if it is healed after `left`.
+pub(super) fn acts_for(kind: Kind, severity: Severity, left: Duration) -> Duration {
+    match kind {
+        Kind::Kill { .. } | Kind::PowerLoss {} if severity == Severity::Single => Duration::ZERO,
+        Kind::ClientMove {} => Duration::ZERO,
+        Kind::Hold { delay_s, .. } => left + Duration::from_secs_f64(delay_s),
+        _ => left,
+    }
+}
+
+/// Whether a session that takes a victim into its crew while the fault lasts is hit as well.
+pub(super) fn is_catching(kind: Kind) -> bool {
+    !matches!(kind, Kind::Kill { .. } | Kind::PowerLoss {})
+}
+
+pub(super) fn delays_packets(kind: Kind) -> bool {
+    matches!(kind, Kind::Freeze {} | Kind::Duplicate { .. } | Kind::Reorder { .. } | Kind::Hold { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::MemberId;
+
+    use super::*;
+
+    #[test]
+    fn a_fault_excuses_only_what_it_could_cause() {
+        let mut roles = Roles::default();
+        roles.founded([0, 1, 2].map(|host| MemberId::new(HostId(host), 0)));
+        let exposure = Exposure { session: 0, roles, in_range: [HostId(0), HostId(1)].into() };
+        let on = |kind, hosts: &[u32]| {
+            exposure.severity(kind, &Victim::Hosts(hosts.iter().copied().map(HostId).collect()))
+        };
+        let [kill, wipe] = [Aftermath::Kept, Aftermath::Emptied].map(|disk| Kind::Kill { disk });
+
+        assert_eq!(on(wipe, &[7]), None);
+        assert_eq!(on(Kind::Drain {}, &[0]), None);
+        assert_eq!(on(wipe, &[0, 7]), Some(Severity::Single));
+        assert_eq!(on(Kind::ClockJump { by_s: 9.0 }, &[0, 1, 2]), Some(Severity::Single));
+        assert_eq!(on(kill, &[0, 2]), Some(Severity::Outage));
+        assert_eq!(on(Kind::PowerLoss {}, &[0, 1, 2]), Some(Severity::Outage));
+        assert_eq!(on(wipe, &[0, 2]), Some(Severity::Fatal));
+        assert_eq!(exposure.severity(Kind::ClientDropout {}, &Victim::Client(1)), None);
+    }
+}

@@ -1,0 +1,199 @@
+//! Does a fault, and undoes it. Striking never waits, since a host may be held still meanwhile.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use rand::Rng;
+use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
+use statite_protocol::HostId;
+
+use super::Director;
+use super::aim::{Aim, Victim};
+use crate::cluster::HostProcess;
+use crate::load::Presence;
+use crate::rig::wire::Order;
+use crate::scenario::{Aftermath, Direction, Kind, Peers, millis};
+use crate::sink::Cut;
+
+/// A rig needs a moment to leave its disk as a power cut would. A frozen one never will.
+const POWER_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A fault in force.
+pub(super) struct Blow {
+    number: usize,
+    kind: Kind,
+    aim: Aim,
+    hosts: Vec<Arc<HostProcess>>,
+    rule: Option<RuleId>,
+    disks_felt: u64,
+}
+
+/// Why a fault had no effect after all.
+pub(super) type Outcome = Result<(), String>;
+
+fn effective(holds: bool, otherwise: &str) -> Outcome {
+    if holds { Ok(()) } else { Err(otherwise.to_owned()) }
+}
+
+impl Director<'_> {
+    pub(super) fn processes(&self, victim: &Victim) -> Vec<Arc<HostProcess>> {
+        let Victim::Hosts(hosts) = victim else { return Vec::new() };
+        hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
+    }
+
+    pub(super) fn strike(&self, number: usize, kind: Kind, aim: &Aim) -> Blow {
+        let (hosts, emulator) = (self.processes(&aim.victim), &self.world.testbed.emulator);
+        let disks_felt = hosts.iter().map(|host| host.disk_felt()).sum();
+        for host in &hosts {
+            match kind {
+                Kind::Kill { .. } => host.signal(Signal::SIGKILL),
+                Kind::PowerLoss {} => host.order(&Order::LosePower),
+                Kind::Freeze {} => host.signal(Signal::SIGSTOP),
+                Kind::FullDisk {} => host.change_conditions(|it| it.disk_full = true),
+                Kind::SlowDisk { sync_ms } => host.change_conditions(|it| it.sync_delay = millis(sync_ms)),
+                Kind::ClockJump { by_s } => host.change_conditions(|it| it.clock_offset_s += by_s),
+                Kind::Speed { speed } => host.change_conditions(|it| it.speed = speed),
+                _ => {}
+            }
+        }
+        if let Victim::Client(session) = aim.victim {
+            let session = &self.world.sessions[session];
+            match kind {
+                Kind::ClientDropout {} => session.presence.store(Presence::Gone),
+                Kind::ClientSilence {} => session.presence.store(Presence::Silent),
+                Kind::ClientMove {} => emulator.readdress(session.terminals[0]),
+                _ => {}
+            }
+        }
+        if let Some(cut) = sink_cut(kind, &aim.victim) {
+            self.world.sink.cut(number, cut);
+        }
+        let rule = self.rule(kind, aim).map(|rule| emulator.impose(rule));
+        Blow { number, kind, aim: aim.clone(), hosts, rule, disks_felt }
+    }
+
+    /// The part of striking that takes time.
+    pub(super) fn follow_through(&self, blow: &Blow, random: &mut impl Rng) -> Outcome {
+        match blow.kind {
+            Kind::Kill { disk } => {
+                let mut damaged = false;
+                for host in &blow.hosts {
+                    host.await_death(PATIENCE);
+                    let suffered = host.disk.suffer(disk, random);
+                    damaged |= suffered.map_err(|error| format!("the disk of {}: {error}", host.id))?;
+                }
+                effective(damaged || disk == Aftermath::Emptied, "there was no such file on the disk")
+            }
+            Kind::PowerLoss {} => {
+                for host in blow.hosts.iter().filter(|host| !host.await_death(POWER_PATIENCE)) {
+                    host.signal(Signal::SIGKILL);
+                    host.await_death(PATIENCE);
+                }
+                Ok(())
+            }
+            Kind::Drain {} => self.drain(blow, true),
+            Kind::Move { to } => {
+                let session = blow.aim.session.ok_or("there is no session")?;
+                let moved = self.world.operator.lock().move_session(session, to.map(HostId));
+                moved.map(drop).map_err(|error| error.to_string())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn heal(&self, blow: &Blow) -> Outcome {
+        let testbed = &self.world.testbed;
+        let disks_felt: u64 = blow.hosts.iter().map(|host| host.disk_felt()).sum();
+        for host in &blow.hosts {
+            match blow.kind {
+                Kind::Kill { .. } | Kind::PowerLoss {} => {
+                    host.start().map_err(|error| format!("{} could not be restarted: {error}", host.id))?;
+                }
+                Kind::Freeze {} => host.signal(Signal::SIGCONT),
+                Kind::FullDisk {} => host.change_conditions(|it| it.disk_full = false),
+                Kind::SlowDisk { .. } => host.change_conditions(|it| it.sync_delay = Duration::ZERO),
+                Kind::ClockJump { by_s } => host.change_conditions(|it| it.clock_offset_s -= by_s),
+                Kind::Speed { .. } => {
+                    host.change_conditions(|it| it.speed = testbed.cluster.sky.traits(host.id).speed);
+                }
+                _ => {}
+            }
+        }
+        let harmed =
+            blow.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(blow.number);
+        match (blow.kind, &blow.aim.victim) {
+            (Kind::ClientDropout {} | Kind::ClientSilence {}, &Victim::Client(session)) => {
+                self.world.sessions[session].presence.store(Presence::Here);
+                Ok(())
+            }
+            (Kind::Kill { .. } | Kind::PowerLoss {}, _) => {
+                // One that fails to start is reported as a crash.
+                let deadline = Instant::now() + PATIENCE;
+                blow.hosts.iter().for_each(|host| _ = host.await_listening(deadline));
+                Ok(())
+            }
+            (Kind::FullDisk {} | Kind::SlowDisk { .. }, _) => {
+                effective(disks_felt > blow.disks_felt, "nothing was written while it lasted")
+            }
+            (Kind::Drain {}, _) => self.drain(blow, false),
+            (kind, _) => effective(!kind.is_for_packets() || harmed > 0, "no packet met it"),
+        }
+    }
+
+    fn drain(&self, blow: &Blow, draining: bool) -> Outcome {
+        let mut operator = self.world.operator.lock();
+        let mut up = blow.hosts.iter().filter(|host| host.is_up());
+        up.try_for_each(|host| operator.drain(host.id, draining)).map_err(|error| error.to_string())
+    }
+
+    fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
+        let victims: BTreeSet<Party> = match &aim.victim {
+            Victim::Hosts(hosts) => hosts.iter().copied().map(Party::Host).collect(),
+            &Victim::Client(session) => [Party::Terminal(self.world.sessions[session].terminals[0])].into(),
+            Victim::Sink => return None,
+        };
+        let harm = match kind {
+            Kind::Partition { .. } | Kind::ClientSilence {} => Harm::Cut,
+            Kind::Lose { chance } => Harm::Lose { chance },
+            Kind::Duplicate { chance, within_ms } => Harm::Duplicate { chance, within: millis(within_ms) },
+            Kind::Reorder { chance, within_ms } => Harm::Reorder { chance, within: millis(within_ms) },
+            Kind::Hold { chance, delay_s } => Harm::Hold { chance, delay: Duration::from_secs_f64(delay_s) },
+            _ => return None,
+        };
+        let (peers, direction) = match kind {
+            Kind::Partition { from, direction } => (from, direction),
+            _ => (Peers::Everyone, Direction::Both),
+        };
+        let others = match peers {
+            Peers::Everyone => Parties::AllBut(victims.clone()),
+            Peers::Hosts => {
+                let hosts = self.world.testbed.cluster.sky.hosts().map(Party::Host);
+                Parties::Only(hosts.filter(|host| !victims.contains(host)).collect())
+            }
+            Peers::Clients => Parties::Terminals,
+            Peers::Source => Parties::one(Party::Host(aim.source?)),
+            Peers::Sink => return None,
+        };
+        let (from, to) = match (harm, direction) {
+            (Harm::Cut, Direction::In) => (others, Parties::Only(victims)),
+            (Harm::Cut, _) => (Parties::Only(victims), others),
+            // Noise is also between the victims, or with every host a victim they would be spared.
+            _ => (Parties::Only(victims), Parties::All),
+        };
+        Some(Rule { from, to, both_ways: direction == Direction::Both, harm })
+    }
+}
+
+fn sink_cut(kind: Kind, victim: &Victim) -> Option<Cut> {
+    let Kind::Partition { from, direction } = kind else { return None };
+    match (victim, from) {
+        (Victim::Sink, _) => Some(Cut { hosts: None, answers_only: direction == Direction::Out }),
+        (Victim::Hosts(hosts), Peers::Everyone | Peers::Sink) => {
+            Some(Cut { hosts: Some(hosts.clone()), answers_only: direction == Direction::In })
+        }
+        _ => None,
+    }
+}

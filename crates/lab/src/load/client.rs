@@ -1,0 +1,198 @@
+//! One client as an application would use the library, writing down all that it does and sees.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use statite_check::Event;
+use statite_client::{ClientEvent, ClientSettings, Driver, Grant, OfferError, Options, Start};
+use statite_protocol::{ClientId, Digest, Seq};
+use statite_reference::{Kind, Output};
+use statite_sky::SkyTime;
+
+use super::schedule::Schedule;
+use crate::error::{Doing, Error};
+use crate::feed;
+use crate::scenario::millis;
+use crate::world::{Session, World};
+
+/// A backlog is offered in pieces, so that answers are read in between.
+const MOST_AT_ONCE: usize = 1024;
+
+pub(super) type Notes = Vec<(SkyTime, Event)>;
+
+pub(super) struct Client<'a> {
+    world: &'a World,
+    session: &'a Session,
+    id: ClientId,
+    /// `None` while the client is gone.
+    pub driver: Option<Driver>,
+    schedule: Schedule,
+    /// Taken from the schedule, and pushed back by the library.
+    held: Option<(SkyTime, Bytes)>,
+    pub inputs_due: u64,
+
+    /// What an application must keep in order to carry on after a restart.
+    unacknowledged: VecDeque<Bytes>,
+    acknowledged: Seq,
+    outputs: Seq,
+    digest: Digest,
+
+    receipts: Seq,
+    pub refused_for_good: bool,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(world: &'a World, session: &'a Session, id: ClientId) -> Self {
+        let (load, seed) = (&session.plan.load, session.seed.wrapping_add(id.0.into()));
+        Self {
+            world,
+            session,
+            id,
+            driver: None,
+            schedule: if id.0 == 0 { Schedule::technician(load, seed) } else { Schedule::guest(load, seed) },
+            held: None,
+            inputs_due: 0,
+            unacknowledged: VecDeque::new(),
+            acknowledged: Seq(0),
+            outputs: Seq(0),
+            digest: Digest::default(),
+            receipts: Seq(0),
+            refused_for_good: false,
+        }
+    }
+
+    /// Opens the session, or opens it again where the last driver stopped.
+    pub fn open(&mut self) -> Result<(), Error> {
+        let (testbed, Session { id, plan, terminals, .. }) = (&self.world.testbed, self.session);
+        let token = testbed.key.token(Grant { session: id.0, client: self.id.0, site: plan.site });
+        let start = match self.outputs {
+            Seq(0) => Start::Fresh,
+            outputs => Start::At { acknowledged: self.acknowledged, outputs, digest: Some(self.digest) },
+        };
+        let batch_interval = millis(self.world.scenario.clients.batch_ms);
+        let settings = ClientSettings { batch_interval, ..ClientSettings::default() };
+        let bind = Some(testbed.emulator.addresses().bind_terminal(terminals[self.id.0 as usize]));
+        let doing = format!("open session {}", plan.name);
+        let mut driver =
+            Driver::open(&testbed.cluster, token, Options { start, settings, bind }).doing(&doing)?;
+        self.unacknowledged
+            .iter()
+            .try_for_each(|input| driver.offer(input.clone()).map(drop))
+            .doing(&doing)?;
+        self.driver = Some(driver);
+        Ok(())
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.outputs > Seq(0)
+    }
+
+    /// Whether every input that was offered has its acknowledgement and its receipt.
+    pub fn is_served(&self) -> bool {
+        self.unacknowledged.is_empty() && self.receipts >= self.acknowledged
+    }
+
+    pub fn next_due(&self, start: SkyTime) -> SkyTime {
+        self.held.as_ref().map_or_else(|| start.saturating_add(self.schedule.next_due()), |(due, _)| *due)
+    }
+
+    pub fn is_pushed_back(&self) -> bool {
+        self.held.is_some() || self.driver.is_none()
+    }
+
+    /// `loaded` says that the load has begun. Until then a refusal only means a slow first turn.
+    pub fn receive(&mut self, loaded: bool, notes: &mut Notes) {
+        let (Some(driver), client, clock) = (&mut self.driver, self.id, self.world.testbed.clock) else {
+            return;
+        };
+        driver.receive_tapped(|at, host, message| {
+            notes.extend(Event::arrival(client, host, message).map(|event| (clock.time_of(at), event)));
+        });
+        let (now, session) = (clock.now(), self.session.number);
+        while let Some(event) = driver.next_event() {
+            match event {
+                ClientEvent::Acknowledged(through) => {
+                    let saved = (through.beyond(self.acknowledged) as usize).min(self.unacknowledged.len());
+                    self.unacknowledged.drain(..saved);
+                    self.acknowledged = self.acknowledged + saved as u64;
+                    notes.push((now, Event::Acknowledged { client, through }));
+                }
+                ClientEvent::Output { number, payload } => {
+                    let receipt_for = receipt_in(&payload, client);
+                    self.receipts = receipt_for.unwrap_or(self.receipts);
+                    (self.outputs, self.digest) = (number, self.digest.chain(&payload));
+                    notes.push((now, Event::Delivered { client, output: number, payload, receipt_for }));
+                }
+                ClientEvent::Refused(refusal) if loaded || !refusal.can_reopen() => {
+                    self.refused_for_good = !refusal.can_reopen();
+                    self.world.feed.publish(feed::Event::Refused {
+                        session,
+                        client,
+                        refusal: refusal.clone(),
+                    });
+                    notes.push((now, Event::Refused { client, refusal }));
+                }
+                ClientEvent::Reopened if loaded => {
+                    self.world.feed.publish(feed::Event::Reopened { session, client })
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Offers what falls due before `until`, and returns whether there was any.
+    pub fn offer_due(&mut self, start: SkyTime, until: SkyTime, now: SkyTime, notes: &mut Notes) -> bool {
+        let before = notes.len();
+        while self.next_due(start) < until && notes.len() - before < MOST_AT_ONCE {
+            let (due, payload) = self.held.take().unwrap_or_else(|| self.take(start));
+            if let Err(OfferError::Full | OfferError::Refused(_)) =
+                self.offer(due, now, payload.clone(), notes)
+            {
+                self.held = Some((due, payload));
+                break;
+            }
+        }
+        notes.len() > before
+    }
+
+    pub fn offer(
+        &mut self,
+        due: SkyTime,
+        now: SkyTime,
+        payload: Bytes,
+        notes: &mut Notes,
+    ) -> Result<(), OfferError> {
+        let input = self.driver.as_mut().ok_or(OfferError::Full)?.offer(payload.clone())?;
+        self.unacknowledged.push_back(payload.clone());
+        notes.push((now, Event::Offered { client: self.id, input, due, payload }));
+        Ok(())
+    }
+
+    /// Lets inputs go by without their falling due.
+    pub fn skip(&mut self, start: SkyTime, until: SkyTime) {
+        while start.saturating_add(self.schedule.next_due()) < until {
+            self.schedule.take();
+        }
+    }
+
+    /// Counts the inputs that fell due and could never be offered.
+    pub fn give_up(&mut self, start: SkyTime, until: SkyTime) {
+        while start.saturating_add(self.schedule.next_due()) < until {
+            self.take(start);
+        }
+    }
+
+    fn take(&mut self, start: SkyTime) -> (SkyTime, Bytes) {
+        self.inputs_due += 1;
+        (start + self.schedule.next_due(), self.schedule.take())
+    }
+}
+
+fn receipt_in(output: &[u8], client: ClientId) -> Option<Seq> {
+    match Output::parse(output)?.kind {
+        Kind::Receipt { client: sender, input } | Kind::Final { client: sender, input } => {
+            (sender == client).then_some(input)
+        }
+        _ => None,
+    }
+}

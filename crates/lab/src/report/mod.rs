@@ -1,0 +1,259 @@
+//! From the evidence of a run to `report.json`, `handovers.csv` and a summary.
+
+mod expectations;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use statite_check::{Distribution, Figures, Findings, Promise, Spread, Usage, Violation};
+use statite_emulator::{Drops, Lateness, Record};
+use statite_protocol::SiteId;
+use statite_sky::Sky;
+
+use crate::faults::FaultRecord;
+use crate::scenario::Scenario;
+
+const MIB: f64 = (1 << 20) as f64;
+const FILES: [&str; 3] = ["report.json", "handovers.csv", "evidence.json"];
+
+/// All that a report is made from. It is small, and is kept as `evidence.json`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    pub machines: u32,
+    /// When the load began, in the sky's schedule.
+    pub start_s: f64,
+    pub duration_s: f64,
+    /// The load was ended early.
+    pub stopped: bool,
+    pub findings: Findings,
+    pub links: Record,
+    pub faults: Vec<FaultRecord>,
+    /// Of all host processes, from their start to their end.
+    pub cpu_s: f64,
+    /// Of the lab, its link emulator and its checkers, while load was offered.
+    pub lab_cpu_s: f64,
+    pub load_lateness: Distribution,
+    /// What went wrong that no checker can see, such as a host that crashed.
+    pub problems: Vec<String>,
+}
+
+/// `report.json`. `docs/scenarios.md` explains each key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub passed: bool,
+    pub violations: Vec<Violation>,
+    /// Broken promises about time, where the scenario says that those do not decide the verdict.
+    pub waived: Vec<Violation>,
+    /// The promises that nothing in this run could have broken.
+    pub untested: Vec<Promise>,
+    pub stopped_early: bool,
+    pub name: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub machines: u32,
+    pub hosts: u32,
+    pub sites: u32,
+    pub sessions: u32,
+    pub state_mib: u32,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub pause_ms_by_site_name: BTreeMap<String, Spread>,
+    pub faults: Faults,
+    pub cost_us_per_input: Option<f64>,
+    pub link: Link,
+    pub usage: HostUsage,
+    pub lab: LabHealth,
+    pub scenario: Scenario,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Faults {
+    pub injected: u64,
+    pub never_triggered: u64,
+    pub list: Vec<FaultRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub peak_use: f64,
+    /// Bases, pages and modules. The log, which flows whether or not anything moves, is not counted.
+    pub bytes_per_handover: Option<f64>,
+    pub live_bytes: u64,
+    pub bulk_bytes: u64,
+    pub mtu: usize,
+    pub drops: Drops,
+}
+
+/// Of all hosts together, while load was offered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostUsage {
+    pub cores: Option<f64>,
+    /// Without starting the hosts and sessions, and without the final digests.
+    pub cost_under_load_us: Option<f64>,
+    pub mean_memory_mib: f64,
+    pub peak_memory_mib: f64,
+    /// Mean memory over the sum of the sessions' states.
+    pub memory_per_state: Option<f64>,
+    pub peak_disk_mib: f64,
+}
+
+/// The lab's own delays count as the runtime's. These figures show when they were the cause.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LabHealth {
+    pub cores: Option<f64>,
+    pub load_start_s: f64,
+    pub load_lateness_ms: Spread,
+    pub emulator_lateness_ms: Spread,
+}
+
+fn ratio(over: f64, under: f64) -> Option<f64> {
+    (under > 0.0).then(|| over / under)
+}
+
+impl Report {
+    pub fn new(name: &str, scenario: &Scenario, sky: &Sky, evidence: &Evidence) -> Self {
+        let plans = scenario.session_plans(sky);
+        let verdict = evidence.findings.judge(plans.len() as u32, &scenario.limits());
+        let counts = |violation: &Violation| scenario.expect.timing || violation.promise.is_safety();
+        let (violations, waived) = verdict.violations.into_iter().partition(counts);
+        let (figures, served) = (verdict.figures.clone(), verdict.figures.inputs.served as f64);
+        let names = sky.sites().filter_map(|site| sky.site_name(site)).map(str::to_owned);
+        let state_mib = plans.iter().map(|plan| plan.load.state_mib);
+
+        let mut report = Self {
+            passed: false,
+            violations,
+            waived,
+            untested: verdict.untested,
+            stopped_early: evidence.stopped,
+            name: name.to_owned(),
+            seed: scenario.seed,
+            duration_s: evidence.duration_s,
+            machines: evidence.machines,
+            hosts: sky.host_count(),
+            sites: sky.site_count(),
+            sessions: plans.len() as u32,
+            state_mib: state_mib.clone().max().unwrap_or(0),
+            pause_ms_by_site_name: names.zip(figures.pause_ms_by_site.iter().copied()).collect(),
+            faults: Faults::of(&evidence.faults),
+            cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
+            link: Link::of(&evidence.links, &figures, scenario.links.mtu),
+            usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
+            lab: LabHealth::of(evidence),
+            figures,
+            scenario: scenario.clone(),
+        };
+        report.violations.extend(expectations::unmet(&report, evidence));
+        report.passed = report.violations.is_empty();
+        report
+    }
+
+    pub fn write(&self, evidence: &Evidence, sky: &Sky, directory: &Path) -> io::Result<()> {
+        let [report, handovers, kept] = FILES.map(|name| directory.join(name));
+        fs::write(kept, serde_json::to_vec(evidence)?)?;
+        write_handovers(&evidence.findings, sky, &handovers)?;
+        fs::write(report, serde_json::to_string_pretty(self)? + "\n")
+    }
+
+    /// An earlier run's report must not be mistaken for that of one that could not finish.
+    pub(crate) fn remove_from(directory: &Path) {
+        FILES.iter().for_each(|name| _ = fs::remove_file(directory.join(name)));
+    }
+}
+
+fn write_handovers(findings: &Findings, sky: &Sky, path: &Path) -> io::Result<()> {
+    let mut csv = csv::Writer::from_path(path)?;
+    csv.write_record(
+        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms".split(','),
+    )?;
+    for it in &findings.handovers {
+        let site = |site: SiteId| sky.site_name(site).unwrap_or_default();
+        let times = (it.pause_ms, it.baseline_ms, it.hop_ms, it.gap_ms);
+        csv.serialize((
+            it.at_s,
+            it.session,
+            site(it.site),
+            it.number,
+            it.from,
+            it.to,
+            it.term,
+            it.planned,
+            times,
+        ))?;
+    }
+    csv.flush()
+}
+
+impl Faults {
+    fn of(list: &[FaultRecord]) -> Self {
+        let count = |holds: fn(&FaultRecord) -> bool| list.iter().filter(|fault| holds(fault)).count() as u64;
+        Self {
+            injected: count(|fault| fault.failure.is_none() && !fault.planned),
+            never_triggered: count(|fault| fault.failure.is_some()),
+            list: list.to_vec(),
+        }
+    }
+}
+
+impl Link {
+    fn of(links: &Record, figures: &Figures, mtu: usize) -> Self {
+        let bulk_bytes = links.between_hosts.iter().map(|bytes| bytes.bulk).sum();
+        let handovers = figures.handovers.planned + figures.handovers.unplanned;
+        Self {
+            peak_use: links.peak_use(),
+            bytes_per_handover: ratio(bulk_bytes as f64, handovers as f64),
+            live_bytes: links.between_hosts.iter().map(|bytes| bytes.live).sum(),
+            bulk_bytes,
+            mtu,
+            drops: links.drops,
+        }
+    }
+}
+
+impl HostUsage {
+    fn of(evidence: &Evidence, served: f64, state_mib: f64) -> Self {
+        let over_machines = |figure: &dyn Fn(&[Usage]) -> f64| -> f64 {
+            evidence
+                .findings
+                .usage
+                .iter()
+                .filter(|series| !series.is_empty())
+                .map(|series| figure(series))
+                .sum()
+        };
+        let peak_mib = |level: fn(&Usage) -> u64| {
+            over_machines(&|series| series.iter().map(level).max().unwrap_or(0) as f64 / MIB)
+        };
+        let cpu_s = over_machines(&|series| series[series.len() - 1].cpu_s - series[0].cpu_s);
+        let mean_memory_mib = over_machines(&|series| {
+            series.iter().map(|usage| usage.memory_bytes as f64 / MIB).sum::<f64>() / series.len() as f64
+        });
+        Self {
+            cores: ratio(cpu_s, evidence.duration_s),
+            cost_under_load_us: ratio(cpu_s * 1e6, served),
+            mean_memory_mib,
+            peak_memory_mib: peak_mib(|usage| usage.memory_bytes),
+            memory_per_state: ratio(mean_memory_mib, state_mib),
+            peak_disk_mib: peak_mib(|usage| usage.disk_bytes),
+        }
+    }
+}
+
+impl LabHealth {
+    fn of(evidence: &Evidence) -> Self {
+        let spread = |lateness: &Lateness| {
+            let [p50, p95, p99, p999, max] = [0.5, 0.95, 0.99, 0.999, 1.0].map(|q| lateness.quantile_ms(q));
+            Spread { count: evidence.links.packets_delivered, p50, p95, p99, p999, max }
+        };
+        Self {
+            cores: ratio(evidence.lab_cpu_s, evidence.duration_s),
+            load_start_s: evidence.start_s,
+            load_lateness_ms: evidence.load_lateness.spread_ms(),
+            emulator_lateness_ms: spread(&evidence.links.live_lateness),
+        }
+    }
+}

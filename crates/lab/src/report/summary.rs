@@ -1,0 +1,103 @@
+//! The report for people. Its last two lines are the pause and the cost, for scripts to find.
+
+use std::fmt::{self, Display, Formatter};
+
+use statite_check::{Promise, Spread, Violation};
+
+use super::Report;
+
+/// The rest are in `report.json`.
+const SHOWN_PER_PROMISE: usize = 4;
+
+/// Two decimals, or a dash for a figure that does not apply.
+struct Figure(Option<f64>);
+
+impl Display for Figure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0.map_or("-".into(), |value| format!("{value:.2}")))
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { name, seed, duration_s, hosts, sessions, state_mib, figures, .. } = self;
+        writeln!(
+            f,
+            "{name}, seed {seed}: {sessions} sessions of {state_mib} MiB on {hosts} hosts for {duration_s:.0} s"
+        )?;
+        let (inputs, moves) = (figures.inputs, figures.handovers);
+        writeln!(
+            f,
+            "{} of {} inputs served; {} planned and {} unplanned handovers; {} faults; {} refusals\n",
+            inputs.served,
+            inputs.offered,
+            moves.planned,
+            moves.unplanned,
+            self.faults.injected,
+            figures.refusals
+        )?;
+        Promise::ALL.into_iter().try_for_each(|promise| self.verdict(promise, f))?;
+        self.table(f)?;
+        writeln!(
+            f,
+            "\nhosts used {} cores and {} times the sessions' state in memory; the lab used {} cores",
+            Figure(self.usage.cores),
+            Figure(self.usage.memory_per_state),
+            Figure(self.lab.cores)
+        )?;
+        writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
+        writeln!(f, "pause p95: {} ms", Figure(figures.pause_ms.p95))?;
+        write!(f, "cost: {} us per input", Figure(self.cost_us_per_input))
+    }
+}
+
+impl Report {
+    fn verdict(&self, promise: Promise, f: &mut Formatter<'_>) -> fmt::Result {
+        let of = |violation: &&Violation| violation.promise == promise;
+        let (broken, waived): (Vec<_>, Vec<_>) =
+            (self.violations.iter().filter(of).collect(), self.waived.iter().filter(of).collect());
+        let verdict = match () {
+            () if !broken.is_empty() => "BROKEN",
+            () if !waived.is_empty() => "missed, and not judged in this scenario",
+            () if self.untested.contains(&promise) => "not tested",
+            () => "kept",
+        };
+        let number =
+            if promise == Promise::CompleteRecord { String::new() } else { (promise as u8).to_string() };
+        writeln!(f, "{number:>3} {promise:<24} {verdict}")?;
+        let all = [broken, waived].concat();
+        for Violation { session, at_s, what, .. } in all.iter().take(SHOWN_PER_PROMISE) {
+            let session = session.map(|session| format!("session {session} ")).unwrap_or_default();
+            let time = at_s.map(|at| format!("at {at:.3} s: ")).unwrap_or_default();
+            writeln!(f, "      {session}{time}{what}")?;
+        }
+        match all.len().saturating_sub(SHOWN_PER_PROMISE) {
+            0 => Ok(()),
+            more => writeln!(f, "      and {more} more"),
+        }
+    }
+
+    fn table(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (figures, lab) = (&self.figures, &self.lab);
+        writeln!(
+            f,
+            "\n{:<24}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}",
+            "", "count", "p50", "p95", "p99", "p99.9", "max"
+        )?;
+        for (name, Spread { count, p50, p95, p99, p999, max }) in [
+            ("pause, ms", figures.pause_ms),
+            ("control, ms", figures.control_ms),
+            ("hop, ms", figures.hop_ms),
+            ("latency, ms", figures.latency_ms.spread),
+            ("above the floor, ms", figures.above_floor_ms),
+            ("resume, s", figures.resume_s),
+            ("catch-up, s", figures.catch_up_s),
+            ("lab: load late, ms", lab.load_lateness_ms),
+            ("lab: links late, ms", lab.emulator_lateness_ms),
+        ] {
+            let [p50, p95, p99, p999, max] = [p50, p95, p99, p999, max].map(Figure);
+            writeln!(f, "{name:<24}{count:>10}{p50:>9}{p95:>9}{p99:>9}{p999:>9}{max:>9}")?;
+        }
+        Ok(())
+    }
+}

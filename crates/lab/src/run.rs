@@ -1,0 +1,126 @@
+//! The course of a run: warm up, offer the load under faults, drain, and gather the evidence.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use nix::unistd::Pid;
+use statite_check::{Distribution, Findings};
+use statite_sky::SkyTime;
+
+use crate::clock::Latch;
+use crate::cluster::usage;
+use crate::error::{Doing, Error};
+use crate::faults::Director;
+use crate::feed::{Event, Stage};
+use crate::report::Evidence;
+use crate::scenario::Fault;
+use crate::world::{Session, World};
+use crate::{load, meter};
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How long past the time allowed for setting up a session may take to answer.
+const WARM_UP_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The two threads of one session.
+struct Attendants<'scope> {
+    offering: ScopedJoinHandle<'scope, Result<Distribution, Error>>,
+    checking: ScopedJoinHandle<'scope, Result<Findings, Error>>,
+}
+
+pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence, Error> {
+    let (over, mut evidence) = (Latch::default(), Evidence::default());
+    thread::scope(|scope| {
+        let attendants: Vec<_> = world.sessions.iter().map(|session| attend(scope, world, session)).collect();
+        let loaded = warm_up(world, &attendants).map(|start| {
+            let period = (start, world.period.end());
+            let over = &over;
+            let director = scope.spawn(move || Director::run(world, period, over, injected));
+            offer_load(world, start, &mut evidence);
+            over.raise();
+            evidence.faults = joined(director);
+        });
+        match loaded {
+            Ok(()) => world.feed.publish(Event::Stage { stage: Stage::Draining }),
+            Err(_) => world.period.stop(SkyTime::ZERO),
+        }
+        for Attendants { offering, checking } in attendants.into_iter().collect::<Result<Vec<_>, _>>()? {
+            evidence.load_lateness.merge(&joined(offering)?);
+            evidence.findings.merge(joined(checking)?);
+        }
+        loaded
+    })?;
+
+    world.testbed.stop_hosts();
+    evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
+    evidence.links = world.testbed.emulator.record();
+    evidence.problems.append(&mut world.hearsay.crashes.lock());
+    Ok(evidence)
+}
+
+fn attend<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    world: &'scope World,
+    session: &'scope Session,
+) -> Result<Attendants<'scope>, Error> {
+    let named = |work: &str| thread::Builder::new().name(format!("{work}-{}", session.number));
+    let doing = "start a session's threads";
+    let offering = named("load").spawn_scoped(scope, || load::offer(world, session)).doing(doing)?;
+    let checking = named("check").spawn_scoped(scope, || load::check(world, session)).doing(doing)?;
+    Ok(Attendants { offering, checking })
+}
+
+fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Waits until every session answers, and fixes when the load starts.
+fn warm_up(world: &World, attendants: &[Result<Attendants, Error>]) -> Result<SkyTime, Error> {
+    let clock = world.testbed.clock;
+    for (session, attendants) in world.sessions.iter().zip(attendants) {
+        while !(session.gauges.welcomed.load(Relaxed) && session.gauges.checking.load(Relaxed)) {
+            let gave_up =
+                attendants.as_ref().map_or(true, |it| it.offering.is_finished() || it.checking.is_finished());
+            let crash = world.hearsay.crashes.lock().first().cloned();
+            if world.period.was_stopped() {
+                return Err(Error::Interrupted);
+            } else if gave_up || crash.is_some() || clock.now() > WARM_UP_PATIENCE {
+                let cause = crash.unwrap_or_else(|| "it does not answer; see events.jsonl and hosts/".into());
+                return Err(Error::failed(format_args!("start session {}", session.plan.name), cause));
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+    let start = clock.time_of(Instant::now() + world.scenario.warm_up);
+    world.period.begin(start, world.scenario.duration);
+    Ok(start)
+}
+
+/// The sessions' own threads do the offering. This one reads the meters until the load ends.
+fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
+    let (clock, period) = (world.testbed.clock, &world.period);
+    let sleep_until = |time: SkyTime| {
+        while let Some(left) = clock.instant(time.min(period.end())).checked_duration_since(Instant::now()) {
+            thread::sleep(left.min(LOOK_EVERY));
+        }
+    };
+    sleep_until(start);
+    world.feed.publish(Event::Stage { stage: Stage::Running });
+    let (own_cpu, mut series) = (usage::cpu(Pid::this()), Vec::new());
+    for second in 1.. {
+        let (now, figures) = (clock.now(), meter::read(world));
+        series.push(figures.usage_at(now.as_secs_f64()));
+        world.feed.publish(Event::Second(figures));
+        if now >= period.end() {
+            break;
+        }
+        sleep_until(start + Duration::from_secs(second));
+    }
+    evidence.lab_cpu_s = (usage::cpu(Pid::this()) - own_cpu).as_secs_f64();
+    (evidence.start_s, evidence.duration_s) =
+        (start.as_secs_f64(), period.end().saturating_sub(start).as_secs_f64());
+    evidence.findings.usage.push(series);
+    evidence.machines = 1;
+    evidence.stopped = period.end() + Duration::from_millis(1) < start + world.scenario.duration;
+}

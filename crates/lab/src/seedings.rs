@@ -1,0 +1,71 @@
+//! Pieces each projection's history together from notices, for the promise about catching up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_check::Seeding;
+use statite_protocol::{HostId, MoveCause, Notice, SiteId};
+use statite_sky::{Sky, SkyTime};
+
+/// A base that is asked for within this is sent as fast as the link allows.
+const HURRIED: Duration = Duration::from_secs(2);
+
+/// Of one session.
+#[derive(Default)]
+pub(crate) struct Seedings {
+    /// Each host's latest.
+    open: BTreeMap<HostId, Progress>,
+    done: Vec<(HostId, Progress)>,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    began: SkyTime,
+    hurried: bool,
+    /// When it was first hot, and how long after having its base.
+    hot: Option<(SkyTime, Duration)>,
+    /// The first planned fence to this host: from whom, and when.
+    fence: Option<(HostId, SkyTime)>,
+}
+
+impl Seedings {
+    pub fn note(&mut self, at: SkyTime, host: HostId, notice: &Notice) {
+        match *notice {
+            Notice::Seeding { within, .. } => {
+                let new = Progress { began: at, hurried: within <= HURRIED, hot: None, fence: None };
+                self.done.extend(self.open.insert(host, new).map(|old| (host, old)));
+            }
+            Notice::Hot { catch_up } => {
+                self.open.entry(host).and_modify(|it| _ = it.hot.get_or_insert((at, catch_up)));
+            }
+            Notice::Fencing { to, why: MoveCause::Planned, .. } => {
+                self.open.entry(to).and_modify(|it| _ = it.fence.get_or_insert((host, at)));
+            }
+            Notice::Retired => self.done.extend(self.open.remove_entry(&host)),
+            _ => {}
+        }
+    }
+
+    /// Leaves out a seeding that was given up, and one of which `disturbed(from, until)` is true.
+    pub fn finish(
+        &self,
+        session: u32,
+        site: SiteId,
+        sky: &Sky,
+        disturbed: impl Fn(SkyTime, SkyTime) -> bool,
+    ) -> Vec<Seeding> {
+        let all = self.done.iter().copied().chain(self.open.iter().map(|(&host, &it)| (host, it)));
+        let seeding = |(host, Progress { began, hurried, hot, fence }): (HostId, Progress)| {
+            let ended = hot.map(|(at, _)| at).or(fence.map(|(_, at)| at))?;
+            let window = fence.filter(|_| !hurried).and_then(|(source, at)| sky.window(source, site, at));
+            (!disturbed(began, ended)).then(|| Seeding {
+                session,
+                host,
+                based_s: hot.map_or(ended, |(at, catch_up)| at.saturating_sub(catch_up)).as_secs_f64(),
+                hot_s: hot.map(|(at, _)| at.as_secs_f64()),
+                source_sets_s: window.map(|window| window.set.as_secs_f64()),
+            })
+        };
+        all.filter_map(seeding).collect()
+    }
+}

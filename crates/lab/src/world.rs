@@ -1,0 +1,78 @@
+//! Everything that the threads of a run share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use statite_client::Operator;
+use statite_client::operator::NewSession;
+use statite_emulator::TerminalId;
+use statite_membrane::Bundle;
+use statite_protocol::{Needs, SessionId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cluster::Testbed;
+use crate::error::{Doing, Error};
+use crate::feed::{Event, Feed};
+use crate::hearsay::Hearsay;
+use crate::load::{Gauges, Journal, Period, Presence, app_settings};
+use crate::scenario::{Scenario, SessionPlan};
+use crate::sink::Sink;
+
+pub(crate) struct World {
+    pub scenario: Scenario,
+    pub testbed: Testbed,
+    pub sink: Sink,
+    pub operator: Mutex<Operator>,
+    /// The reference app.
+    pub bundle: Bundle,
+    pub sessions: Vec<Session>,
+    pub period: Arc<Period>,
+    pub hearsay: Arc<Hearsay>,
+    pub feed: Arc<Feed>,
+    /// The directory for raw records, if they are wanted.
+    pub records: Option<PathBuf>,
+}
+
+pub(crate) struct Session {
+    pub number: u32,
+    pub id: SessionId,
+    pub plan: SessionPlan,
+    /// Decides its state and its inputs.
+    pub seed: u64,
+    /// One for each client.
+    pub terminals: Vec<TerminalId>,
+    pub presence: AtomicCell<Presence>,
+    pub journal: Arc<Journal>,
+    pub gauges: Gauges,
+}
+
+impl World {
+    /// Creates the next session, as an operator would.
+    pub fn create(&mut self, plan: SessionPlan, terminals: Vec<TerminalId>) -> Result<(), Error> {
+        let (number, load) = (self.sessions.len() as u32, &plan.load);
+        let seed = xxh3_64_with_seed(&number.to_le_bytes(), self.scenario.seed);
+        let cores = (load.input_rate() * load.compute_us / 1e6) as f32;
+        let new = NewSession {
+            args: app_settings(load, seed).encode(),
+            needs: Needs { state_bytes: load.state_bytes(), cores },
+            salt: seed,
+            ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
+        };
+        let charter =
+            self.operator.get_mut().create(&new).doing(format_args!("create session {}", plan.name))?;
+
+        let (id, journal) = (charter.id(), Arc::<Journal>::default());
+        self.hearsay.story(id, |story| story.roles.founded(charter.founders));
+        self.sink.open_account(id, journal.clone());
+        self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
+        let (presence, gauges) = (AtomicCell::new(Presence::Here), Gauges::default());
+        self.sessions.push(Session { number, id, plan, seed, terminals, presence, journal, gauges });
+        Ok(())
+    }
+
+    pub fn record_path(&self, session: &Session) -> Option<PathBuf> {
+        Some(self.records.as_ref()?.join(format!("session-{}.jsonl", session.number)))
+    }
+}
