@@ -1,6 +1,7 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
 mod commands;
+mod progress;
 mod scenario_args;
 
 use std::process::ExitCode;
