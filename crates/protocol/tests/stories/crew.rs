@@ -1,0 +1,158 @@
+//! Moving the crew, and letting old log and old members go.
+
+use statite_protocol::wire::{MemberMessage, PeerBody, Request, Response};
+use statite_protocol::{Index, Notice, Position};
+
+use crate::stage::{Disk, Fate, Stage};
+
+fn proposed_joint(stage: &mut Stage) -> bool {
+    stage.noticed(0, |notice| matches!(notice, Notice::CrewProposed(crew) if crew.is_joint()))
+}
+
+/// A follower's app may be seconds behind. If crews took effect only as it replayed, that follower
+/// would count votes by a crew that the others had left.
+#[test]
+fn members_are_swapped_jointly_without_waiting_for_replay() {
+    let mut stage = Stage::serving();
+    stage.hosts[1].copy_stalled = true;
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 1 knows the new crew", |stage| stage.voters(1) == Some(vec![0, 1, 3]));
+    assert!(stage.noticed(1, |notice| matches!(notice, Notice::CrewChanged(crew) if crew.is_joint())));
+    stage.run_until("host 2 has retired", |stage| stage.hosts[2].disk.is_retired());
+}
+
+/// Host 2's removal is committed, but only the source knows it. When the source dies, the others
+/// are still in the joint crew, and without host 2's vote the old half has no majority.
+#[test]
+fn a_removed_member_votes_until_the_new_voters_have_applied_its_removal() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("the swap has begun", proposed_joint);
+    stage.run_until("the end of the swap is on its way", |stage| stage.status(0).unwrap().crew.is_joint());
+    stage.run(2);
+    // From here on, nobody learns of any commit.
+    stage.meddle(|from, _, body| match body {
+        PeerBody::Member { message: MemberMessage::Raft(_), .. } if from == 0 => Fate::Lose,
+        _ => Fate::Deliver,
+    });
+    stage.run_until("the source has left the joint crew", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage.run(100);
+    assert_eq!((stage.voters(1), stage.voters(3)), (None, None));
+    assert!(!stage.hosts[2].disk.is_retired());
+
+    stage.kill(0);
+    stage.expect_service();
+    assert!(stage.notices.iter().all(|(_, notice)| !matches!(notice, Notice::Refounded { .. })));
+}
+
+/// Raft lets a leader that has applied its own removal go on leading a crew that it is not in.
+#[test]
+fn a_source_leaves_the_crew_only_after_fencing() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![3, 4, 5];
+    stage.run_until("the others are replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
+    stage.run(3000);
+    assert_eq!(stage.voters(0), Some(vec![0, 3, 4]));
+    stage.wanted_source = Some(3);
+    stage.run_until("host 0 has retired", |stage| stage.hosts[0].disk.is_retired());
+    stage.expect_service();
+}
+
+/// A snapshot that outlasts the election timeout (copycat issue 242). Here the base never comes at
+/// all, and the log flows regardless: the newcomer is soon the second disk.
+#[test]
+fn a_lost_voter_is_replaced_before_its_replacement_has_a_base() {
+    let mut stage = Stage::serving();
+    stage.hosts[3].courier_stalled = true;
+    stage.kill(2);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 votes", |stage| stage.voters(3) == Some(vec![0, 1, 3]));
+    stage.run(100);
+    stage.kill(1);
+    stage.run(2000);
+    stage.expect_service();
+    assert_eq!(stage.status(3).unwrap().base, None);
+    assert!(stage.emissions.iter().all(|&(_, host, term)| (host, term.0) == (0, 1)));
+}
+
+/// A membership change before the term's first commit (copycat issue 23) can overlap one from the
+/// previous term, and leave two majorities that do not meet.
+#[test]
+fn the_crew_does_not_change_before_the_terms_first_commit() {
+    let mut stage = Stage::serving();
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    stage.hosts[0].disk_stalled = true;
+    stage.hosts[2].disk_stalled = true;
+    stage.wanted = vec![1, 3, 4];
+    stage.run(3000);
+    assert!(!stage.noticed(1, |notice| matches!(notice, Notice::CrewProposed(_))));
+    stage.hosts[0].disk_stalled = false;
+    stage.run_until("the crew has moved", |stage| stage.voters(1) == Some(vec![1, 3, 4]));
+}
+
+/// With one base and no log before it, one bad sector would be the end of the session.
+#[test]
+fn the_log_is_trimmed_only_below_a_base_on_two_disks() {
+    let mut stage = Stage::serving();
+    stage.hosts[1].courier_stalled = true;
+    stage.hosts[2].courier_stalled = true;
+    stage.run_until("host 0 has a base", |stage| !stage.hosts[0].disk.bases.is_empty());
+    stage.run(1000);
+    assert_eq!(stage.hosts[0].disk.start, Position::GENESIS);
+
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 0 trims", |stage| stage.hosts[0].disk.start != Position::GENESIS);
+    assert!(!stage.hosts[3].disk.bases.is_empty());
+}
+
+/// Host 2 is cut off and replaced in a hurry. When it is back, it holds one of only two bases.
+#[test]
+fn a_member_retires_only_once_two_others_hold_a_base() {
+    let mut stage = Stage::serving();
+    stage.hosts[3].courier_stalled = true;
+    stage.hosts[4].courier_stalled = true;
+    stage.kill(1);
+    stage.wanted = vec![0, 2, 3];
+    stage.run_until("host 1 is replaced", |stage| stage.voters(0) == Some(vec![0, 2, 3]));
+    stage.isolate(2);
+    stage.wanted = vec![0, 3, 4];
+    stage.run_until("host 2 is replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
+    stage.heal();
+    stage.run(5000);
+    assert!(!stage.hosts[2].disk.is_retired());
+    stage.hosts[3].courier_stalled = false;
+    stage.run_until("host 2 has retired", |stage| stage.hosts[2].disk.is_retired());
+}
+
+/// Log numbering that restarts after trimming (Golem issue 962).
+#[test]
+fn indexes_carry_on_after_trimming_and_a_restart() {
+    let mut stage = Stage::serving();
+    stage.run_until("all have trimmed", |stage| {
+        (0..3).all(|host| stage.hosts[host].disk.start.index > Index(0))
+    });
+    let committed = stage.status(0).unwrap().committed;
+    (0..3).for_each(|host| stage.restart_with(host, stage.hosts[host].disk.clone()));
+    stage.expect_service();
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().committed > committed);
+}
+
+/// The session has moved on and a founder has been wiped, when a copy of the request to create it
+/// turns up. Neither that, nor the client's hellos, may bring an empty session into being.
+#[test]
+fn a_repeated_creation_makes_no_second_crew() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 3, 4];
+    stage.run_until("hosts 1 and 2 have retired", |stage| {
+        (1..3).all(|host| stage.hosts[host].disk.is_retired())
+    });
+    stage.restart_with(2, Disk::default());
+
+    assert_eq!(stage.operate(1, Request::Found(stage.charter.clone())), Response::Done);
+    assert!(matches!(stage.operate(2, Request::Found(stage.charter.clone())), Response::Refused(_)));
+    stage.isolate(0);
+    stage.expect_service();
+    assert_eq!((stage.status(1), stage.status(2), stage.status(5)), (None, None, None));
+}

@@ -1,0 +1,53 @@
+//! Calls to the outside service. The stage's sink checks each one's number and bytes.
+
+use statite_protocol::wire::Reason;
+use statite_protocol::{Ending, Seq};
+
+use crate::stage::Stage;
+
+/// The sink has applied effect 1, but its answers never came back, and more are waiting behind it.
+#[test]
+fn unanswered_effects_are_reissued_in_order_after_a_fence() {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.sink_away) = ("effect", true);
+    stage.run(20);
+    stage.payload = "input";
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    assert_eq!(stage.applied.len(), 1);
+
+    stage.sink_away = false;
+    stage.run(500);
+    let mut reissued: Vec<_> = stage.calls.iter().filter(|&&(host, _)| host == 1).map(|&(_, n)| n).collect();
+    reissued.dedup();
+    assert_eq!(reissued, (1..=10).map(Seq).collect::<Vec<_>>());
+}
+
+/// An effect cannot be taken back, so it must never come from a turn that could be.
+#[test]
+fn an_effect_waits_for_its_entry_to_commit() {
+    let mut stage = Stage::serving();
+    stage.hosts[1].disk_stalled = true;
+    stage.hosts[2].disk_stalled = true;
+    stage.payload = "effect";
+    stage.run(300);
+    assert_eq!(stage.calls, []);
+    stage.hosts[1].disk_stalled = false;
+    stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
+}
+
+/// The client saw nothing after the disks were copied, but the sink did.
+#[test]
+fn a_sink_that_saw_more_than_was_recovered_ends_the_session() {
+    let mut stage = Stage::serving();
+    stage.payload = "effect";
+    stage.run(2);
+    let old = [0, 1, 2].map(|host| stage.hosts[host].disk.clone());
+    stage.client_away = true;
+    stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
+    old.into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.client_away = false;
+    stage.run_until("the client is told", |stage| {
+        stage.refusals.iter().any(|refusal| refusal.reason == Reason::Ended(Ending::Lost))
+    });
+}

@@ -1,0 +1,145 @@
+//! The fence, the lease, and the gate in front of every acknowledgement.
+
+use statite_protocol::Notice;
+
+use crate::stage::{Fate, HOP, Stage, is_fence};
+
+fn fenced(stage: &mut Stage) -> bool {
+    stage.noticed(0, |notice| matches!(notice, Notice::Fencing { .. }))
+}
+
+fn took_fence(stage: &Stage, host: usize) -> bool {
+    stage.noticed(host, |notice| matches!(notice, Notice::TookOver { fenced_from: Some(_), .. }))
+}
+
+/// Raft's own transfer would cost seven hops here, and a vote without the released tail three.
+#[test]
+fn a_planned_handover_delays_no_input_by_two_hops() {
+    let mut stage = Stage::serving();
+    stage.run(500);
+    let usual = stage.worst_wait;
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 has taken the fence", |stage| took_fence(stage, 1));
+    stage.run(500);
+    assert!(stage.worst_wait < usual + 2 * HOP, "{} ms against the usual {usual}", stage.worst_wait);
+}
+
+/// The source has the entry on its own disk, and has run it. Were it to acknowledge now and then
+/// burn up, the input would be gone.
+#[test]
+fn nothing_is_acknowledged_until_a_second_disk_has_it() {
+    let mut stage = Stage::serving();
+    stage.hosts[1].disk_stalled = true;
+    stage.hosts[2].disk_stalled = true;
+    stage.expect_no_service_for(600);
+    stage.hosts[2].disk_stalled = false;
+    stage.expect_service();
+}
+
+/// The source still holds a valid lease when it fences. Only the fence itself stops it.
+#[test]
+fn the_old_source_is_silent_from_the_fence_on() {
+    let mut stage = Stage::serving();
+    stage.meddle(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
+    stage.wanted_source = Some(1);
+    stage.run_until("host 0 has fenced", fenced);
+    let emitted = stage.emissions.len();
+    stage.run(200);
+    assert_eq!(stage.emissions.len(), emitted);
+    stage.release();
+    stage.expect_service();
+    assert!(took_fence(&stage, 1));
+}
+
+/// The successor's disk is the second one for the tail, so it may not release the tail unsynced.
+#[test]
+fn a_fence_waits_for_the_successors_disk() {
+    let mut stage = Stage::serving();
+    stage.wanted_source = Some(1);
+    stage.run_until("host 0 has fenced", fenced);
+    stage.hosts[1].disk_stalled = true;
+    stage.expect_no_service_for(200);
+    assert!(!took_fence(&stage, 1));
+    stage.hosts[1].disk_stalled = false;
+    stage.expect_service();
+    assert!(took_fence(&stage, 1));
+}
+
+/// A transfer is abandoned, and its message then arrives (raft-rs issue 234). By then the crew has
+/// elected someone, and the old fence must not unseat them.
+#[test]
+fn a_fence_that_arrives_after_an_election_does_nothing() {
+    let mut stage = Stage::serving();
+    stage.meddle(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
+    stage.wanted_source = Some(1);
+    stage.run_until("host 0 has fenced", fenced);
+    stage.wanted_source = None;
+    stage.expect_service();
+    let elected = stage.emissions.last().map(|&(_, host, term)| (host, term));
+
+    stage.release();
+    stage.run(500);
+    assert!(!took_fence(&stage, 1));
+    assert_eq!(stage.emissions.last().map(|&(_, host, term)| (host, term)), elected);
+    assert_eq!(stage.refusals, []);
+}
+
+/// The successor is cut off and frozen while the others move on. Waking, it finds the fence, and
+/// for all it can tell it now leads. The stamp in the fence is too old to give it a lease.
+#[test]
+fn a_late_fence_carries_no_lease() {
+    let mut stage = Stage::serving();
+    stage.wanted_source = Some(1);
+    stage.run_until("host 0 has fenced", fenced);
+    stage.isolate(1);
+    stage.hosts[1].frozen = true;
+    stage.wanted_source = None;
+    stage.expect_service();
+
+    stage.hosts[1].frozen = false;
+    stage.run(500);
+    assert!(took_fence(&stage, 1));
+    assert!(stage.emissions.iter().all(|&(_, host, _)| host != 1));
+}
+
+/// A frozen source wakes up still believing that it leads, with acknowledgements to give.
+#[test]
+fn a_source_that_was_frozen_emits_nothing_on_waking() {
+    let mut stage = Stage::serving();
+    stage.isolate(0);
+    stage.hosts[0].frozen = true;
+    stage.expect_service();
+    let emitted = stage.emissions.len();
+    stage.hosts[0].frozen = false;
+    stage.run(300);
+    assert!(stage.emissions[emitted..].iter().all(|&(_, host, _)| host != 0));
+}
+
+/// A source that is cut off goes on running inputs that will never commit. Its copy then holds a
+/// history that never happened, and must not be used when it becomes the source again.
+#[test]
+fn a_deposed_sources_copy_is_rebuilt() {
+    let mut stage = Stage::serving();
+    let copy = stage.hosts[0].copy_id;
+    stage.isolate(0);
+    stage.run_until("another host leads", |stage| stage.source().is_some_and(|source| source != 0));
+    stage.heal();
+    stage.wanted_source = Some(0);
+    stage.run_until("host 0 has taken a fence", |stage| took_fence(stage, 0));
+    stage.expect_service();
+    assert_ne!(stage.hosts[0].copy_id, copy);
+}
+
+/// The only member with every entry has no hot copy. It must win, and must not keep the session.
+#[test]
+fn a_winner_that_is_not_hot_fences_on_to_one_that_is() {
+    let mut stage = Stage::serving();
+    stage.hosts[2].copy_stalled = true;
+    stage.meddle(|from, to, _| if (from, to) == (0, 1) { Fate::Lose } else { Fate::Deliver });
+    stage.run(100);
+    stage.kill(0);
+    stage.expect_service();
+    assert!(stage.noticed(2, |notice| matches!(notice, Notice::TookOver { fenced_from: None, .. })));
+    assert!(took_fence(&stage, 1));
+    assert_eq!(stage.refusals, []);
+}

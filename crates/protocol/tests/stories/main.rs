@@ -1,0 +1,10 @@
+//! The protocol's rules, each told as the story of what would go wrong without it.
+//!
+//! The simulator finds faults that nobody thought of. These stories pin down the ones that somebody
+//! did, by holding exactly the message, sync or base that matters.
+
+mod crew;
+mod effects;
+mod fence;
+mod recovery;
+mod stage;

@@ -1,0 +1,149 @@
+//! Restarts with current, old and empty disks.
+
+use statite_protocol::wire::{Reason, Role};
+use statite_protocol::{Ending, Notice};
+
+use crate::stage::{Disk, Fate, Stage};
+
+fn disks(stage: &Stage) -> [Disk; 3] {
+    [0, 1, 2].map(|host| stage.hosts[host].disk.clone())
+}
+
+fn anyone_refounded(stage: &Stage) -> bool {
+    stage.notices.iter().any(|(_, notice)| matches!(notice, Notice::Refounded { .. }))
+}
+
+fn told_of_loss(stage: &mut Stage) -> bool {
+    stage
+        .refusals
+        .iter()
+        .any(|refusal| refusal.reason == Reason::Ended(Ending::Lost) && !refusal.can_reopen())
+}
+
+/// A wiped node answering "no such entry" (BookKeeper issue 2612). Hosts 0 and 1 hold acknowledged
+/// inputs that host 2 lacks. Host 1 is wiped and host 0 is down: a vote from host 1 would elect 2.
+#[test]
+fn a_wiped_host_does_not_vote() {
+    let mut stage = Stage::serving();
+    stage.isolate(2);
+    stage.run(300);
+    stage.kill(0);
+    stage.restart_with(1, Disk::default());
+    stage.heal();
+    stage.expect_no_service_for(4000);
+    assert_eq!(stage.source(), None);
+    assert!(stage.refusals.iter().all(|refusal| refusal.can_reopen()) && !stage.refusals.is_empty());
+    stage.start(0);
+    stage.expect_service();
+}
+
+#[test]
+fn a_restarted_host_rejoins_under_a_new_identity_with_its_old_log() {
+    let mut stage = Stage::serving();
+    let founder = stage.charter.founders[1];
+    stage.restart_with(1, stage.hosts[1].disk.clone());
+    stage.run_until("host 1 votes again", |stage| {
+        stage.voters(0) == Some(vec![0, 1, 2]) && !stage.status(0).unwrap().crew.contains(founder)
+    });
+    assert!(!stage.noticed(1, |notice| matches!(notice, Notice::Seeding { .. })));
+    stage.run(100);
+    stage.kill(2);
+    stage.expect_service();
+}
+
+/// Two hosts are a majority, but one disk is old and the other lagged. Only the third knows.
+#[test]
+fn recovery_waits_for_every_member() {
+    let mut stage = Stage::serving();
+    let [_, old, _] = disks(&stage);
+    stage.isolate(2);
+    stage.run(300);
+    (0..3).for_each(|host| stage.kill(host));
+    stage.heal();
+    stage.restart_with(1, old);
+    stage.start(2);
+    stage.expect_no_service_for(4000);
+    assert!(!anyone_refounded(&stage));
+    assert_eq!(stage.refusals.last().map(|refusal| &refusal.reason), Some(&Reason::Recovering));
+    stage.start(0);
+    stage.expect_service();
+}
+
+/// A recovery read that does not also fence (BookKeeper issue 2614). A survivor that could still
+/// take part in its old crew might extend its log after it has been read.
+#[test]
+fn a_survivor_is_sealed_before_its_log_is_counted() {
+    let mut stage = Stage::serving();
+    let [_, one, two] = disks(&stage);
+    stage.restart_with(1, one);
+    stage.restart_with(2, two);
+    stage.run_until("the crew is refounded", |stage| anyone_refounded(stage));
+    assert!(stage.noticed(0, |notice| *notice == Notice::Sealed));
+    stage.expect_service();
+}
+
+/// Two founders come back with disks from long ago, and would be a majority of the crew that they
+/// remember. The third founder's tombstone says that the session has gone on.
+#[test]
+fn a_tombstone_stops_old_disks_from_resurrecting_a_session() {
+    let mut stage = Stage::serving();
+    let [zero, one, _] = disks(&stage);
+    (stage.wanted, stage.wanted_source) = (vec![3, 4, 5], Some(3));
+    stage.run_until("the founders have retired", |stage| {
+        (0..3).all(|host| stage.hosts[host].disk.is_retired())
+    });
+    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    stage.restart_with(0, zero);
+    stage.restart_with(1, one);
+    stage.run(5000);
+    assert!(!anyone_refounded(&stage));
+    assert_eq!(stage.status(0).map(|status| status.role), Some(Role::Remnant));
+    stage.heal();
+    stage.run_until("they are released", |stage| (0..2).all(|host| stage.hosts[host].disk.is_retired()));
+}
+
+/// The wiped pair may have held more than the survivor, and nothing can now show whether they did.
+#[test]
+fn knowing_nothing_is_no_vote_for_an_old_log() {
+    let mut stage = Stage::serving();
+    stage.isolate(2);
+    stage.run(300);
+    stage.restart_with(0, Disk::default());
+    stage.restart_with(1, Disk::default());
+    stage.heal();
+    stage.run_until("the client is told", told_of_loss);
+    assert!(!anyone_refounded(&stage));
+}
+
+/// Every disk is put back, and they all agree. Only the client knows better.
+#[test]
+fn a_client_that_saw_more_than_was_recovered_ends_the_session() {
+    let mut stage = Stage::serving();
+    let old = disks(&stage);
+    stage.run(300);
+    let emitted = stage.emissions.len();
+    old.into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.run_until("the client is told", told_of_loss);
+    assert!(anyone_refounded(&stage));
+    assert_eq!(stage.emissions.len(), emitted);
+}
+
+#[test]
+fn a_recovered_session_does_nothing_until_a_client_and_the_sink_have_vouched() {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.sink_away) = ("effect", true);
+    stage.run(50);
+    (stage.payload, stage.sink_away, stage.client_away) = ("input", false, true);
+    disks(&stage).into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
+    let calls = stage.calls.len();
+    stage.run(3000);
+    assert!(stage.source().is_some());
+    assert_eq!(stage.calls.len(), calls);
+
+    let mut stage = Stage::serving();
+    stage.sink_away = true;
+    disks(&stage).into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.expect_no_service_for(3000);
+    stage.sink_away = false;
+    stage.expect_service();
+}

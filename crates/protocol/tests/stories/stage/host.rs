@@ -1,0 +1,149 @@
+//! A host whose disk, copy and courier do what the story says and nothing else.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::*;
+
+/// Folds every event into a hash and answers each input with it, so that outputs show any lost,
+/// repeated or reordered turn.
+#[derive(Clone, Default)]
+pub struct Tally(pub Digest);
+
+impl App for Tally {
+    fn record(&mut self, event: &Event, _: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.replay(event, &[], emitted)
+    }
+
+    fn replay(&mut self, event: &Event, _: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if let Event::Input { client, payload } = event {
+            self.0 = self.0.chain(payload);
+            emitted.push(Emission::Output { to: Some(*client), payload: self.0.to_string().into() });
+            if payload.starts_with(b"effect") {
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }));
+            }
+        }
+        Ok(())
+    }
+
+    fn next_timer(&self) -> Option<(u64, Duration)> {
+        None
+    }
+
+    fn digest_slice(&self, _: u64) -> u64 {
+        self.0.0
+    }
+}
+
+pub type Base = (Tally, Bookmark);
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    papers: Option<Bytes>,
+    tombstone: Option<Bytes>,
+    pub start: Position,
+    pub entries: Vec<Entry>,
+    pub bases: BTreeMap<Position, Base>,
+}
+
+impl Disk {
+    fn apply(&mut self, write: Write) {
+        match write {
+            Write::Papers(papers) => (self.papers, self.tombstone) = (Some(papers), None),
+            Write::Append(entries) => {
+                self.entries.retain(|entry| entry.position.index < entries[0].position.index);
+                self.entries.extend(entries);
+            }
+            Write::Restart(start) => (self.start, self.entries) = (start, Vec::new()),
+            Write::Trim(start) => {
+                self.start = start;
+                self.entries.retain(|entry| entry.position.index > start.index);
+            }
+            Write::Retire(tombstone) => *self = Self { tombstone: Some(tombstone), ..Self::default() },
+        }
+    }
+
+    pub fn stored(&self, session: SessionId) -> Vec<Stored> {
+        let mut term_starts: Vec<_> = self.entries.iter().map(|entry| entry.position).collect();
+        let last = term_starts.last().unwrap_or(&self.start).index;
+        term_starts.dedup_by_key(|position| position.term);
+        let log = StoredLog { start: self.start, term_starts, last };
+        let bases = self.bases.keys().copied().collect();
+        let member = self.papers.clone().map(|papers| Stored::Member { session, papers, log, bases });
+        member
+            .or(self.tombstone.clone().map(|tombstone| Stored::Retired { session, tombstone }))
+            .into_iter()
+            .collect()
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.tombstone.is_some()
+    }
+}
+
+#[derive(Default)]
+pub struct Host {
+    /// `None` while the host is down.
+    pub node: Option<Node>,
+    pub disk: Disk,
+    pub frozen: bool,
+    pub disk_stalled: bool,
+    pub copy_stalled: bool,
+    pub courier_stalled: bool,
+    pub inbox: VecDeque<Input>,
+    pub copy: Option<Machine<Tally>>,
+    pub copy_id: CopyId,
+    pub orders: VecDeque<Order>,
+    pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
+    /// The donor of the base being fetched, and whether a copy is to be built from it.
+    pub fetch: Option<(HostId, bool)>,
+}
+
+impl Host {
+    pub fn cut(&self) -> Option<Base> {
+        self.copy.as_ref().map(|copy| (copy.app.clone(), copy.bookmark.clone()))
+    }
+
+    pub fn restore(&mut self, session: SessionId, (app, bookmark): Base) {
+        let report = CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() };
+        self.inbox.push_back(Input::Copy { session, copy: self.copy_id, report });
+        self.copy = Some(Machine::new(app, bookmark));
+    }
+
+    pub fn store(&mut self, session: SessionId, base: Option<Base>) {
+        let position = base.as_ref().map(|(_, bookmark)| bookmark.position);
+        self.disk.bases.extend(position.zip(base));
+        self.inbox.push_back(Input::BaseStored { session, base: position });
+    }
+
+    /// One step of the disk's and the copy's own threads.
+    pub fn work(&mut self, session: SessionId) {
+        if !self.disk_stalled {
+            for (ticket, writes) in self.unsynced.drain(..) {
+                writes.into_iter().for_each(|(_, write)| self.disk.apply(write));
+                self.inbox.push_back(Input::Synced(ticket));
+            }
+        }
+        while !self.copy_stalled
+            && let Some(copy) = &mut self.copy
+            && let Some(order) = self.orders.pop_front()
+        {
+            let usage = Usage::default();
+            let report = match order {
+                Order::Run(batch) => CopyReport::Ran { ran: copy.run(batch), usage },
+                Order::Replay(entries) => {
+                    let outcomes = entries.iter().map(|entry| copy.replay(entry).expect("no copy diverges"));
+                    CopyReport::Replayed { outcomes: outcomes.collect(), usage }
+                }
+                Order::Leap { .. } => unreachable!("the stage only replays"),
+                Order::SaveBase if self.courier_stalled => continue,
+                Order::SaveBase => {
+                    self.store(session, self.cut());
+                    continue;
+                }
+            };
+            self.inbox.push_back(Input::Copy { session, copy: self.copy_id, report });
+        }
+    }
+}

@@ -1,0 +1,381 @@
+//! Six hosts, one session, one client and a sink, moved on a millisecond at a time.
+//!
+//! The client sends an input every other millisecond. Every output is checked as it is delivered,
+//! and every emission against the rule of one emitter, so each story checks those as well.
+
+mod host;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::wire::*;
+use statite_protocol::*;
+use statite_sky::{Advice, Move, Situation};
+
+pub use self::host::Disk;
+use self::host::Host;
+
+/// Every link takes this many milliseconds.
+pub const HOP: u64 = 4;
+const CLIENT: ClientId = ClientId(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    Deliver,
+    Lose,
+    /// Until [`Stage::release`].
+    Hold,
+}
+
+enum Packet {
+    Peer(usize, usize, PeerMessage),
+    Up(usize, ClientMessage),
+    Down(usize, HostMessage),
+}
+
+type Meddler = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;
+
+pub struct Stage {
+    pub now: u64,
+    pub hosts: Vec<Host>,
+    pub charter: Charter,
+    /// What the sky advises: the hosts of the crew, and which of them should be the source.
+    pub wanted: Vec<usize>,
+    pub wanted_source: Option<usize>,
+    pub client_away: bool,
+    pub payload: &'static str,
+    pub sink_away: bool,
+
+    pub acknowledged: u64,
+    pub refusals: Vec<Refusal>,
+    /// The longest that any input has waited for its output, in milliseconds.
+    pub worst_wait: u64,
+    /// When, by whom and in which term.
+    pub emissions: Vec<(u64, usize, Term)>,
+    pub notices: Vec<(usize, Notice)>,
+    pub calls: Vec<(usize, Seq)>,
+    pub applied: Vec<Bytes>,
+
+    client: Client,
+    expected: VecDeque<(u64, Digest)>,
+    history: Digest,
+    meddler: Meddler,
+    in_flight: VecDeque<(u64, Packet)>,
+    held: Vec<Packet>,
+}
+
+impl Stage {
+    /// Host 0 is serving, with hosts 1 and 2 as its crew.
+    pub fn serving() -> Self {
+        let founders = [0, 1, 2].map(|host| MemberId::new(HostId(host), 0));
+        let mut stage = Self {
+            now: 0,
+            hosts: (0..6).map(|_| Host::default()).collect(),
+            charter: Charter {
+                name: "story".into(),
+                site: SiteId(0),
+                bundle: [0; 32],
+                args: Bytes::new(),
+                founders,
+            },
+            wanted: vec![0, 1, 2],
+            wanted_source: None,
+            client_away: false,
+            payload: "input",
+            sink_away: false,
+            acknowledged: 0,
+            refusals: Vec::new(),
+            worst_wait: 0,
+            emissions: Vec::new(),
+            notices: Vec::new(),
+            calls: Vec::new(),
+            applied: Vec::new(),
+            client: Client::new(Start::Fresh, ClientSettings::default(), Time::ZERO),
+            expected: VecDeque::new(),
+            history: Digest::default(),
+            meddler: Box::new(|_, _, _| Fate::Deliver),
+            in_flight: VecDeque::new(),
+            held: Vec::new(),
+        };
+        stage.client.set_hosts_in_range(&[0, 1, 2, 3, 4, 5].map(HostId));
+        (0..6).for_each(|host| stage.start(host));
+        stage.charter.founders =
+            [0, 1, 2].map(|host| match stage.operate(host, Request::Reserve(Needs::default())) {
+                Response::Reserved(member) => member,
+                other => panic!("{other:?}"),
+            });
+        (0..3).for_each(|host| {
+            assert_eq!(stage.operate(host, Request::Found(stage.charter.clone())), Response::Done)
+        });
+        stage.run(1500);
+        assert_eq!(stage.source(), Some(0));
+        stage.worst_wait = 0;
+        stage
+    }
+
+    fn time(&self) -> Time {
+        Time::at(Duration::from_millis(self.now))
+    }
+
+    pub fn operate(&mut self, host: usize, request: Request) -> Response {
+        let now = self.time();
+        self.hosts[host].node.as_mut().expect("the host is up").operate(now, request)
+    }
+
+    pub fn status(&mut self, host: usize) -> Option<SessionStatus> {
+        self.hosts[host].node.as_ref()?;
+        let Response::Status(status) = self.operate(host, Request::Status) else { unreachable!() };
+        status.sessions.into_iter().next()
+    }
+
+    /// The host that leads the latest term.
+    pub fn source(&mut self) -> Option<usize> {
+        let sources = (0..6).filter_map(|host| Some((self.status(host)?, host)));
+        let sources = sources.filter(|(status, _)| matches!(status.role, Role::Source { .. }));
+        sources.max_by_key(|(status, _)| status.term).map(|(_, host)| host)
+    }
+
+    /// The hosts that vote, as `host` sees it, unless its crew is joint.
+    pub fn voters(&mut self, host: usize) -> Option<Vec<usize>> {
+        let crew = self.status(host).map(|status| status.crew).filter(|crew| !crew.is_joint())?;
+        let mut hosts: Vec<_> = crew.voters.iter().map(|member| member.host().0 as usize).collect();
+        hosts.sort();
+        Some(hosts)
+    }
+
+    /// Cuts the power: unsynced writes are gone.
+    pub fn kill(&mut self, host: usize) {
+        self.hosts[host] = Host { disk: std::mem::take(&mut self.hosts[host].disk), ..Host::default() };
+    }
+
+    pub fn start(&mut self, host: usize) {
+        let settings =
+            Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..Settings::default() };
+        let stored = self.hosts[host].disk.stored(self.charter.id());
+        let seed = Digest(self.now).chain(b"seed").0;
+        self.hosts[host].node = Some(Node::new(HostId(host as u32), settings, seed, stored, self.time()));
+    }
+
+    pub fn restart_with(&mut self, host: usize, disk: Disk) {
+        self.kill(host);
+        self.hosts[host].disk = disk;
+        self.start(host);
+    }
+
+    /// Decides the fate of each message between hosts from now on.
+    pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, &PeerBody) -> Fate + 'static) {
+        self.meddler = Box::new(meddler);
+    }
+
+    pub fn isolate(&mut self, host: usize) {
+        self.meddle(move |from, to, _| if from == host || to == host { Fate::Lose } else { Fate::Deliver });
+    }
+
+    pub fn heal(&mut self) {
+        self.meddle(|_, _, _| Fate::Deliver);
+    }
+
+    pub fn release(&mut self) {
+        self.in_flight.extend(self.held.drain(..).map(|packet| (self.now + HOP, packet)));
+    }
+
+    pub fn noticed(&self, host: usize, which: impl Fn(&Notice) -> bool) -> bool {
+        self.notices.iter().any(|(by, notice)| *by == host && which(notice))
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        (0..milliseconds).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, mut happened: impl FnMut(&mut Self) -> bool) {
+        let limit = self.now + 20_000;
+        while !happened(self) {
+            assert!(self.now < limit, "waited in vain until {what}; the story so far: {:#?}", self.notices);
+            self.step();
+        }
+    }
+
+    /// Every input offered so far is acknowledged and answered.
+    #[track_caller]
+    pub fn expect_service(&mut self) {
+        let now = self.now;
+        self.run_until("the client is served", |stage| {
+            stage.expected.front().is_some_and(|&(due, _)| due > now)
+        });
+    }
+
+    /// Lets what is already on its way arrive, and then sees nothing more acknowledged.
+    #[track_caller]
+    pub fn expect_no_service_for(&mut self, milliseconds: u64) {
+        self.run(4 * HOP);
+        let before = self.acknowledged;
+        self.run(milliseconds);
+        assert_eq!(self.acknowledged, before, "inputs were acknowledged");
+    }
+
+    fn step(&mut self) {
+        self.now += 1;
+        let (now, session) = (self.time(), self.charter.id());
+        while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
+            let (to, input) = match packet {
+                Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
+                Packet::Up(to, message) => (to, Input::Client { session, client: CLIENT, message }),
+                Packet::Down(from, message) => {
+                    self.client.handle(now, HostId(from as u32), message);
+                    continue;
+                }
+            };
+            if self.hosts[to].node.is_some() {
+                self.hosts[to].inbox.push_back(input);
+            }
+        }
+        if !self.client_away {
+            self.step_client();
+        }
+        for number in 0..self.hosts.len() {
+            let host = &mut self.hosts[number];
+            let mut actions = Vec::new();
+            if !host.frozen {
+                host.work(session);
+            }
+            if let Some(node) = host.node.as_mut().filter(|_| !host.frozen) {
+                host.inbox.drain(..).for_each(|input| node.handle(now, input));
+                node.poll(now, &mut actions);
+            }
+            actions.into_iter().for_each(|action| self.act(number, action));
+            self.step_courier(number);
+        }
+    }
+
+    fn step_client(&mut self) {
+        let payload = Bytes::from(format!("{} {}", self.payload, self.now));
+        if self.now.is_multiple_of(2) && self.client.offer(payload.clone()).is_ok() {
+            self.history = self.history.chain(&payload);
+            self.expected.push_back((self.now, self.history));
+        }
+        while let Some(event) = self.client.next_event() {
+            match event {
+                ClientEvent::Acknowledged(through) => self.acknowledged = through.0,
+                ClientEvent::Refused(refusal) => self.refusals.push(refusal),
+                ClientEvent::Output { number, payload } => {
+                    let (due, history) = self.expected.pop_front().expect("an output without an input");
+                    assert_eq!(payload, history.to_string(), "output {number} is of another history");
+                    self.worst_wait = self.worst_wait.max(self.now - due);
+                }
+                _ => {}
+            }
+        }
+        let mut out = Vec::new();
+        self.client.poll(self.time(), &mut out);
+        self.in_flight.extend(
+            out.into_iter().map(|(to, message)| (self.now + HOP, Packet::Up(to.0 as usize, message))),
+        );
+    }
+
+    fn step_courier(&mut self, number: usize) {
+        let (host, session) = (&mut self.hosts[number], self.charter.id());
+        let Some((donor, builds)) = host.fetch.take_if(|_| !host.courier_stalled) else { return };
+        let base = self.hosts[donor.0 as usize].cut();
+        if let Some(base) = base.clone().filter(|_| builds) {
+            self.hosts[number].restore(session, base);
+        }
+        self.hosts[number].store(session, base);
+    }
+
+    fn act(&mut self, from: usize, action: Action) {
+        let host = &mut self.hosts[from];
+        match action {
+            Action::Send { to, message } => match (self.meddler)(from, to.0 as usize, &message.body) {
+                Fate::Deliver => {
+                    self.in_flight.push_back((self.now + HOP, Packet::Peer(from, to.0 as usize, message)))
+                }
+                Fate::Hold => self.held.push(Packet::Peer(from, to.0 as usize, message)),
+                Fate::Lose => {}
+            },
+            Action::Reply { message, .. } => {
+                if let HostMessage::Emit(Emit { term, .. }) = message {
+                    let is_sole =
+                        |&(_, host, last): &(_, _, Term)| term > last || (term == last && host == from);
+                    assert!(
+                        self.emissions.last().is_none_or(is_sole),
+                        "host {from} emitted in old term {term}"
+                    );
+                    self.emissions.push((self.now, from, term));
+                }
+                if !self.client_away {
+                    self.in_flight.push_back((self.now + HOP, Packet::Down(from, message)));
+                }
+            }
+            Action::Write { ticket, writes, .. } => host.unsynced.push((ticket, writes)),
+            Action::ReadLog { session, from, .. } => {
+                let entries =
+                    host.disk.entries.iter().filter(|entry| entry.position.index >= from).cloned().collect();
+                host.inbox.push_back(Input::LogRead { session, from, entries });
+            }
+            Action::Build { session, copy, from, .. } => {
+                (host.copy, host.copy_id, host.orders) = (None, copy, VecDeque::new());
+                match from {
+                    Origin::Genesis => host.restore(session, Default::default()),
+                    Origin::Base(position) => host.restore(session, host.disk.bases[&position].clone()),
+                    Origin::Fetch => host.fetch = host.fetch.map(|(donor, _)| (donor, true)),
+                }
+            }
+            Action::Order { order, .. } => host.orders.push_back(order),
+            Action::DropCopy { .. } => host.copy = None,
+            Action::FetchBase { donor, .. } => {
+                host.fetch = Some((donor, host.fetch.is_some_and(|(_, builds)| builds)))
+            }
+            Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
+            Action::Forget { .. } => (host.fetch, host.disk.bases) = Default::default(),
+            Action::Call { session, term, call, .. } => {
+                let answer = self.call_sink(from, call);
+                self.hosts[from].inbox.push_back(Input::Service { session, term, answer });
+            }
+            Action::Plan { session, situation } => {
+                let advice = self.advise(&situation);
+                self.hosts[from].inbox.push_back(Input::Advice { session, advice });
+            }
+            Action::Notice { notice, .. } => self.notices.push((from, notice)),
+        }
+    }
+
+    /// While the sink is away it still applies what it gets, but its answers are lost.
+    fn call_sink(&mut self, from: usize, call: Call) -> ServiceAnswer {
+        let answer = match call {
+            Call::Position => {
+                let digest = self.applied.iter().fold(Digest::default(), |digest, body| digest.chain(body));
+                let effects = Seq(self.applied.len() as u64);
+                ServiceAnswer::Position(Some(ServicePosition { effects, digest, term: Term(0) }))
+            }
+            Call::Effect { number, effect } => {
+                self.calls.push((from, number));
+                if number.0 == self.applied.len() as u64 + 1 {
+                    self.applied.push(effect.body.clone());
+                }
+                assert_eq!(self.applied.get(number.0 as usize - 1), Some(&effect.body), "effect {number}");
+                ServiceAnswer::Effect { number, status: 200, body: Bytes::new() }
+            }
+        };
+        if self.sink_away { ServiceAnswer::Failed } else { answer }
+    }
+
+    fn advise(&self, situation: &Situation) -> Advice {
+        let usable = |host: &HostId| *host != situation.source && !situation.avoid.contains(host);
+        let crew: Vec<_> =
+            self.wanted.iter().map(|&host| HostId(host as u32)).filter(usable).take(2).collect();
+        let successor = self.wanted_source.map(|host| HostId(host as u32)).filter(usable);
+        Advice {
+            next: successor.map(|to| Move { to, after: Duration::ZERO, latest: Duration::from_secs(60) }),
+            standby: crew.first().copied(),
+            seed_within: crew.iter().map(|&host| (host, Duration::ZERO)).collect(),
+            in_range: (0..6).map(|host| (HostId(host), Duration::from_secs(100))).collect(),
+            crew,
+        }
+    }
+}
+
+pub fn is_fence(body: &PeerBody) -> bool {
+    matches!(body, PeerBody::Member { message: MemberMessage::Fence(_), .. })
+}
