@@ -28,8 +28,10 @@ fn a_removed_member_votes_until_the_new_voters_have_applied_its_removal() {
     let mut stage = Stage::serving();
     stage.wanted = vec![0, 1, 3];
     stage.run_until("the swap has begun", proposed_joint);
-    stage.run_until("the end of the swap is on its way", |stage| stage.status(0).unwrap().crew.is_joint());
-    stage.run(2);
+    stage.notices.clear();
+    stage.run_until("the end of the swap is on its way", |stage| {
+        stage.noticed(0, |notice| matches!(notice, Notice::CrewProposed(_)))
+    });
     // From here on, nobody learns of any commit.
     stage.meddle(|from, _, body| match body {
         PeerBody::Member { message: MemberMessage::Raft(_), .. } if from == 0 => Fate::Lose,
