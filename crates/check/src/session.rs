@@ -123,7 +123,8 @@ impl<O: Oracle> SessionCheck<O> {
             // A fault may be declared ahead of its time, and so does not move the clock.
             Event::Fault(ref fault) => {
                 let waiting_since = self.waiting.oldest().filter(|_| at <= self.latest + SWEEP);
-                return self.abrupt_loss.fault(at, fault, waiting_since);
+                let answered = self.samples.iter().find(|it| it.due >= at).map(|it| it.due + it.latency);
+                return self.abrupt_loss.fault(at, fault, waiting_since, answered);
             }
             Event::Arrived { .. } | Event::Effect { .. } => {}
         }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
@@ -117,9 +118,11 @@ impl Emulator {
         }
     }
 
-    /// The machines of the fleet with which this one has had no exchange in the last second.
-    pub fn silent_machines(&self) -> Vec<usize> {
-        self.shared.trunks.as_ref().map_or_else(Vec::new, |trunks| trunks.silent(self.shared.clock.now()))
+    /// How long ago another machine's relay was last heard, if the two have ever heard each other.
+    /// A relay that is running is heard at least ten times a second.
+    pub fn silence(&self, machine: usize) -> Option<Duration> {
+        let heard = self.shared.trunks.as_ref()?.last_heard(machine)?;
+        Some(Duration::from_nanos(self.shared.clock.now().saturating_sub(heard)))
     }
 
     /// The record so far, which may lack the last 50 ms.

@@ -35,10 +35,21 @@ pub(crate) struct AbruptLoss {
 }
 
 impl AbruptLoss {
-    pub fn fault(&mut self, at: SkyTime, fault: &Fault, waiting_since: Option<SkyTime>) {
+    /// A fault that is reported late may already have been `answered`.
+    pub fn fault(
+        &mut self,
+        at: SkyTime,
+        fault: &Fault,
+        waiting_since: Option<SkyTime>,
+        answered: Option<SkyTime>,
+    ) {
         let behind =
             fault.severity == Severity::Absence || waiting_since.is_some_and(|due| due + IN_FLIGHT < at);
-        self.watches.push(Watch { hit: Hit::new(at, fault), answered: self.refused.then_some(at), behind });
+        self.watches.push(Watch {
+            hit: Hit::new(at, fault),
+            answered: self.refused.then_some(at).or(answered),
+            behind,
+        });
     }
 
     pub fn served(&mut self, at: SkyTime, due: SkyTime) {

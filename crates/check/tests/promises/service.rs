@@ -99,6 +99,16 @@ fn resuming_takes_too_long() {
 }
 
 #[test]
+fn a_fault_that_is_reported_late_is_timed_from_when_it_happened() {
+    let story = Story::new().hit(10_000..10_000, Severity::Single).stalled(10_010..10_400);
+    let mut events = story.events();
+    events.sort_by_key(|(at, event)| if matches!(event, Event::Fault(_)) { *at + ms(1_500) } else { *at });
+    let verdict = story.findings(&events).judge(1, &story.limits);
+    assert_breaks(&verdict, &[]);
+    assert_eq!(verdict.figures.resume_s.max, Some(0.4));
+}
+
+#[test]
 fn a_fault_that_bites_late_is_still_timed() {
     assert_breaks(
         &Story::new().hit(10_000..10_000, Severity::Single).stalled(11_000..13_500).verdict(),

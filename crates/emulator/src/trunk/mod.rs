@@ -212,13 +212,9 @@ impl Trunks {
         by_link
     }
 
-    /// The peers with which nothing has gone both ways lately.
-    pub fn silent(&self, now: Nanos) -> Vec<usize> {
-        let heard = |machine: usize| {
-            let inbound = self.trunks[machine][Lane::Live as usize].inbound.lock();
-            inbound.offset.round_trip().is_some() && inbound.latest.is_some_and(|(_, at)| at + OUTAGE > now)
-        };
-        self.peers().filter(|&machine| !heard(machine)).collect()
+    pub fn last_heard(&self, machine: usize) -> Option<Nanos> {
+        let inbound = self.trunks.get(machine)?[Lane::Live as usize].inbound.lock();
+        inbound.offset.round_trip().and(inbound.latest).map(|(_, at)| at)
     }
 
     pub fn record(&self) -> TrunkRecord {

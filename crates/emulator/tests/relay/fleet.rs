@@ -20,7 +20,8 @@ fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
             Fleet { datagram_bytes: 9_000, ..Fleet::new(machines.clone(), this, vec![1, 2, 2, 2, 2]) };
         start(sky, Settings { fleet: Some(fleet), ..base.clone() })
     });
-    while emulators.iter().any(|emulator| !emulator.silent_machines().is_empty()) {
+    let strangers = |a: usize| (0..3).any(|b| a != b && emulators[a].silence(b).is_none());
+    while (0..3).any(strangers) {
         assert!(base.epoch.elapsed() < ms(20_000), "the machines never met");
         std::thread::sleep(ms(20));
     }
@@ -88,5 +89,5 @@ fn a_machine_that_stops_falls_silent() {
     let ([ground, first, _second], _) = fleet(&sky(), 20);
     drop(first);
     std::thread::sleep(ms(1_200));
-    assert!(ground.silent_machines().contains(&1));
+    assert!(ground.silence(1) > Some(ms(1_000)));
 }
