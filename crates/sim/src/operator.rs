@@ -102,6 +102,25 @@ impl World {
         Survey(found)
     }
 
+    pub(crate) fn tell_statuses(&mut self) {
+        for number in 0..self.sessions.len() {
+            for (host, status) in self.survey(self.sessions[number].id).0 {
+                let SessionStatus {
+                    session, role, term, crew, log_start, log_end, committed, base, lag, ..
+                } = status;
+                let log = format!(
+                    "log {log_start} to {log_end}, committed {committed}, base {base:?}, lag {lag:?}"
+                );
+                tell!(
+                    self,
+                    Story,
+                    "host {} {session:?}: ends as {role:?} in term {term}; {log}; {crew:?}",
+                    host.0
+                );
+            }
+        }
+    }
+
     /// Asks the source to move, to a named host in range or to any.
     pub(crate) fn request_move(&mut self, session: SessionId) -> Checked {
         let in_range = self.sky.in_range(SITE, self.agenda.now());

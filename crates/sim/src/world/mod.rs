@@ -122,6 +122,9 @@ impl World {
     /// Runs until the cluster has recovered from its last fault, or a check fails.
     pub fn finish(mut self) -> Report {
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
+        if violation.is_some() {
+            self.tell_statuses();
+        }
         self.tally.add("events", self.events);
         self.tally.add("inputs acknowledged", self.terminals.iter().map(|t| t.acknowledged.0).sum());
         self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
