@@ -8,8 +8,16 @@ use crate::{Index, Outcome, Step, Time};
 /// Rates are taken over at least this long.
 const WINDOW: Duration = Duration::from_millis(150);
 
+/// One order should keep a copy busy for about this long. Nothing else can be asked of the copy
+/// meanwhile, and a source can neither fence nor change its crew.
+const ORDER_TIME: Duration = Duration::from_millis(5);
+/// The size of an order to a copy that has not been timed yet.
+const FIRST_ORDER: usize = 8;
+
 #[derive(Default)]
 pub(crate) struct Meter {
+    /// How many turns, and how many entries, would have fitted one order's time at the last one's pace.
+    fitting: Option<(usize, usize)>,
     /// An entry that the copy has yet to reach, and when that entry was the log's last.
     target: Option<(Index, Time)>,
     /// How long the copy took to reach the previous target. `None` until it has reached one.
@@ -41,15 +49,27 @@ pub(crate) struct Forecast {
 impl Meter {
     /// Starts again after the copy has jumped. What a turn costs is still true.
     pub fn jumped(&mut self) {
-        *self = Self { turn_cost: self.turn_cost, ..Self::default() };
+        *self = Self { turn_cost: self.turn_cost, fitting: self.fitting, ..Self::default() };
     }
 
     pub fn worked(&mut self, busy: Duration, outcomes: &[Outcome]) {
         // The first turn builds the whole state, and says nothing about the others.
         if !outcomes.iter().any(|outcome| outcome.steps.first() == Some(&Step::Started)) {
-            self.busy += busy;
-            self.turns += outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
+            let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
+            (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
+            if turns > 0 {
+                let fit = |count: f32| (count * ORDER_TIME.div_duration_f32(busy)).ceil() as usize;
+                self.fitting = Some((fit(turns as f32), fit(outcomes.len() as f32)));
+            }
         }
+    }
+
+    pub fn turns_per_order(&self) -> usize {
+        self.fitting.map_or(FIRST_ORDER, |(turns, _)| turns)
+    }
+
+    pub fn entries_per_order(&self) -> usize {
+        self.fitting.map_or(FIRST_ORDER, |(_, entries)| entries)
     }
 
     /// The copy has reached `done` of a log that ends at `end`.

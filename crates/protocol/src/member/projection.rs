@@ -187,7 +187,8 @@ impl Projection {
             && (eager || ctx.is_due(self.feed_at))
         {
             let from = self.fed.index.next();
-            let entries: Vec<_> = consensus.log().cached(from, ORDER_BYTES).cloned().collect();
+            let cached = consensus.log().cached(from, ORDER_BYTES);
+            let entries: Vec<_> = cached.take(self.meter.entries_per_order()).cloned().collect();
             let Some(last) = entries.last() else { return consensus.log_mut().read(ctx, from) };
             self.fed = last.position;
             if self.fed == consensus.end() {

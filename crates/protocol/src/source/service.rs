@@ -129,8 +129,9 @@ impl Service {
             _ if closing => notes.ending = Some(Ending::Closed),
             _ => {}
         }
-        let (mut events, mut bytes) = (Vec::with_capacity(self.queue.len().min(BATCH_EVENTS)), 0);
-        while events.len() < BATCH_EVENTS
+        let most = copy.meter.turns_per_order().min(BATCH_EVENTS);
+        let (mut events, mut bytes) = (Vec::with_capacity(self.queue.len().min(most)), 0);
+        while events.len() < most
             && bytes < BATCH_BYTES
             && let Some(event) = self.queue.pop_front()
         {
