@@ -29,6 +29,9 @@ const APPEND_BYTES: u64 = 128 << 10;
 const APPENDS_IN_FLIGHT: usize = 1024;
 /// An unanswered pre-vote is repeated this often, since the others may time out a little later.
 const PRE_VOTE_TICKS: usize = 2;
+const RIGHT_OF_WAY_TICKS: usize = 16;
+/// A candidate stands again after between one and two times this. It is above any round trip.
+const SPLIT_TICKS: usize = 10;
 
 /// What a restarted host must know to make sense of a log.
 #[derive(Serialize, Deserialize)]
@@ -173,6 +176,9 @@ impl Consensus {
         if kind == MessageType::MsgAppend && (self.is_disk_behind() || self.held.len() > HELD_LIMIT) {
             return;
         }
+        if kind == MessageType::MsgRequestPreVote && self.has_right_of_way(from, &message) {
+            return;
+        }
         if let Some(left) = promised {
             self.lease.must_wait(ctx.now, left);
         }
@@ -184,6 +190,15 @@ impl Consensus {
         } else if is_echo(kind) && self.is_leader() && self.crew().contains(from) {
             self.lease.echoed(ctx.now, from, stamp);
         }
+    }
+
+    /// Two members whose pre-votes cross would grant each other's, and then split the real vote. So
+    /// of two with equal logs, the lower identity ignores the other, though only for a while:
+    /// it may be unable to win.
+    fn has_right_of_way(&self, rival: MemberId, request: &pb::Message) -> bool {
+        let equal = translate::position(request.log_term, request.index) == self.end();
+        let lately = self.raft.election_elapsed < ELECTION_TICKS + RIGHT_OF_WAY_TICKS;
+        self.raft.state == StateRole::PreCandidate && equal && lately && self.me < rival
     }
 
     pub(super) fn step_raft(&mut self, ctx: &mut Context, message: pb::Message) {
@@ -219,7 +234,7 @@ impl Consensus {
         // After a split vote the same order would only split it again.
         let split = self.raft.state == StateRole::Candidate;
         let shuffle = xxhash_rust::xxh3::xxh3_64_with_seed(&self.me.0.to_le_bytes(), self.raft.term);
-        ELECTION_TICKS + if split { shuffle as usize % ELECTION_TICKS } else { by_duty }
+        if split { SPLIT_TICKS + shuffle as usize % SPLIT_TICKS } else { ELECTION_TICKS + by_duty }
     }
 
     /// Begins a pre-vote, which disturbs nobody who still hears a leader.
