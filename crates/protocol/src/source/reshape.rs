@@ -2,13 +2,13 @@
 //!
 //! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
 //! consensus. A planned swap waits until the learner has its base. One that replaces a lost voter
-//! waits only for the log, so it takes a few round trips.
+//! waits only for the log, so it takes a few round trips, unless that would leave fewer than two bases.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::placement::Placement;
-use super::roster::{Follower, Roster};
+use super::roster::{Follower, Roster, SAFE_BASES};
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::{PeerBody, Welcome};
@@ -74,20 +74,28 @@ impl Reshaper {
         if settling && !roster.iter().any(|(_, follower)| follower.is_lost(now)) {
             return;
         }
-        self.invite(ctx, member, roster, placement);
-        let next =
-            self.swap(now, &crew, roster, placement).or_else(|| self.dismiss(ctx, &crew, roster, placement));
+        let wanted = wanted_hosts(member, roster, placement);
+        self.invite(ctx, member, roster, placement, &wanted);
+        let next = swap(now, member, roster, placement, &wanted)
+            .or_else(|| dismiss(ctx, &crew, roster, placement, &wanted));
         if let Some(next) = next.or_else(|| self.enrol(&crew)) {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);
         }
     }
 
-    fn invite(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, placement: &mut Placement) {
+    fn invite(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        roster: &Roster,
+        placement: &mut Placement,
+        wanted: &[HostId],
+    ) {
         let now = ctx.now;
         let is_member =
             |host: HostId| roster.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
-        let missing: Vec<_> = placement.wanted().iter().copied().filter(|&host| !is_member(host)).collect();
+        let missing: Vec<_> = wanted.iter().copied().filter(|&host| !is_member(host)).collect();
         self.invitations.retain(|&host, invitation| {
             let limit = if invitation.accepted.is_some() { OFFER_LIFE } else { ANSWER_WITHIN };
             let expired = now.since(invitation.since) > limit;
@@ -151,51 +159,69 @@ impl Reshaper {
         next.learners.push(learner);
         Some(next)
     }
+}
 
-    fn dismiss(
-        &self,
-        ctx: &mut Context,
-        crew: &Crew,
-        roster: &Roster,
-        placement: &mut Placement,
-    ) -> Option<Crew> {
-        let now = ctx.now;
-        let useless = |(member, follower): &(MemberId, &Follower)| {
-            crew.learners.contains(member)
-                && (follower.is_lost(now) || !placement.wanted().contains(&member.host()))
+/// The advised hosts. While bases are scarce, also those of voters that have restarted, since
+/// theirs may be the only ones left.
+fn wanted_hosts(member: &Member, roster: &Roster, placement: &Placement) -> Vec<HostId> {
+    let scarce = roster.base_holders(member).len() < SAFE_BASES;
+    let voters = &member.consensus.crew().voters;
+    let restarted =
+        roster.iter().filter(|(voter, follower)| scarce && voters.contains(voter) && follower.is_dead());
+    placement.wanted().iter().copied().chain(restarted.map(|(voter, _)| voter.host())).collect()
+}
+
+fn dismiss(
+    ctx: &mut Context,
+    crew: &Crew,
+    roster: &Roster,
+    placement: &mut Placement,
+    wanted: &[HostId],
+) -> Option<Crew> {
+    let now = ctx.now;
+    let useless = |(member, follower): &(MemberId, &Follower)| {
+        crew.learners.contains(member) && (follower.is_lost(now) || !wanted.contains(&member.host()))
+    };
+    let (learner, follower) = roster.iter().find(useless)?;
+    if follower.is_silent(now) && !follower.is_dead() {
+        placement.shun(ctx, learner.host(), Shunned::Silent);
+    }
+    let mut next = crew.clone();
+    next.learners.retain(|&member| member != learner);
+    Some(next)
+}
+
+fn swap(
+    now: Time,
+    member: &Member,
+    roster: &Roster,
+    placement: &Placement,
+    wanted: &[HostId],
+) -> Option<Crew> {
+    let (crew, holders) = (member.consensus.crew(), roster.base_holders(member));
+    let wanted = |member: MemberId| wanted.contains(&member.host());
+    let learners = roster.iter().filter(|&(m, f)| crew.learners.contains(&m) && wanted(m) && f.keeps_up(now));
+    let (learner, voter) = learners.into_iter().find_map(|(learner, seeded)| {
+        // A recovery asks only the voters' hosts, so the bases must stay among them.
+        let bases_without = |voter| {
+            holders.iter().filter(|&&holder| holder != voter).count() + usize::from(seeded.has_base())
         };
-        let (learner, follower) = roster.iter().find(useless)?;
-        if follower.is_silent(now) && !follower.is_dead() {
-            placement.shun(ctx, learner.host(), Shunned::Silent);
-        }
-        let mut next = crew.clone();
-        next.learners.retain(|&member| member != learner);
-        Some(next)
-    }
-
-    fn swap(&self, now: Time, crew: &Crew, roster: &Roster, placement: &Placement) -> Option<Crew> {
-        let wanted = |member: MemberId| placement.wanted().contains(&member.host());
-        let learners =
-            roster.iter().filter(|&(m, f)| crew.learners.contains(&m) && wanted(m) && f.keeps_up(now));
-        let (learner, voter) = learners.into_iter().find_map(|(learner, seeded)| {
-            // Lower goes first. No two voters may share a host, so its own former self leads.
-            let priority = |(voter, follower): (MemberId, &Follower)| match () {
-                () if voter.host() == learner.host() => Some((0, voter)),
-                () if follower.is_lost(now) => Some((1, voter)),
-                () if wanted(voter) || !seeded.has_base() => None,
-                () if !follower.is_hot(now) => Some((2, voter)),
-                () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
-                () => {
-                    (seeded.is_hot(now) || placement.standby() != Some(learner.host())).then_some((4, voter))
-                }
-            };
-            let voters = roster.iter().filter(|(voter, _)| crew.voters.contains(voter));
-            Some((learner, voters.filter_map(priority).min()?.1))
-        })?;
-        let mut next = Crew { outgoing: crew.voters.clone(), ..crew.clone() };
-        next.voters.retain(|&member| member != voter);
-        next.voters.push(learner);
-        next.learners.retain(|&member| member != learner);
-        Some(next)
-    }
+        // Lower goes first. No two voters may share a host, so its own former self leads.
+        let priority = |(voter, follower): (MemberId, &Follower)| match () {
+            () if voter.host() == learner.host() => Some((0, voter)),
+            () if bases_without(voter) < SAFE_BASES => None,
+            () if follower.is_lost(now) => Some((1, voter)),
+            () if wanted(voter) || !seeded.has_base() => None,
+            () if !follower.is_hot(now) => Some((2, voter)),
+            () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
+            () => (seeded.is_hot(now) || placement.standby() != Some(learner.host())).then_some((4, voter)),
+        };
+        let voters = roster.iter().filter(|(voter, _)| crew.voters.contains(voter));
+        Some((learner, voters.filter_map(priority).min()?.1))
+    })?;
+    let mut next = Crew { outgoing: crew.voters.clone(), ..crew.clone() };
+    next.voters.retain(|&member| member != voter);
+    next.voters.push(learner);
+    next.learners.retain(|&member| member != learner);
+    Some(next)
 }

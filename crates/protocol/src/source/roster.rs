@@ -15,6 +15,9 @@ const FRESH: Duration = Duration::from_millis(150);
 const TOO_SLOW: f32 = 0.97;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
 
+/// With this many bases among the voters, no single disk holds the only one.
+pub(super) const SAFE_BASES: usize = 2;
+
 pub(super) struct Follower {
     pub report: Option<Report>,
     heard_at: Time,
@@ -181,15 +184,21 @@ impl Roster {
     }
 
     /// The newest base of each voter that has one.
-    fn bases(&self, member: &Member) -> Vec<Index> {
+    fn bases(&self, member: &Member) -> Vec<(MemberId, Index)> {
         let voters = self.iter().filter(|(voter, _)| member.consensus.crew().voters.contains(voter));
-        let theirs = voters.filter_map(|(_, follower)| follower.current(self.observed)?.base);
-        theirs.chain(member.bases.held(&member.consensus).map(|base| base.index)).collect()
+        let theirs =
+            voters.filter_map(|(voter, follower)| Some((voter, follower.current(self.observed)?.base?)));
+        let own = member.bases.held(&member.consensus).map(|base| (member.consensus.me, base.index));
+        theirs.chain(own).collect()
+    }
+
+    pub fn base_holders(&self, member: &Member) -> Vec<MemberId> {
+        self.bases(member).into_iter().map(|(holder, _)| holder).collect()
     }
 
     /// The log may go up to a base that two voters have reached, and that every member's log has.
     pub fn trim_point(&self, member: &Member) -> Index {
-        let mut bases = self.bases(member);
+        let mut bases: Vec<_> = self.bases(member).into_iter().map(|(_, base)| base).collect();
         bases.sort();
         let second_newest = bases.iter().rev().nth(1).copied().unwrap_or_default();
         // A member that has been gone for long is not waited for. It would need a new base anyway.
@@ -207,6 +216,6 @@ impl Roster {
                 self.get(voter).filter(|f| f.keeps_up(self.observed)).and_then(|f| f.report.as_ref());
             voter == member.consensus.me || report.is_some_and(|report| report.crew >= crew.since)
         };
-        !crew.is_joint() && crew.voters.iter().all(has_applied) && self.bases(member).len() >= 2
+        !crew.is_joint() && crew.voters.iter().all(has_applied) && self.bases(member).len() >= SAFE_BASES
     }
 }
