@@ -71,7 +71,13 @@ impl Bases {
     }
 
     /// Up to `len` bytes of a base's file, unverified, for a [`BaseReader`] somewhere else.
-    pub fn read_part(&self, session: SessionId, position: Position, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    pub fn read_part(
+        &self,
+        session: SessionId,
+        position: Position,
+        offset: u64,
+        len: usize,
+    ) -> io::Result<Vec<u8>> {
         let mut part = vec![0; len];
         let read = self.disk.open(&self.path(session, position))?.read_at(offset, &mut part)?;
         part.truncate(read);

@@ -1,0 +1,137 @@
+//! Bases and bundles: what is stored comes back, and what is damaged or unfinished never does.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use rand::{Rng, RngCore, SeedableRng};
+use statite_protocol::{Index, Position, SessionId, Stored, Term, Ticket, Write};
+use statite_store::{
+    BaseReader, BaseWriter, CHUNK, Disk, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Settings, Store,
+};
+
+const SESSION: SessionId = SessionId([1; 16]);
+const POSITION: Position = Position { term: Term(3), index: Index(77) };
+
+/// Opens a store in one directory, and gives the session papers so that its bases are kept.
+fn open(disk: impl Disk + 'static, directory: &Path) -> (Store, Vec<Stored>) {
+    let (sender, events) = crossbeam_channel::unbounded();
+    let settings = Settings { segment_bytes: 8 << 10, ..Settings::default() };
+    let opened = Store::open(Arc::new(disk), directory, directory, settings, move |e| drop(sender.send(e)));
+    let (store, found) = opened.unwrap();
+    store.log.submit(Ticket(1), vec![(SESSION, Write::Papers("papers".into()))], Duration::ZERO).unwrap();
+    assert!(matches!(events.recv(), Ok(LogEvent::Synced(_))));
+    (store, found)
+}
+
+/// Stretches of zero, repetitive and random pages.
+fn state(seed: u64, pages: usize) -> (Preamble, Vec<u8>) {
+    let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+    let (mut memory, mut kind) = (vec![0; pages * PAGE], 0);
+    for page in memory.chunks_mut(PAGE) {
+        if random.random_ratio(1, 20) {
+            kind = random.random_range(0..3);
+        }
+        random.fill_bytes(&mut page[..[PAGE, 100, 0][kind]]);
+    }
+    let (ledger, header) = ("ledger".into(), "header".into());
+    (
+        Preamble { session: SESSION, position: POSITION, ledger, header, memory_len: memory.len() as u64 },
+        memory,
+    )
+}
+
+fn encode(preamble: &Preamble, memory: &[u8]) -> Vec<u8> {
+    let mut writer = BaseWriter::begin(Vec::new(), preamble).unwrap();
+    memory.chunks(CHUNK).enumerate().for_each(|(number, chunk)| writer.chunk(number, chunk).unwrap());
+    writer.finish().unwrap()
+}
+
+fn decode(reader: BaseReader<impl io::Read>) -> io::Result<(Preamble, Vec<u8>)> {
+    let (preamble, mut memory) = (reader.preamble().clone(), vec![0; reader.preamble().memory_len as usize]);
+    reader.finish(Some(&mut memory)).map(|_| (preamble, memory))
+}
+
+#[test]
+fn a_base_and_a_bundle_survive_a_restart_on_the_real_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path().join("not/there/yet");
+    let (base, (store, _)) = (state(1, 1001), open(RealDisk, &directory));
+    store.bases.save(&base.0, &base.1).unwrap();
+    let hash = store.bundles.put(b"a bundle").unwrap();
+    drop(store);
+
+    let (store, found) = open(RealDisk, &directory);
+    assert!(matches!(&found[..], [Stored::Member { bases, .. }] if *bases == [POSITION]));
+    assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == base);
+    assert_eq!(store.bundles.get(&hash).unwrap().unwrap(), &b"a bundle"[..]);
+    assert_eq!(store.bundles.get(&[0; 32]).unwrap(), None);
+
+    store.bases.forget(SESSION).unwrap();
+    assert_eq!(store.bases.list().unwrap(), []);
+}
+
+#[test]
+fn a_damaged_bundle_counts_as_missing() {
+    let disk = MemoryDisk::default();
+    let (here, settings) = (Path::new("d"), Settings::default());
+    let (store, _) = Store::open(Arc::new(disk.clone()), here, here, settings, drop).unwrap();
+    for offset in [0, 7, 10] {
+        let hash = store.bundles.put(b"a bundle").unwrap();
+        disk.corrupt(offset);
+        assert_eq!(store.bundles.get(&hash).unwrap(), None);
+    }
+}
+
+#[test]
+fn zero_pages_take_no_room_and_repetitive_ones_little() {
+    let (preamble, memory) = state(1, 256);
+    assert!(encode(&preamble, &vec![0; memory.len()]).len() < 200);
+    assert!(encode(&preamble, &vec![7; memory.len()]).len() < memory.len() / 50);
+}
+
+#[test]
+fn a_base_whose_session_has_no_papers_is_cleared_away() {
+    let disk = MemoryDisk::default();
+    let ((preamble, memory), (store, _)) = (state(1, 4), open(disk.clone(), Path::new("d")));
+    store.bases.save(&Preamble { session: SessionId([2; 16]), ..preamble }, &memory).unwrap();
+    assert_eq!(open(disk.after_power_loss(0), Path::new("d")).0.bases.list().unwrap(), []);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn after_power_loss_a_base_is_whole_or_absent(seed: u64, pages in 0..300_usize, changes in 0..12_u64) {
+        let disk = MemoryDisk::default();
+        let (base, (store, _)) = (state(seed, pages), open(disk.clone(), Path::new("d")));
+        disk.fail_after(changes);
+        let stream = encode(&base.0, &base.1);
+        let stored = store.bases.receive(&stream[..]).and_then(|arrival| arrival.finish(None)?.publish());
+
+        let (store, _) = open(disk.after_power_loss(seed), Path::new("d"));
+        if stored.is_ok() || !store.bases.list().unwrap().is_empty() {
+            prop_assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == base);
+        }
+    }
+
+    #[test]
+    fn a_damaged_or_cut_stream_never_gives_another_state(
+        seed: u64,
+        pages in 0..200_usize,
+        offset in prop_oneof![0..130_usize, any::<usize>()],
+        flip in 1..=255_u8,
+    ) {
+        let base = state(seed, pages);
+        let mut stream = encode(&base.0, &base.1);
+        prop_assert!(BaseReader::begin(&stream[..]).and_then(decode).unwrap() == base);
+
+        let offset = offset % stream.len();
+        prop_assert!(BaseReader::begin(&stream[..offset]).and_then(decode).is_err());
+        stream[offset] ^= flip;
+        // LZ4 has more than one way to say the same thing.
+        prop_assert!(BaseReader::begin(&stream[..]).and_then(decode).ok().is_none_or(|found| found == base));
+    }
+}

@@ -1,0 +1,91 @@
+//! Random histories, cut off at random points.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use statite_protocol::Position;
+use statite_store::MemoryDisk;
+
+use crate::Host;
+use crate::model::{Batch, Kept, Model, batches};
+
+/// Submits batches until the log stalls, waiting after every `stride`. Returns the model after
+/// each, so that a ticket is an index into it.
+fn play(host: &mut Host, batches: &[Batch], stride: usize, stamp: &mut u64) -> Vec<Model> {
+    let mut history = vec![Model::found_by(host)];
+    for burst in batches.chunks(stride) {
+        for batch in burst {
+            let mut model = history.last().unwrap().clone();
+            host.submit(model.grant(batch, stamp), Duration::ZERO);
+            history.push(model);
+        }
+        if !host.settle() {
+            break;
+        }
+    }
+    history
+}
+
+/// Whether `found` claims nothing that was not so in `truth`.
+fn is_part_of(found: &Model, truth: &Model) -> bool {
+    found.0.iter().all(|(session, found)| match (found, truth.0.get(session)) {
+        (Kept::Member { papers, start, entries }, Some(Kept::Member { papers: p, start: s, entries: e })) => {
+            let whole_or_cut_short = start == s && e.starts_with(entries);
+            papers == p && (whole_or_cut_short || (*start == Position::GENESIS && entries.is_empty()))
+        }
+        (found, truth) => Some(found) == truth,
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 64, ..Default::default() })]
+
+    /// The disk stops after a chosen number of changes, which may be the writer's or the janitor's.
+    #[test]
+    fn power_loss_keeps_every_synced_batch_and_no_part_of_another(
+        lives in prop::collection::vec((batches(120), 1..4_usize, 0..300_u64, any::<u64>()), 1..4),
+    ) {
+        let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
+        for (batches, stride, changes, seed) in lives {
+            host.disk.fail_after(changes);
+            let history = play(&mut host, &batches, stride, &mut stamp);
+            let synced = host.synced.0 as usize;
+            host = host.lose_power(seed);
+            prop_assert!(history[synced..].contains(&Model::found_by(&host)));
+        }
+    }
+
+    #[test]
+    fn a_disk_that_fails_and_heals_loses_nothing(batches in batches(80), changes in 0..150_u64, seed: u64) {
+        let mut host = Host::start(MemoryDisk::default());
+        host.disk.fail_after(changes);
+        let history = play(&mut host, &batches, 2, &mut 0);
+        host.disk.heal();
+        prop_assert!(host.settle());
+        for (session, kept) in &history.last().unwrap().0 {
+            if let Kept::Member { start, entries, .. } = kept {
+                prop_assert_eq!(&host.entries(*session, start.index.0 + 1), entries);
+            }
+        }
+        prop_assert_eq!(&Model::found_by(&host.lose_power(seed)), history.last().unwrap());
+    }
+
+    #[test]
+    fn rot_leaves_part_of_an_earlier_state_and_a_log_that_works(
+        before in batches(100),
+        after in batches(40),
+        // Headers are a small target, so half of the flips aim at the start of a sector.
+        offset in prop_oneof![any::<usize>(), any::<usize>().prop_map(|n| n & !(511 - 31))],
+    ) {
+        let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
+        let history = play(&mut host, &before, 1, &mut stamp);
+        let disk = host.disk.after_power_loss(0);
+        disk.corrupt(offset);
+
+        let mut host = Host::start(disk);
+        let found = Model::found_by(&host);
+        prop_assert!(history.iter().any(|truth| is_part_of(&found, truth)));
+        let history = play(&mut host, &after, 1, &mut stamp);
+        prop_assert_eq!(&Model::found_by(&host.lose_power(0)), history.last().unwrap());
+    }
+}

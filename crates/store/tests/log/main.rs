@@ -1,0 +1,94 @@
+//! The log, on a disk that tears, forgets, fills up and rots.
+
+mod crashes;
+mod model;
+mod stories;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use statite_protocol::{Entry, EntryKind, Index, Position, SessionId, Stored, Term, Ticket, Write};
+use statite_store::{LogEvent, MemoryDisk, Settings, Store};
+
+/// Small, so that a few dozen writes go through several segments.
+const SEGMENT: usize = 8 << 10;
+const LONG: Duration = Duration::from_secs(20);
+
+struct Host {
+    disk: MemoryDisk,
+    store: Store,
+    found: Vec<Stored>,
+    events: Receiver<LogEvent>,
+    submitted: Ticket,
+    synced: Ticket,
+}
+
+impl Host {
+    fn start(disk: MemoryDisk) -> Self {
+        let (sender, events) = crossbeam_channel::unbounded();
+        let settings = Settings { segment_bytes: SEGMENT as u64, background_bytes_per_second: u64::MAX };
+        let report = move |event| drop(sender.send(event));
+        let (store, found) =
+            Store::open(Arc::new(disk.clone()), Path::new("log"), Path::new("bases"), settings, report)
+                .unwrap();
+        Self { disk, store, found, events, submitted: Ticket(0), synced: Ticket(0) }
+    }
+
+    fn submit(&mut self, writes: Vec<(SessionId, Write)>, patience: Duration) {
+        self.submitted.0 += 1;
+        self.store.log.submit(self.submitted, writes, patience).unwrap();
+    }
+
+    /// Waits until everything is synced. Returns false if the log stalls first.
+    fn settle(&mut self) -> bool {
+        while self.synced < self.submitted {
+            match self.events.recv_timeout(LONG).unwrap() {
+                LogEvent::Synced(ticket) => {
+                    assert!(ticket > self.synced);
+                    self.synced = ticket;
+                }
+                LogEvent::Stalled(_) => return false,
+                LogEvent::Resumed | LogEvent::Read { .. } => {}
+            }
+        }
+        true
+    }
+
+    fn write(&mut self, session: SessionId, write: Write) {
+        self.submit(vec![(session, write)], Duration::ZERO);
+        assert!(self.settle());
+    }
+
+    fn entries(&self, session: SessionId, from: u64) -> Vec<Entry> {
+        self.store.log.read(session, Index(from), usize::MAX).unwrap()
+    }
+
+    fn lose_power(self, seed: u64) -> Self {
+        Self::start(self.disk.after_power_loss(seed))
+    }
+}
+
+fn session(number: u8) -> SessionId {
+    SessionId([number; 16])
+}
+
+fn at(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}
+
+/// An entry whose bytes differ with its position.
+fn entry(position: Position, len: usize) -> Entry {
+    let data: Bytes = position.to_string().bytes().cycle().take(len).collect();
+    Entry { position, kind: if len % 7 == 0 { EntryKind::Crew } else { EntryKind::Turns }, data }
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < LONG, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

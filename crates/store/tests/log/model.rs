@@ -1,0 +1,108 @@
+//! What a log should hold after some writes, and random writes to put to it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use statite_protocol::{Entry, Position, SessionId, Stored, Write};
+
+use crate::{Host, at, entry, session};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Kept {
+    Member { papers: Bytes, start: Position, entries: Vec<Entry> },
+    Retired(Bytes),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Model(pub BTreeMap<SessionId, Kept>);
+
+/// A write whose positions are filled in to suit the log that it meets.
+#[derive(Clone, Debug)]
+pub enum Wish {
+    Papers,
+    Append { replacing: usize, sizes: Vec<usize> },
+    Restart(u64),
+    Trim { keeping: usize },
+    Retire,
+}
+
+pub type Batch = Vec<(u8, Wish)>;
+
+pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
+    let sizes = || prop::collection::vec(prop_oneof![40 => 0..700_usize, 1 => 0..20_000_usize], 1..4);
+    let wish = prop_oneof![
+        2 => Just(Wish::Papers),
+        20 => sizes().prop_map(|sizes| Wish::Append { replacing: 0, sizes }),
+        4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| Wish::Append { replacing, sizes }),
+        1 => (0..50_u64).prop_map(Wish::Restart),
+        6 => (0..6_usize).prop_map(|keeping| Wish::Trim { keeping }),
+        1 => Just(Wish::Retire),
+    ];
+    // The rare sessions are the ones that pin old segments and have to be carried.
+    let whose = prop_oneof![20 => Just(0), 6 => Just(1), 2 => Just(2), 1 => Just(3)];
+    prop::collection::vec(prop::collection::vec((whose, wish), 0..4), 1..most)
+}
+
+impl Model {
+    /// Applies a batch and returns its writes. `stamp` rises, and makes their bytes unique.
+    pub fn grant(&mut self, batch: &Batch, stamp: &mut u64) -> Vec<(SessionId, Write)> {
+        let grant = |(whose, wish): &(u8, Wish)| {
+            *stamp += 1;
+            (session(*whose), self.grant_one(session(*whose), wish, *stamp))
+        };
+        batch.iter().map(grant).collect()
+    }
+
+    fn grant_one(&mut self, session: SessionId, wish: &Wish, stamp: u64) -> Write {
+        let unique = Bytes::from(stamp.to_string());
+        let Some(Kept::Member { papers, start, entries }) = self.0.get_mut(&session) else {
+            let joined =
+                Kept::Member { papers: unique.clone(), start: Position::GENESIS, entries: Vec::new() };
+            self.0.insert(session, joined);
+            return Write::Papers(unique);
+        };
+        match wish {
+            Wish::Papers => {
+                *papers = unique.clone();
+                Write::Papers(unique)
+            }
+            Wish::Append { replacing, sizes } => {
+                entries.truncate(entries.len().saturating_sub(*replacing));
+                let last = entries.last().map_or(*start, |entry| entry.position);
+                let term = if *replacing > 0 { stamp } else { last.term.0 };
+                let new = sizes.iter().zip(1..).map(|(&len, n)| entry(at(term, last.index.0 + n), len));
+                entries.extend(new.clone());
+                Write::Append(new.collect())
+            }
+            Wish::Restart(index) => {
+                (*start, *entries) = (at(stamp, *index), Vec::new());
+                Write::Restart(*start)
+            }
+            Wish::Trim { keeping } => {
+                let dropped = entries.drain(..entries.len().saturating_sub(*keeping)).next_back();
+                *start = dropped.map_or(*start, |entry| entry.position);
+                Write::Trim(*start)
+            }
+            Wish::Retire => {
+                self.0.insert(session, Kept::Retired(unique.clone()));
+                Write::Retire(unique)
+            }
+        }
+    }
+
+    /// What a host has just found on its disk. The outlines must agree with the entries.
+    pub fn found_by(host: &Host) -> Self {
+        let read = |stored: &Stored| match stored.clone() {
+            Stored::Retired { session, tombstone } => (session, Kept::Retired(tombstone)),
+            Stored::Member { session, papers, log, .. } => {
+                let entries = host.entries(session, log.start.index.0 + 1);
+                assert_eq!(log.last, log.start.index + entries.len() as u64);
+                let terms = entries.chunk_by(|a, b| a.position.term == b.position.term);
+                assert_eq!(log.term_starts, terms.map(|run| run[0].position).collect::<Vec<_>>());
+                (session, Kept::Member { papers, start: log.start, entries })
+            }
+        };
+        Self(host.found.iter().map(read).collect())
+    }
+}

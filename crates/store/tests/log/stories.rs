@@ -1,0 +1,88 @@
+//! Behaviour that a random history would not pin down.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::{Index, Stored, Ticket, Write};
+use statite_store::{LogEvent, MAX_BATCH_BYTES, MemoryDisk, Refused};
+
+use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
+
+fn host_with_sessions(count: u8) -> Host {
+    let mut host = Host::start(MemoryDisk::default());
+    (0..count).for_each(|number| host.write(session(number), Write::Papers("papers".into())));
+    host
+}
+
+#[test]
+fn a_host_without_sessions_uses_no_disk() {
+    let host = Host::start(MemoryDisk::default());
+    let disk = host.disk.clone();
+    drop(host);
+    assert_eq!(disk.used_bytes(), 0);
+}
+
+#[test]
+fn an_idle_session_and_a_tombstone_do_not_pin_the_space_of_a_busy_one() {
+    let mut host = host_with_sessions(3);
+    let idle: Vec<_> = (1..=4).map(|index| entry(at(1, index), 1000)).collect();
+    host.write(session(0), Write::Append(idle.clone()));
+    host.write(session(1), Write::Retire("gone".into()));
+    for index in 1..=2000 {
+        host.write(session(2), Write::Append(vec![entry(at(1, index), 1000)]));
+        host.write(session(2), Write::Trim(at(1, index)));
+        assert_eq!(host.entries(session(0), 1), idle, "reading must not notice the carrying");
+    }
+    eventually("reclaiming", || host.store.log.disk_bytes() <= 6 * SEGMENT as u64);
+    assert!(host.disk.used_bytes() < 50 * SEGMENT);
+
+    let host = host.lose_power(0);
+    assert_eq!(host.entries(session(0), 1), idle);
+    assert_eq!(host.found[1], Stored::Retired { session: session(1), tombstone: "gone".into() });
+}
+
+#[test]
+fn a_patient_batch_waits_until_an_impatient_one_takes_it_along() {
+    let mut host = host_with_sessions(1);
+    host.submit(vec![(session(0), Write::Append(vec![entry(at(1, 1), 10)]))], Duration::from_secs(3600));
+    assert!(host.events.recv_timeout(Duration::from_millis(50)).is_err());
+    host.submit(Vec::new(), Duration::ZERO);
+    assert!(host.settle());
+    assert_eq!(host.entries(session(0), 1).len(), 1);
+}
+
+#[test]
+fn a_full_disk_is_reported_and_so_is_its_end() {
+    let mut host = host_with_sessions(1);
+    host.disk.fail_after(0);
+    host.submit(vec![(session(0), Write::Append(vec![entry(at(1, 1), 10)]))], Duration::ZERO);
+    assert!(matches!(host.events.recv_timeout(LONG), Ok(LogEvent::Stalled(_))));
+    assert!(host.events.recv_timeout(Duration::from_millis(100)).is_err());
+    assert_eq!(host.entries(session(0), 1), []);
+
+    host.disk.heal();
+    assert!(matches!(host.events.recv_timeout(LONG), Ok(LogEvent::Resumed)));
+    assert!(host.settle());
+}
+
+#[test]
+fn a_read_stops_at_its_limit_but_always_makes_progress() {
+    let mut host = host_with_sessions(1);
+    host.write(session(0), Write::Append((1..=9).map(|index| entry(at(1, index), 1000)).collect()));
+    host.write(session(0), Write::Trim(at(1, 2)));
+    let answer = |from, max_bytes| {
+        host.store.log.request(session(0), Index(from), max_bytes);
+        let Ok(LogEvent::Read { entries, .. }) = host.events.recv_timeout(LONG) else { panic!("no answer") };
+        entries.iter().map(|entry| entry.position.index.0).collect::<Vec<_>>()
+    };
+    assert_eq!(answer(4, 0), [4]);
+    assert_eq!(answer(4, 2500), [4, 5, 6]);
+    assert!(answer(2, 2500).is_empty() && answer(10, 2500).is_empty());
+}
+
+#[test]
+fn an_oversized_batch_is_refused() {
+    let host = Host::start(MemoryDisk::default());
+    let writes = vec![(session(0), Write::Papers(Bytes::from(vec![0; MAX_BATCH_BYTES])))];
+    assert!(matches!(host.store.log.submit(Ticket(1), writes, Duration::ZERO), Err(Refused::TooLarge(_))));
+}
