@@ -1,0 +1,113 @@
+//! An app that misbehaves ends only itself, with a reason, and in the same way on every engine.
+
+mod common;
+
+use std::{thread, time::Duration};
+
+use common::*;
+use statite_membrane::{Bindings, Engine, LogLevel, Program, THREAD_STACK, Wasm, limits};
+
+#[test]
+fn each_way_to_fail_has_its_reason() {
+    let fields = r#"(memory 1) (data (i32.const 64) "boom") (func $deep (call $deep))"#;
+    let exhaust = "(loop (br_if 0 (i32.ne (memory.grow (i32.const 1)) (i32.const -1)))) unreachable";
+    for (on_input, reason) in [
+        ("(call $say (i64.const 1)) unreachable", "unreachable"),
+        ("(drop (i32.div_u (i32.const 1) (local.get $client)))", "divide by zero"),
+        ("(i32.store (i32.const 65533) (i32.const 0))", "out of bounds"),
+        ("(i32.store offset=0xffffffff (i32.const -1) (i32.const 0))", "out of bounds"),
+        ("(memory.fill (i32.const -5) (i32.const 0) (i32.const -1))", "out of bounds"),
+        ("(loop (br 0))", "ran for over 200ms"),
+        ("(call $deep)", "overflowed its call stack (in deep < deep"),
+        (exhaust, "out of memory at its limit of 2 MiB"),
+        ("(call $abort (i32.const 64) (i32.const 4))", "aborted: boom"),
+        ("(call $random (i32.const -4) (i32.const 8))", "outside its memory"),
+        ("(drop (call $broadcast (i32.const 65530) (i32.const 8)))", "outside its memory"),
+        ("(loop (drop (call $probe)) (br 0))", "bytes of clocks, probes and randomness"),
+    ] {
+        let app = app("memory_mib = 2\nturn_time = '200ms'", fields, on_input);
+        for (engine, cutting) in Engine::ALL.into_iter().flat_map(|engine| [(engine, false), (engine, true)])
+        {
+            let mut wasm = started(&app, engine);
+            let _cut = cutting.then(|| wasm.begin_cut());
+            let mut emitted = Vec::new();
+            let trap = statite_protocol::App::record(&mut wasm, &input(0), &mut Vec::new(), &mut emitted)
+                .unwrap_err();
+            assert!(trap.0.contains(reason), "{engine}, {on_input}: {trap}");
+            assert_eq!(emitted, [], "a failed turn emits nothing");
+            assert!(record(&mut wasm, &input(0)).unwrap_err().0.contains("an earlier turn failed"));
+        }
+    }
+}
+
+/// A turn that fitted the source's stack must fit its successor's, whose frames are another size.
+#[test]
+fn the_stack_overflows_at_one_depth_on_every_engine() {
+    let vectors = 40;
+    let load: String =
+        (1..=vectors).map(|n| format!("(local.set {n} (v128.load (i32.const {})))", n * 16)).collect();
+    let store: String =
+        (1..=vectors).map(|n| format!("(v128.store (i32.const {}) (local.get {n}))", n * 16)).collect();
+    for (locals, before, after) in [(0, "", ""), (vectors, load.as_str(), store.as_str())] {
+        let fields = format!(
+            "(memory 1) (table funcref (elem $down))
+            (func $down (param i64) (local {}) {before}
+                (if (i64.ne (local.get 0) (i64.const 0))
+                    (then (call_indirect (param i64) (i64.sub (local.get 0) (i64.const 1)) (i32.const 0))))
+                {after})",
+            "v128 ".repeat(locals)
+        );
+        let app = app("", &fields, "(call $down (call $argument)) (call $down (call $argument))");
+        let deepest = move |engine| {
+            let depths: Vec<u64> = (0..100_000).collect();
+            depths.partition_point(|&depth| record(&mut started(&app, engine), &input(depth)).is_ok())
+        };
+        let searcher = thread::Builder::new().stack_size(THREAD_STACK).spawn(|| Engine::ALL.map(deepest));
+        let depths = searcher.unwrap().join().unwrap();
+        assert!(depths[0] > 1000 && depths.iter().all(|&depth| depth == depths[0]), "{depths:?}");
+    }
+}
+
+#[test]
+fn memory_stops_growing_exactly_at_the_limit_and_arrives_zeroed() {
+    let on_input = "(call $say (i64.extend_i32_s (memory.grow (i32.wrap_i64 (call $argument)))))
+        (call $say (i64.load (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 8))))
+        (memory.fill (i32.const 0) (i32.const 0xff) (i32.shl (memory.size) (i32.const 16)))";
+    let app = app("memory_mib = 1", "(memory 1)", on_input);
+    for engine in Engine::ALL {
+        let mut wasm = started(&app, engine);
+        assert_eq!(said(&mut wasm, 16), [-1, 0], "{engine}");
+        assert_eq!(said(&mut wasm, 15), [1, 0], "{engine}");
+        assert_eq!(said(&mut restored(&app, engine, &wasm.image().unwrap()), 1), [-1, -1], "{engine}");
+    }
+}
+
+#[test]
+fn a_turn_that_is_kept_waiting_is_not_an_endless_loop() {
+    struct Frozen;
+
+    impl Bindings for Frozen {
+        fn probe(&mut self) -> u64 {
+            thread::sleep(Duration::from_millis(600));
+            1
+        }
+
+        fn log(&mut self, _: LogLevel, _: &str) {}
+    }
+
+    let app = app("turn_time = '100ms'", "(memory 1)", "(call $say (call $probe))");
+    let mut wasm = Wasm::new(&Program::load(&app, Engine::Cranelift).unwrap(), Box::new(Frozen)).unwrap();
+    record(&mut wasm, &start()).unwrap();
+    assert_eq!(said(&mut wasm, 0), [1]);
+}
+
+#[test]
+fn what_one_turn_emits_is_bounded() {
+    let on_input =
+        "(loop (br_if 0 (i32.eqz (call $broadcast (i32.const 0) (i32.wrap_i64 (call $argument))))))";
+    let mut wasm = started(&app("", "(memory 2)", on_input), Engine::Cranelift);
+    let mut outputs = |len: usize| record(&mut wasm, &input(len as u64)).unwrap().emitted.len();
+    assert_eq!(outputs(1), limits::TURN_EMISSIONS);
+    assert_eq!(outputs(limits::MESSAGE_BYTES), limits::TURN_EMITTED_BYTES / limits::MESSAGE_BYTES);
+    assert_eq!(outputs(limits::MESSAGE_BYTES + 1), 0);
+}

@@ -1,0 +1,182 @@
+//! An image is the whole state, however it was taken.
+
+mod common;
+
+use std::thread;
+
+use common::*;
+use proptest::prelude::*;
+use statite_membrane::{
+    Bundle, Cut, Engine, Finish, Image, ImageError, PAGE, Program, SystemBindings, Wasm, page_hash,
+};
+
+fn finish(wasm: &mut Wasm, mut cut: Cut) -> Image {
+    loop {
+        match wasm.finish_cut(cut) {
+            Finish::Done(image) => return image,
+            Finish::Again(again) => cut = again,
+        }
+        cut.copy().unwrap();
+    }
+}
+
+/// The copy is made before the write, so the image is right only if the write was marked.
+#[test]
+fn a_cut_sees_every_kind_of_write_even_across_a_page_boundary() {
+    let at = "(i32.wrap_i64 (call $argument))";
+    let ones = "(v128.const i64x2 -1 -1)";
+    let stores = ["i32.store", "i32.store8", "i32.store16"]
+        .map(|op| format!("({op} offset=8192 {at} (i32.const -1))"));
+    let wide = ["", "8", "16", "32"].map(|bits| format!("(i64.store{bits} {at} (i64.const -1))"));
+    let lanes = [8, 16, 32, 64].map(|bits| format!("(v128.store{bits}_lane 1 {at} {ones})"));
+    let others = [
+        format!("(f32.store {at} (f32.const -1.1))"),
+        format!("(f64.store {at} (f64.const -1.1))"),
+        format!("(v128.store {at} {ones})"),
+        format!("(memory.fill {at} (i32.const 1) (i32.const 13000))"),
+        format!(
+            "(memory.fill {at} (i32.const 1) (i32.const 1)) (memory.fill {at} (i32.const 1) (i32.const 0))"
+        ),
+        format!("(memory.copy {at} (i32.const 64) (i32.const 40))"),
+        format!("(memory.init $text {at} (i32.const 0) (i32.const 40))"),
+        format!("(call $random {at} (i32.const 9000))"),
+        format!("(drop (call $payload {at} (i32.const 8)))"),
+    ];
+    let text = "x".repeat(40);
+    let fields = format!(r#"(memory 1) (data (i32.const 64) "{text}") (data $text "{text}")"#);
+    for write in stores.iter().chain(&wide).chain(&lanes).chain(&others) {
+        let app = app("", &fields, write);
+        for (engine, address) in
+            Engine::ALL.into_iter().flat_map(|engine| [(engine, 5 * PAGE - 1), (engine, 5 * PAGE)])
+        {
+            let mut wasm = started(&app, engine);
+            let mut cut = wasm.begin_cut();
+            cut.copy().unwrap();
+            said(&mut wasm, address as u64);
+            assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm), "{engine} at {address}: {write}");
+        }
+    }
+}
+
+/// Writes `argument` scattered words, keeps state in a global of each type, and now and then grows.
+fn scribbler() -> Bundle {
+    let fields = "(memory 64) (global $x (mut i64) (i64.const 1)) (global $turns (mut i32) (i32.const 0))
+        (global $f (mut f32) (f32.const 0)) (global $d (mut f64) (f64.const 0)) (global $v (mut v128) (v128.const i64x2 0 0))";
+    let on_input = "(local $left i64) (local.set $left (call $argument))
+        (global.set $turns (i32.add (global.get $turns) (i32.const 1)))
+        (if (i32.eqz (i32.rem_u (global.get $turns) (i32.const 50))) (then (drop (memory.grow (i32.const 1)))))
+        (loop
+            (global.set $x (i64.add (i64.mul (global.get $x) (i64.const 6364136223846793005)) (i64.const 1)))
+            (i64.store
+                (i32.rem_u (i32.wrap_i64 (i64.shr_u (global.get $x) (i64.const 32)))
+                    (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 7)))
+                (global.get $x))
+            (br_if 0 (i64.ne (local.tee $left (i64.sub (local.get $left) (i64.const 1))) (i64.const 0))))
+        (global.set $f (f32.add (global.get $f) (f32.const 0.1)))
+        (global.set $d (f64.add (global.get $d) (f64.promote_f32 (global.get $f))))
+        (global.set $v (i64x2.add (global.get $v) (i64x2.splat (global.get $x))))
+        (call $say (i64.add (i64x2.extract_lane 1 (global.get $v)) (i64.reinterpret_f64 (global.get $d))))";
+    app("memory_mib = 8", fields, on_input)
+}
+
+#[test]
+fn a_cut_taken_while_turns_run_equals_a_copy_that_was_never_cut() {
+    for (engine, writes) in Engine::ALL.into_iter().flat_map(|engine| [(engine, 3), (engine, 600)]) {
+        let mut wasm = started(&scribbler(), engine);
+        let mut twin = started(&scribbler(), Engine::Cranelift);
+        for _ in 0..3 {
+            let mut cut = wasm.begin_cut();
+            let image = loop {
+                let copier = thread::spawn(move || cut.copy().map(|()| cut).unwrap());
+                while {
+                    assert_eq!(said(&mut wasm, writes), said(&mut twin, writes));
+                    !copier.is_finished()
+                } {}
+                match wasm.finish_cut(copier.join().unwrap()) {
+                    Finish::Done(image) => break image,
+                    Finish::Again(again) => cut = again,
+                }
+            };
+            assert_eq!(image.hash(), state_hash(&twin), "{engine}, {writes} writes a turn");
+            twin = restored(&scribbler(), Engine::Winch, &image);
+            assert_eq!(said(&mut wasm, writes), said(&mut twin, writes));
+        }
+    }
+}
+
+#[test]
+fn cuts_that_overlap_or_are_abandoned_do_not_disturb_each_other() {
+    let mut wasm = started(&scribbler(), Engine::Cranelift);
+    let mut cuts = Vec::new();
+    for _ in 0..4 {
+        let mut cut = wasm.begin_cut();
+        cut.copy().unwrap();
+        cuts.push(cut);
+        (0..30).for_each(|_| drop(said(&mut wasm, 1)));
+    }
+    cuts.remove(1);
+    for cut in cuts {
+        said(&mut wasm, 20);
+        assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm));
+    }
+}
+
+#[test]
+fn a_cut_outlives_its_app() {
+    let mut wasm = started(&scribbler(), Engine::Cranelift);
+    let (mut cut, expected) = (wasm.begin_cut(), state_hash(&wasm));
+    assert_eq!(wasm.into_image().unwrap().hash(), expected);
+    cut.copy().unwrap();
+}
+
+#[test]
+fn a_copy_leaps_forwards_or_back_on_the_pages_that_differ() {
+    for (own_turns, donor_turns) in [(10, 120), (120, 10)] {
+        let after = |turns| {
+            let mut wasm = started(&scribbler(), Engine::Winch);
+            (0..turns).for_each(|_| drop(said(&mut wasm, 1)));
+            wasm
+        };
+        let mut donor = after(donor_turns);
+        let (target, mut image) = (donor.image().unwrap(), after(own_turns).into_image().unwrap());
+        let hashes = image.page_hashes();
+        image.reshape(target.header().to_vec(), target.memory().len()).unwrap();
+        for (number, page) in target.memory().chunks(PAGE).enumerate() {
+            if hashes.get(number).copied().unwrap_or(page_hash(&[0; PAGE])) != page_hash(page) {
+                image.memory_mut()[number * PAGE..][..PAGE].copy_from_slice(page);
+            }
+        }
+        let mut leapt = Wasm::restore(donor.program(), image, Box::new(SystemBindings::default())).unwrap();
+        assert_eq!(said(&mut leapt, 5), said(&mut donor, 5));
+        assert_eq!(state_hash(&leapt), state_hash(&donor));
+    }
+}
+
+fn restore(bundle: &Bundle, header: Vec<u8>, memory_len: usize) -> Result<Wasm, ImageError> {
+    let program = Program::load(bundle, Engine::Winch).unwrap();
+    Wasm::restore(&program, Image::blank(header, memory_len)?, Box::new(SystemBindings::default()))
+}
+
+#[test]
+fn an_image_of_another_app_or_size_is_refused() {
+    let image = started(&scribbler(), Engine::Winch).image().unwrap();
+    let (header, len) = (image.header(), image.memory().len());
+    assert!(matches!(restore(&app("", "(memory 64)", ""), header.into(), len), Err(ImageError::OtherApp)));
+    for wrong in [0, len + 1, len * 2, usize::MAX / 2 + 1] {
+        assert!(matches!(restore(&scribbler(), header.into(), wrong), Err(ImageError::MemorySize(_))));
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_header_is_refused_or_runs(at: prop::sample::Index, bytes: [u8; 3]) {
+        let wasm = started(&scribbler(), Engine::Winch);
+        let len = wasm.memory_len();
+        let mut header = wasm.into_image().unwrap().header().to_vec();
+        let at = at.index(header.len());
+        header.splice(at..=at, bytes[..usize::from(bytes[2] % 3)].iter().copied());
+        if let Ok(mut wasm) = restore(&scribbler(), header, len) {
+            let _ = record(&mut wasm, &input(1));
+        }
+    }
+}
