@@ -10,7 +10,7 @@ mod vibration;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytemuck::bytes_of;
-use maintenance_format::{Args, FINAL_INPUT, Head, OVERLAY_TIMER, Reading};
+use maintenance_format::{Args, FINAL_INPUT, Head, MOST_SHARED, OVERLAY_TIMER, Reading, SHARE_PREFIX};
 use statite_sdk::{self as host, App, Client, Level};
 
 use crate::{model::Model, vibration::Filters};
@@ -55,7 +55,10 @@ impl Rate {
 
 impl App for Maintenance {
     fn start(args: &[u8]) -> Self {
-        let args: Args = bytemuck::try_pod_read_unaligned(args).expect("the start arguments are an `Args`");
+        let args = match args {
+            [] => Args::STAND_ALONE,
+            _ => bytemuck::try_pod_read_unaligned(args).expect("the start arguments are an `Args`"),
+        };
         host::log(Level::Info, format!("started with {} MiB of state", args.state_bytes >> 20));
         Self {
             args,
@@ -94,6 +97,11 @@ impl App for Maintenance {
             self.model.absorb_everything();
         } else {
             self.work(from, payload);
+        }
+        if let Some(shared) = payload.strip_prefix(SHARE_PREFIX) {
+            self.begin_output(Head { kind: Head::SHARED, ..head });
+            self.output.extend_from_slice(&shared[..shared.len().min(MOST_SHARED)]);
+            return self.send(None);
         }
         self.begin_output(head);
         self.send(Some(from));

@@ -45,7 +45,7 @@ impl<'a> Output<'a> {
         let (client, number) = (ClientId(head.client), Seq(head.number));
         let kind = match head.kind {
             Head::WELCOME => Kind::Welcome { client },
-            Head::RECEIPT => Kind::Receipt { client, input: number },
+            Head::RECEIPT | Head::SHARED => Kind::Receipt { client, input: number },
             Head::FINAL => Kind::Final { client, input: number },
             Head::OVERLAY => Kind::Overlay,
             Head::ANSWERED => Kind::Answered { effect: number, status: head.status },

@@ -12,6 +12,11 @@ const _: () = assert!(cfg!(target_endian = "little"));
 /// The input that asks for a digest of the whole state, and stops the overlays. Any other is work.
 pub const FINAL_INPUT: &[u8] = b"maintenance: the job is done";
 
+/// An input that starts with this has the rest passed on to every client, in place of its receipt.
+pub const SHARE_PREFIX: &[u8] = b"maintenance: share ";
+/// What is passed on is cut to this, which leaves room in an output for the head and its readings.
+pub const MOST_SHARED: usize = 60 << 10;
+
 /// The session's start arguments.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
@@ -34,6 +39,26 @@ pub struct Args {
     /// Zero for no overlays.
     pub overlay_interval_ns: u64,
     pub overlay_bytes: u64,
+}
+
+impl Args {
+    /// For a session that is started with no arguments: small, and in need of no outside service.
+    pub const STAND_ALONE: Self = Self {
+        seed: 0,
+        state_bytes: 32 << 20,
+        incompressible: 0.65,
+        ring_bytes: 4 << 20,
+        hot_bytes: 1 << 20,
+        hot_share: 0.9,
+        writes_per_input: 2,
+        filter_steps: 1000,
+        clock_reads_per_input: 0.05,
+        random_draws_per_input: 0.01,
+        probes_per_input: 0.01,
+        effects_per_input: 0.0,
+        overlay_interval_ns: 1_000_000_000 / 30,
+        overlay_bytes: 200,
+    };
 }
 
 /// An output is a head, then `readings` of [`Reading`], then an overlay's picture or an answer's body.
@@ -65,6 +90,8 @@ impl Head {
     pub const OVERLAY: u8 = 4;
     /// To everyone, when the service answers.
     pub const ANSWERED: u8 = 5;
+    /// To everyone, for an input that starts with [`SHARE_PREFIX`].
+    pub const SHARED: u8 = 6;
 }
 
 pub const OVERLAY_TIMER: u64 = 1;
