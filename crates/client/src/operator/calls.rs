@@ -21,13 +21,24 @@ pub enum Call {
     /// Answered with `Done` once the host has checked the bundle and has it on disk.
     PutBundle(Bytes),
     /// The records that follow a cursor, of one session or of all. Answered with `Feed`.
-    Feed { topic: Topic, session: Option<SessionId>, after: Option<Cursor> },
+    Feed {
+        topic: Topic,
+        session: Option<SessionId>,
+        after: Option<Cursor>,
+    },
     /// Answered with `Bytes`.
     GetBundle([u8; 32]),
     /// Part of a base's file. Answered with `Bytes`, which are empty at its end.
-    ReadBase { session: SessionId, base: Position, offset: u64 },
+    ReadBase {
+        session: SessionId,
+        base: Position,
+        offset: u64,
+    },
     /// Answered with `Entries`: at least one, or a refusal.
-    ReadLog { session: SessionId, from: Index },
+    ReadLog {
+        session: SessionId,
+        from: Index,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,7 +37,8 @@ impl Operator {
 
     fn exchange(&mut self, calls: &[(HostId, Bytes)]) -> Vec<Answer> {
         let hosts = calls.iter().map(|(host, _)| *host);
-        let mut answers: Vec<Answer> = hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
+        let mut answers: Vec<Answer> =
+            hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
         let mut waiting = hosts.enumerate().peekable();
         let mut outstanding = BTreeMap::<HostId, Outstanding>::new();
         let mut events = Vec::new();
@@ -66,7 +67,8 @@ impl Operator {
             for (host, answer) in events.drain(..).filter_map(answer_in) {
                 let Some(mut pending) = outstanding.remove(&host) else { continue };
                 let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
-                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1) {
+                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1)
+                {
                     outstanding.insert(host, pending);
                 } else {
                     answers[pending.at] = answer;

@@ -42,10 +42,18 @@ pub struct Record {
 pub enum Happening {
     Notice(Notice),
     /// Placement advised a new successor, out of those in range at the planned fence.
-    Weighed { chosen: HostId, candidates: Vec<Candidate> },
+    Weighed {
+        chosen: HostId,
+        candidates: Vec<Candidate>,
+    },
     /// A base has arrived whole and is on disk.
-    Fetched { donor: HostId },
-    Logged { level: String, line: String },
+    Fetched {
+        donor: HostId,
+    },
+    Logged {
+        level: String,
+        line: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,8 @@ mod calls;
 mod create;
 mod exchange;
 mod feed;
+mod history;
+mod survey;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -15,6 +17,8 @@ use statite_protocol::{HostId, SessionId};
 pub use self::calls::*;
 pub use self::create::NewSession;
 pub use self::feed::*;
+pub use self::history::{Handover, Phases, Reader, handovers};
+pub use self::survey::{NameError, Sighting, Survey};
 use crate::Cluster;
 
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +29,8 @@ pub enum OperatorError {
     NotAnOperator(Identity),
     #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.0)]
     Unreachable(HostId),
+    #[error("no host answers; check that the cluster runs, and that this is its cluster file")]
+    NoHostAnswers,
     #[error("host {} and this credential belong to different clusters ({reason})", host.0)]
     Rejected { host: HostId, reason: String },
     #[error("host {} refused: {reason}", host.0)]
