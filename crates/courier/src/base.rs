@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use statite_membrane::Image;
 use statite_protocol::{Position, SessionId};
-use statite_store::{Bases, Preamble};
+use statite_store::{BaseReader, Bases, Preamble};
 
 const _: () = assert!(statite_store::PAGE == statite_membrane::PAGE);
 
@@ -26,7 +26,10 @@ impl Base {
 
     /// Reads a base from disk and verifies it.
     pub fn load(session: SessionId, position: Position, bases: &Bases) -> io::Result<Self> {
-        let reader = bases.load(session, position)?;
+        Self::read(bases.load(session, position)?)
+    }
+
+    pub fn read(reader: BaseReader<impl io::Read>) -> io::Result<Self> {
         let mut base = Self::blank(reader.preamble())?;
         reader.finish(Some(base.image.memory_mut()))?;
         Ok(base)

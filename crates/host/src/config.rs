@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+pub use statite_membrane::Engine;
 use statite_protocol::{self as protocol, Settings};
 
 /// What one host needs besides the cluster file. Relative paths start at this file's directory.
@@ -23,9 +24,8 @@ pub struct HostConfig {
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
     pub base_directory: PathBuf,
-    /// The code generator: `cranelift`, `winch` or `pulley`.
-    #[serde(default = "default_engine")]
-    pub engine: String,
+    #[serde(default)]
+    pub engine: Engine,
     /// How long a host that was told to stop may take to hand its sessions on, such as `"60s"`.
     #[serde(default = "default_drain_time", with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -79,6 +79,10 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub replay_interval: Duration,
+    /// How long a sync that no client is waiting for may wait to be shared.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub sync_patience: Duration,
     /// Whether a voter that is neither successor nor standby keeps a live copy.
     pub witness_replays: bool,
     pub catch_up: CatchUp,
@@ -108,10 +112,6 @@ pub enum ConfigError {
     Syntax { path: PathBuf, cause: Box<toml::de::Error> },
 }
 
-fn default_engine() -> String {
-    "cranelift".into()
-}
-
 fn default_drain_time() -> Duration {
     Duration::from_secs(60)
 }
@@ -125,7 +125,7 @@ impl HostConfig {
             credentials,
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
-            engine: default_engine(),
+            engine: Engine::default(),
             drain_time: default_drain_time(),
             bind,
             limits: Limits::default(),
@@ -134,7 +134,8 @@ impl HostConfig {
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let text =
+            fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
         let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
@@ -142,6 +143,10 @@ impl HostConfig {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         Ok(config)
+    }
+
+    pub fn json_schema() -> schemars::Schema {
+        schemars::schema_for!(Self)
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {
@@ -160,6 +165,7 @@ impl HostConfig {
             datagram_bytes: tuning.datagram_bytes,
             batch_interval: tuning.batch_interval,
             replay_interval: tuning.replay_interval,
+            sync_patience: tuning.sync_patience,
             witness_replays: tuning.witness_replays,
             catch_up: match tuning.catch_up {
                 CatchUp::Replay => protocol::CatchUp::Replay,
@@ -179,6 +185,7 @@ impl Default for Tuning {
             datagram_bytes: usual.datagram_bytes,
             batch_interval: usual.batch_interval,
             replay_interval: usual.replay_interval,
+            sync_patience: usual.sync_patience,
             witness_replays: usual.witness_replays,
             catch_up: match usual.catch_up {
                 protocol::CatchUp::Replay => CatchUp::Replay,

@@ -1,0 +1,43 @@
+//! The host's one clock. It is monotonic; the wall clock only says where it started.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use statite_protocol::Time;
+use statite_sky::SkyTime;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    origin: Instant,
+    wall_at_origin: SystemTime,
+    epoch: SystemTime,
+}
+
+impl Clock {
+    /// Starts now, which is `wall`, in a sky whose schedule begins at `epoch`.
+    pub fn start(wall: SystemTime, epoch: SystemTime) -> Self {
+        Self { origin: Instant::now(), wall_at_origin: wall, epoch }
+    }
+
+    pub fn now(&self) -> Time {
+        Time::at(self.uptime())
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    /// When `time` comes, if it ever does.
+    pub fn instant(&self, time: Time) -> Option<Instant> {
+        self.origin.checked_add(time.since(Time::ZERO)).filter(|_| time != Time::NEVER)
+    }
+
+    /// What the wall clock would say had nobody stepped it since the start.
+    pub fn steady_wall(&self) -> SystemTime {
+        self.wall_at_origin + self.uptime()
+    }
+
+    /// The sky stands still until its epoch.
+    pub fn sky_time(&self) -> SkyTime {
+        self.steady_wall().duration_since(self.epoch).unwrap_or_default()
+    }
+}

@@ -1,0 +1,36 @@
+//! What the courier sees of this host: copies to cut bases from, and the routes to other hosts.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use statite_courier::{Base, Donor};
+use statite_protocol::{HostId, SessionId};
+use statite_sky::{Route, Sky};
+
+use super::Cutter;
+use crate::clock::Clock;
+
+pub(crate) struct Donors {
+    pub(super) cutters: Mutex<HashMap<SessionId, Cutter>>,
+    id: HostId,
+    sky: Arc<Sky>,
+    clock: Clock,
+}
+
+impl Donors {
+    pub fn new(id: HostId, sky: Arc<Sky>, clock: Clock) -> Self {
+        Self { cutters: Mutex::default(), id, sky, clock }
+    }
+}
+
+impl Donor for Donors {
+    fn cut(&self, session: SessionId) -> Result<Base, String> {
+        let cutter = self.cutters.lock().get(&session).cloned();
+        cutter.ok_or("it has no live copy of the session")?.cut()
+    }
+
+    fn route(&self, to: HostId) -> Option<Route> {
+        self.sky.route(self.id, to, self.clock.sky_time())
+    }
+}

@@ -1,0 +1,31 @@
+//! Holds a copy to the share of the processor that the environment gives it.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// A sleep overshoots by about this much, so shorter ones are saved up.
+const LEAST_SLEEP: f64 = 50e-6;
+/// The most overshoot that is made up for by sleeping less later.
+const MOST_CREDIT: f64 = 1e-3;
+const LEAST_SPEED: f64 = 1e-3;
+
+#[derive(Default)]
+pub(super) struct Governor {
+    /// Seconds of sleep.
+    owed: f64,
+}
+
+impl Governor {
+    /// Waits until work that took `worked` would have been done at `speed`.
+    pub fn stretch(&mut self, worked: Duration, speed: f64) {
+        if speed >= 1.0 {
+            return;
+        }
+        self.owed += worked.as_secs_f64() * (1.0 / speed.max(LEAST_SPEED) - 1.0);
+        if self.owed >= LEAST_SLEEP {
+            let lay_down = Instant::now();
+            thread::sleep(Duration::from_secs_f64(self.owed));
+            self.owed = (self.owed - lay_down.elapsed().as_secs_f64()).max(-MOST_CREDIT);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Starting and stopping a host.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::{fs, io, thread};
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use statite_client::{ClusterFile, FileError, read_secret};
+use statite_courier::Courier;
+use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
+use statite_protocol::{HostId, Input};
+use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
+
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::copy::Donors;
+use crate::feed::Feed;
+use crate::live::Live;
+use crate::mail::{Mail, Mailbox};
+use crate::monitor::{Metrics, Monitor};
+use crate::threads::Spawner;
+use crate::{Environment, HostConfig};
+
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("the cluster file is wrong: {0}")]
+    Sky(#[from] statite_sky::ConfigError),
+    #[error("this is host {id}, but its credential is that of {holder}; correct `id` or `credentials`")]
+    NotThisHost { id: u32, holder: Identity },
+    #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
+    NotInSky { id: u32, count: u32 },
+    #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
+    Lock { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("cannot serve metrics at {address}: {cause}")]
+    Metrics { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Courier(#[from] statite_courier::StartError),
+    /// Going on would leave a gap in the log. Stopping is a fault like any other.
+    #[error("the host had to stop: {0}")]
+    Log(#[from] statite_store::Refused),
+    #[error("the system refused a thread or a signal handler: {0}")]
+    System(#[from] io::Error),
+}
+
+/// A running host. Dropping it stops it as a crash would, without handing anything on.
+pub struct Host {
+    stopper: Stopper,
+    live: Option<JoinHandle<Result<(), HostError>>>,
+    monitor: Option<Monitor>,
+    _locks: Vec<fs::File>,
+}
+
+#[derive(Clone)]
+pub struct Stopper(Mailbox);
+
+impl Stopper {
+    /// Hands every session on and then stops, or stops when the configured `drain_time` is up.
+    pub fn drain(&self) {
+        self.0.post(Mail::Drain);
+    }
+
+    pub fn stop(&self) {
+        self.0.post(Mail::Stop);
+    }
+}
+
+impl Host {
+    /// Returns once the sockets are bound and the disk has been read.
+    pub fn start(config: &HostConfig, environment: Arc<dyn Environment>) -> Result<Self, HostError> {
+        let (id, cluster) = (HostId(config.id), ClusterFile::load(&config.cluster)?);
+        let sky = cluster.sky.build()?;
+        let credential: Credential = read_secret(&config.credentials)?;
+        if credential.identity() != Identity::Host(id) {
+            return Err(HostError::NotThisHost { id: id.0, holder: credential.identity() });
+        }
+        if id.0 >= sky.host_count() {
+            return Err(HostError::NotInSky { id: id.0, count: sky.host_count() });
+        }
+
+        let locks = lock_directories(config)?;
+        let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
+        let (mailbox, inbox) = Mailbox::new(endpoint.waker());
+        let (Store { log, bases, bundles }, stored) = Store::open(
+            environment.disk(),
+            &config.log_directory,
+            &config.base_directory,
+            statite_store::Settings::default(),
+            forward_to(mailbox.clone()),
+        )?;
+        tracing::info!(host = %id, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
+
+        let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));
+        let donors = Arc::new(Donors::new(id, sky.clone(), clock));
+        let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
+        let courier = Courier::start(bulk, <_>::default(), bases.clone(), bundles.clone(), donors.clone())?;
+        let context = Arc::new(Context {
+            id,
+            engine: config.engine,
+            environment,
+            clock,
+            mailbox: mailbox.clone(),
+            spawner: Spawner::start()?,
+            log,
+            bases,
+            bundles,
+            courier,
+            donors,
+            feed: Feed::new(),
+            metrics: Metrics::new(),
+        });
+        let monitor = |address| {
+            Monitor::start(address, &context).map_err(|cause| HostError::Metrics { address, cause })
+        };
+        let monitor = config.bind.metrics.map(monitor).transpose()?;
+
+        let live = Live::new(config, context, sky, endpoint, inbox, stored);
+        let live = thread::Builder::new().name("live".into()).spawn(|| live.run())?;
+        Ok(Self { stopper: Stopper(mailbox), live: Some(live), monitor, _locks: locks })
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        self.stopper.clone()
+    }
+
+    /// Where `/metrics` and `/health` are served, if they are.
+    pub fn metrics_address(&self) -> Option<SocketAddr> {
+        self.monitor.as_ref().map(|monitor| monitor.address)
+    }
+
+    /// Waits until the host has stopped.
+    pub fn wait(mut self) -> Result<(), HostError> {
+        let ended = self.live.take().expect("only this takes the thread").join();
+        ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.stopper.stop();
+        self.live.take().map(JoinHandle::join);
+    }
+}
+
+/// Runs a host as the whole of a process. The first SIGTERM or SIGINT drains it; the second stops it.
+pub fn serve(config: &HostConfig, environment: Arc<dyn Environment>) -> Result<(), HostError> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let host = Host::start(config, environment)?;
+    let stopper = host.stopper();
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        let mut signals = signals.forever();
+        signals.next();
+        tracing::info!("draining; signal again to stop at once");
+        stopper.drain();
+        signals.next();
+        stopper.stop();
+    })?;
+    host.wait().inspect(|()| tracing::info!("stopped"))
+}
+
+fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
+    move |event| match event {
+        LogEvent::Synced(ticket) => mailbox.input(Input::Synced(ticket)),
+        LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
+        LogEvent::Stalled(error) => {
+            tracing::error!(%error, "cannot write the log; sessions will leave this host");
+            mailbox.post(Mail::DiskFailing(true));
+        }
+        LogEvent::Resumed => {
+            tracing::info!("the log can be written again");
+            mailbox.post(Mail::DiskFailing(false));
+        }
+    }
+}
+
+/// Two processes writing one log would destroy it. The locks end with the process, however it ends.
+fn lock_directories(config: &HostConfig) -> Result<Vec<fs::File>, HostError> {
+    let failed = |path: &Path, cause| HostError::Lock { path: path.to_owned(), cause };
+    let mut directories = Vec::new();
+    for path in [&config.log_directory, &config.base_directory] {
+        let made = RealDisk.create_directory(path).and_then(|()| path.canonicalize());
+        directories.push(made.map_err(|cause| failed(path, cause))?);
+    }
+    directories.dedup();
+    let lock = |path: &Path| {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(directory)
+    };
+    directories.iter().map(|path| lock(path).map_err(|cause| failed(path, cause))).collect()
+}

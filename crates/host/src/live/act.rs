@@ -1,0 +1,140 @@
+//! Carrying out the node's actions, in the order given.
+
+use std::time::{Duration, Instant};
+
+use statite_client::operator::Happening;
+use statite_net::{Lane, Peer};
+use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMessage};
+use statite_protocol::{
+    Action, Charter, ClientId, CopyId, HostId, Input, Notice, Order, Origin, ServiceAnswer, SessionId, Time,
+};
+
+use super::Live;
+use crate::HostError;
+use crate::copy::{Blueprint, Job, LiveCopy, Seed};
+use crate::service::Caller;
+
+/// A reply is covered by the lease as it stood at the poll. One that a freeze or a long wait for
+/// the processor has held up for longer than this is dropped, and the protocol sends it again.
+const FRESH_FOR: Duration = Duration::from_millis(10);
+
+/// A lost packet holds up only those sessions that share its lane.
+const LANES: u8 = 16;
+
+impl Live {
+    pub(super) fn act(&mut self, polled: Time, actions: &mut Vec<Action>) -> Result<(), HostError> {
+        for action in actions.drain(..) {
+            match action {
+                Action::Send { to, message } => self.send(to, &message),
+                Action::Reply { session, client, message } => self.reply(polled, session, client, &message),
+                Action::Write { patience, ticket, writes } => {
+                    self.context.log.submit(ticket, writes, patience)?
+                }
+                Action::ReadLog { session, from, max_bytes } => {
+                    self.context.log.request(session, from, max_bytes)
+                }
+                Action::Build { session, copy, charter, from, peers } => {
+                    self.build(session, copy, &charter, from, peers)
+                }
+                Action::Order { session, copy, order } => self.order(session, copy, order),
+                Action::DropCopy { session } => self.drop_copy(session),
+                Action::FetchBase { session, donor, within } => self.shelf.fetch(session, donor, within),
+                Action::DropBase { session, base } => self.shelf.drop_base(session, base),
+                Action::Forget { session } => {
+                    self.copies.remove(&session);
+                    self.callers.remove(&session);
+                    self.shelf.forget(session);
+                }
+                Action::Call { session, term, call, not_after } => match self.callers.get_mut(&session) {
+                    Some(caller) => caller.call(
+                        term,
+                        call,
+                        self.context.clock.instant(not_after).unwrap_or_else(Instant::now),
+                    ),
+                    None => self.context.mailbox.input(Input::Service {
+                        session,
+                        term,
+                        answer: ServiceAnswer::Failed,
+                    }),
+                },
+                Action::Plan { session, situation } => self.planner.plan(session, situation),
+                Action::Notice { session, notice } => self.notice(session, notice),
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, to: HostId, message: &PeerMessage) {
+        let bytes = wire::encode(message);
+        if matches!(message.body, PeerBody::Member { message: MemberMessage::Fence(_), .. }) {
+            // This term's last outputs leave before the next term can begin.
+            self.endpoint.flush();
+            // A datagram waits for no lost packet before it. The lane is for when it is lost itself.
+            let _ = self.endpoint.send_datagram(to, &bytes);
+        }
+        if self.endpoint.send(to, Lane(message.session.0[0] % LANES), bytes).is_err() {
+            self.context.metrics.unsent.inc();
+        }
+    }
+
+    fn reply(&mut self, polled: Time, session: SessionId, client: ClientId, message: &HostMessage) {
+        let fresh = self.context.clock.now().since(polled) <= FRESH_FOR;
+        let to = self.clients.get(&(session, client)).filter(|_| fresh);
+        if to.is_none_or(|&to| self.endpoint.send_datagram(Peer::Client(to), &wire::encode(message)).is_err())
+        {
+            self.context.metrics.unsent.inc();
+        }
+    }
+
+    fn build(
+        &mut self,
+        session: SessionId,
+        copy: CopyId,
+        charter: &Charter,
+        from: Origin,
+        peers: Vec<HostId>,
+    ) {
+        let bundle = charter.bundle;
+        let seed = match from {
+            Origin::Genesis => Seed::Genesis,
+            Origin::Base(position) => Seed::Base(position),
+            Origin::Fetch => Seed::Fetch(self.shelf.watch_fetch(session)),
+        };
+        self.drop_copy(session);
+        self.greet_at = Some(Instant::now());
+        let blueprint = Blueprint { session, copy, bundle, seed, peers };
+        self.copies.insert(session, LiveCopy::start(&self.context, blueprint));
+        self.callers.entry(session).or_insert_with(|| Caller::new(&self.context, session, bundle));
+    }
+
+    fn drop_copy(&mut self, session: SessionId) {
+        self.copies.remove(&session);
+        self.shelf.copy_dropped(session);
+    }
+
+    fn order(&mut self, session: SessionId, id: CopyId, order: Order) {
+        let Some(copy) = self.copies.get(&session).filter(|copy| copy.id == id) else { return };
+        match order {
+            Order::Run(batch) => copy.give(Job::Run(batch)),
+            Order::Replay(entries) => copy.give(Job::Replay(entries)),
+            Order::Leap { donor } => copy.give(Job::Leap { donor }),
+            Order::SaveBase => self.shelf.save(session, copy.cutter()),
+        }
+    }
+
+    fn notice(&mut self, session: SessionId, notice: Notice) {
+        if matches!(notice, Notice::CrewChanged(_) | Notice::Duty(_)) {
+            self.greet_at = Some(Instant::now());
+        }
+        let context = &self.context;
+        match notice {
+            Notice::Diverged { .. } | Notice::CopyFailed(_) | Notice::Sealed => {
+                tracing::warn!(%session, ?notice)
+            }
+            _ => tracing::info!(%session, ?notice),
+        }
+        context.metrics.count(&notice);
+        context.environment.observe(session, &notice);
+        context.feed.push(context.clock.steady_wall(), session, Happening::Notice(notice));
+    }
+}

@@ -1,0 +1,50 @@
+//! From packets to the node's inputs. Who a sender is comes from its certificate, never from its message.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use statite_net::{Event, Grant, Peer};
+use statite_protocol::{ClientId, Input, SessionId, Time, wire};
+
+use super::Live;
+
+impl Live {
+    pub(super) fn receive(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Datagram { bytes, .. } if bytes.is_empty() => {}
+            Event::Message { from, bytes, .. } | Event::Datagram { from, bytes } => {
+                self.hear(now, from, &bytes)
+            }
+            Event::Rejected { host, reason } => {
+                tracing::warn!(peer = %host, reason, "a host's credential is not of this cluster");
+            }
+            Event::Disconnected(Peer::Client(grant)) => _ = self.clients.remove(&named_by(grant)),
+            // The protocol expects messages to be lost, and finds out about silence by itself.
+            Event::Connected(_) | Event::Disconnected(_) => {}
+        }
+    }
+
+    fn hear(&mut self, now: Time, from: Peer, bytes: &Bytes) {
+        let input = match from {
+            Peer::Host(host) => self.decode(from, bytes).map(|message| Input::Peer { from: host, message }),
+            Peer::Client(grant) => {
+                let (session, client) = named_by(grant);
+                self.clients.insert((session, client), grant);
+                self.decode(from, bytes).map(|message| Input::Client { session, client, message })
+            }
+            Peer::Operator(_) => return self.serve_operator(now, from, bytes),
+        };
+        input.into_iter().for_each(|input| self.node.handle(now, input));
+    }
+
+    fn decode<T: DeserializeOwned>(&self, from: Peer, bytes: &[u8]) -> Option<T> {
+        let count = |error: &wire::Malformed| {
+            self.context.metrics.malformed.inc();
+            tracing::debug!(?from, %error, "dropped a message");
+        };
+        wire::decode(bytes).inspect_err(count).ok()
+    }
+}
+
+fn named_by(grant: Grant) -> (SessionId, ClientId) {
+    (SessionId(grant.session), ClientId(grant.client))
+}

@@ -1,0 +1,50 @@
+//! How the other threads reach the live one.
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use statite_net::{Peer, Waker};
+use statite_protocol::Input;
+
+use crate::live::Arrival;
+use crate::monitor::Vitals;
+
+pub(crate) enum Mail {
+    Input(Input),
+    Base(Arrival),
+    /// The log's disk has begun to refuse writes, or has stopped doing so.
+    DiskFailing(bool),
+    /// The answer to an operator's call that needed the disk.
+    Answer {
+        to: Peer,
+        reply: Bytes,
+    },
+    Examine(Sender<Vitals>),
+    /// Hand every session on, then stop.
+    Drain,
+    Stop,
+}
+
+/// Posting never blocks. The queue is bounded all the same: each mail answers one thing that the
+/// live thread asked for, and the protocol limits how many of those are outstanding.
+#[derive(Clone)]
+pub(crate) struct Mailbox {
+    sender: Sender<Mail>,
+    waker: Waker,
+}
+
+impl Mailbox {
+    pub fn new(waker: Waker) -> (Self, Receiver<Mail>) {
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        (Self { sender, waker }, receiver)
+    }
+
+    pub fn post(&self, mail: Mail) {
+        // Fails only once the host has stopped.
+        let _ = self.sender.send(mail);
+        self.waker.wake();
+    }
+
+    pub fn input(&self, input: Input) {
+        self.post(Mail::Input(input));
+    }
+}

@@ -1,0 +1,140 @@
+//! What a host counts. `docs/operating.md` lists the same names.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use statite_protocol::Notice;
+use statite_protocol::wire::{Duty, Role};
+
+use super::Vitals;
+
+type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
+type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
+
+pub(crate) struct Metrics {
+    pub turns_run: Counter,
+    pub turns_replayed: Counter,
+    pub app_seconds: Seconds,
+    pub calls: Counter,
+    pub failed_calls: Counter,
+    pub malformed: Counter,
+    pub unsent: Counter,
+    pub round_seconds: Histogram,
+    pub cut_stop_seconds: Histogram,
+    takeovers: Labelled<Counter>,
+    troubles: Labelled<Counter>,
+    fence_stop_seconds: Histogram,
+    catch_up_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let from = |least| Histogram::new(exponential_buckets(least, 2.0, 14));
+        Self {
+            turns_run: Counter::default(),
+            turns_replayed: Counter::default(),
+            app_seconds: Counter::default(),
+            calls: Counter::default(),
+            failed_calls: Counter::default(),
+            malformed: Counter::default(),
+            unsent: Counter::default(),
+            round_seconds: from(1e-3 / 64.0),
+            cut_stop_seconds: from(1e-3 / 64.0),
+            takeovers: Family::default(),
+            troubles: Family::default(),
+            fence_stop_seconds: from(1e-3 / 8.0),
+            catch_up_seconds: from(1.0 / 256.0),
+        }
+    }
+
+    pub fn count(&self, notice: &Notice) {
+        let trouble = |kind| _ = self.troubles.get_or_create(&[("kind", kind)]).inc();
+        match notice {
+            Notice::TookOver { fenced_from, .. } => {
+                let by = if fenced_from.is_some() { "fence" } else { "election" };
+                self.takeovers.get_or_create(&[("by", by)]).inc();
+            }
+            Notice::SteppedDown { stopped: Some(time) } => {
+                self.fence_stop_seconds.observe(time.as_secs_f64())
+            }
+            Notice::Hot { catch_up } => self.catch_up_seconds.observe(catch_up.as_secs_f64()),
+            Notice::Diverged { .. } => trouble("diverged"),
+            Notice::CopyFailed(_) => trouble("copy_failed"),
+            Notice::PassedOver { .. } => trouble("passed_over"),
+            Notice::Sealed => trouble("sealed"),
+            _ => {}
+        }
+    }
+
+    /// In the OpenMetrics text format. `vitals` is missing if the live thread did not answer.
+    pub fn render(&self, vitals: Option<&Vitals>, log_bytes: u64) -> String {
+        let mut registry = Registry::with_prefix("statite");
+        self.register_counts(&mut registry);
+        registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
+        let healthy = i64::from(super::complaint(vitals).is_none());
+        registry.register("healthy", "Whether /health answers 200", ConstGauge::new(healthy));
+        vitals.inspect(|vitals| register_vitals(&mut registry, vitals));
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("a String accepts any text");
+        text
+    }
+
+    fn register_counts(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("turns_run", "Turns run as a source", &self.turns_run),
+            ("turns_replayed", "Turns replayed as a projection", &self.turns_replayed),
+            ("service_calls", "Calls to apps' outside services", &self.calls),
+            ("service_calls_failed", "Calls that had to be made again", &self.failed_calls),
+            ("messages_malformed", "Messages that could not be decoded", &self.malformed),
+            ("messages_unsent", "Messages dropped for want of a connection, room or time", &self.unsent),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, histogram) in [
+            ("round_seconds", "One round of the live thread", &self.round_seconds),
+            ("cut_stop_seconds", "Each stop of a copy for cutting a base", &self.cut_stop_seconds),
+            ("fence_stop_seconds", "From a source's last turn to its fence", &self.fence_stop_seconds),
+            ("catch_up_seconds", "From having a base to being hot", &self.catch_up_seconds),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
+        registry.register("app_seconds", "Time that copies spent in turns", self.app_seconds.clone());
+        registry.register("takeovers", "Times this host became a source", self.takeovers.clone());
+        registry.register("troubles", "Events that deserve a look at the logs", self.troubles.clone());
+    }
+}
+
+fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
+    let (sessions, by_role) = (&vitals.status.sessions, Labelled::<Gauge>::default());
+    for role in ["source", "successor", "standby", "witness", "remnant"] {
+        let count = sessions.iter().filter(|session| role_name(session.role) == role).count();
+        by_role.get_or_create(&[("role", role)]).set(count as i64);
+    }
+    registry.register("sessions", "Sessions that this host is part of", by_role);
+
+    let copies = sessions.iter().filter(|session| session.lag.is_some());
+    let state_bytes: u64 = copies.map(|session| session.needs.state_bytes).sum();
+    let lag = sessions.iter().filter_map(|session| session.lag).max().unwrap_or_default();
+    for (name, help, value) in [
+        ("state_bytes", "Memory in live copies", state_bytes as f64),
+        ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
+        ("connections", "Connections to hosts, clients and operators", vitals.connections as f64),
+        ("draining", "Whether the host is handing its sessions on", f64::from(vitals.status.draining)),
+        ("disk_failing", "Whether the log's disk refuses writes", f64::from(vitals.disk_failing)),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Source { .. } => "source",
+        Role::Follower(Duty::Successor { .. }) => "successor",
+        Role::Follower(Duty::Standby) => "standby",
+        Role::Follower(Duty::Witness) => "witness",
+        Role::Remnant => "remnant",
+    }
+}

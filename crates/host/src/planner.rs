@@ -1,0 +1,52 @@
+//! Asks the sky where sessions should be. Working out a timetable is too slow for the live thread.
+
+use std::sync::Arc;
+
+use statite_client::operator::{Candidate, Happening};
+use statite_protocol::{Input, SessionId};
+use statite_sky::{HostId, Situation, Sky, SkyTime};
+
+use crate::context::Context;
+use crate::threads::Worker;
+
+pub(crate) struct Planner {
+    context: Arc<Context>,
+    sky: Arc<Sky>,
+    worker: Worker,
+}
+
+impl Planner {
+    pub fn new(context: &Arc<Context>, sky: Arc<Sky>) -> Self {
+        Self { context: context.clone(), sky, worker: Worker::new("planner", &context.spawner) }
+    }
+
+    pub fn plan(&mut self, session: SessionId, situation: Situation) {
+        let (context, sky) = (self.context.clone(), self.sky.clone());
+        self.worker.run(move || {
+            let now = context.clock.sky_time();
+            let advice = sky.advise(&situation, now);
+            if let Some(next) = advice.next.filter(|next| Some(next.to) != situation.successor) {
+                let candidates = candidates(&sky, &situation, now + next.after);
+                let weighed = Happening::Weighed { chosen: next.to, candidates };
+                context.feed.push(context.clock.steady_wall(), session, weighed);
+            }
+            context.mailbox.input(Input::Advice { session, advice });
+        });
+    }
+}
+
+/// The hosts that could take over at `fence`, with the facts that placement goes by.
+fn candidates(sky: &Sky, situation: &Situation, fence: SkyTime) -> Vec<Candidate> {
+    let hop = |host: HostId| sky.route(situation.source, host, fence).map(|route| route.delay);
+    let others = sky.in_range(situation.site, fence).into_iter().filter(|w| w.host != situation.source);
+    others
+        .map(|window| Candidate {
+            host: window.host,
+            hop: hop(window.host),
+            stay: window.set.saturating_sub(fence),
+            member: situation.members.contains(&window.host),
+            avoided: situation.avoid.contains(&window.host),
+            pinned: situation.pinned == Some(window.host),
+        })
+        .collect()
+}

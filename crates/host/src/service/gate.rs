@@ -1,0 +1,89 @@
+//! Holds the HTTP client to the lease: no byte of a request leaves after it has ended.
+//!
+//! A timeout would not do. Connecting to a distant service can take longer than a whole lease, so
+//! a connection that is ready too late is kept for the next attempt.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use ureq::Error;
+use ureq::unversioned::transport::{
+    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct Gate(Arc<Mutex<Instant>>);
+
+impl Gate {
+    pub fn closed() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    pub fn open_until(&self, end: Instant) {
+        *self.0.lock() = end;
+    }
+
+    /// For an agent that calls one service only.
+    pub fn connector(&self) -> impl Connector + use<> {
+        GatedConnector { gate: self.clone(), inner: DefaultConnector::new(), spare: Mutex::new(None) }
+    }
+
+    fn pass(&self) -> Result<(), Error> {
+        if Instant::now() < *self.0.lock() { Ok(()) } else { Err(io::Error::other("the lease ended").into()) }
+    }
+}
+
+#[derive(Debug)]
+struct GatedConnector {
+    gate: Gate,
+    inner: DefaultConnector,
+    spare: Mutex<Option<Box<dyn Transport>>>,
+}
+
+impl Connector for GatedConnector {
+    type Out = Gated;
+
+    fn connect(&self, details: &ConnectionDetails, _: Option<()>) -> Result<Option<Gated>, Error> {
+        let spare = self.spare.lock().take().and_then(|mut spare| spare.is_open().then_some(spare));
+        let inner = match spare {
+            Some(spare) => spare,
+            None => self.inner.connect(details, None)?.ok_or(Error::ConnectionFailed)?,
+        };
+        if let Err(too_late) = self.gate.pass() {
+            *self.spare.lock() = Some(inner);
+            return Err(too_late);
+        }
+        Ok(Some(Gated { gate: self.gate.clone(), inner }))
+    }
+}
+
+#[derive(Debug)]
+struct Gated {
+    gate: Gate,
+    inner: Box<dyn Transport>,
+}
+
+impl Transport for Gated {
+    fn buffers(&mut self) -> &mut dyn Buffers {
+        self.inner.buffers()
+    }
+
+    fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
+        self.gate.pass()?;
+        self.inner.transmit_output(amount, timeout)
+    }
+
+    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
+        self.inner.await_input(timeout)
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.inner.is_open()
+    }
+
+    fn is_tls(&self) -> bool {
+        self.inner.is_tls()
+    }
+}

@@ -1,0 +1,160 @@
+//! The HTTP side of an effect. `docs/operating.md` describes it from the service's end.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use serde::Deserialize;
+use statite_protocol::{
+    Call, Digest, Effect, MAX_PAYLOAD, Seq, ServiceAnswer, ServicePosition, SessionId, Term,
+};
+use ureq::http::{Response, StatusCode, Uri};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::{Agent, Body};
+
+use super::gate::Gate;
+
+const CONNECT_TIME: Duration = Duration::from_secs(2);
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+
+/// These say that the request was not handled, so it is made again and the app never sees them.
+const TRY_AGAIN: [StatusCode; 5] = [
+    StatusCode::REQUEST_TIMEOUT,
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::BAD_GATEWAY,
+    StatusCode::SERVICE_UNAVAILABLE,
+    StatusCode::GATEWAY_TIMEOUT,
+];
+
+/// Why a call has no answer that may be logged.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unanswered {
+    #[error(transparent)]
+    Http(#[from] ureq::Error),
+    #[error("the service answered {0}")]
+    Status(StatusCode),
+    #[error("the service has seen a later term")]
+    Stale,
+    #[error("the service's position is malformed: {0}")]
+    Position(String),
+}
+
+/// One session's connection to the service that its manifest grants.
+pub(super) struct Service {
+    session: SessionId,
+    address: String,
+    agent: Agent,
+    gate: Gate,
+}
+
+impl Service {
+    pub fn new(session: SessionId, address: &str) -> Self {
+        let mut config = Agent::config_builder()
+            .http_status_as_error(false)
+            // A redirect or a proxy would lead somewhere that the manifest does not grant.
+            .max_redirects(0)
+            .proxy(None)
+            .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
+            .timeout_connect(Some(CONNECT_TIME))
+            .timeout_global(Some(ANSWER_TIME));
+        if address.starts_with("https:") {
+            #[allow(deprecated, reason = "the post-quantum provider needs CMake to build")]
+            let cryptography = rustls::crypto::ring::default_provider().into();
+            let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography);
+            config = config.tls_config(tls.root_certs(system_roots()).build());
+        }
+        let gate = Gate::closed();
+        let agent = Agent::with_parts(config.build(), gate.connector(), DefaultResolver::default());
+        Self { session, address: address.to_owned(), agent, gate }
+    }
+
+    pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
+        self.gate.open_until(not_after);
+        match call {
+            Call::Effect { number, effect } => {
+                let (status, body) = self.post(term, *number, effect)?;
+                Ok(ServiceAnswer::Effect { number: *number, status: status.as_u16(), body })
+            }
+            Call::Position => self.position().map(ServiceAnswer::Position),
+        }
+    }
+
+    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<(StatusCode, Bytes), Unanswered> {
+        // What can never succeed gets an answer, or it would hold up every later effect.
+        let Some(target) = self.target(&effect.path) else {
+            return Ok((StatusCode::FORBIDDEN, "the path leads outside the granted service".into()));
+        };
+        let response = (self.agent.post(target))
+            .header("Idempotency-Key", format!("{}/{number}", self.session))
+            .header("Statite-Session", self.session.to_string())
+            .header("Statite-Effect", number.0)
+            .header("Statite-Term", term.0)
+            .content_type("application/octet-stream")
+            .send(&effect.body[..])?;
+        match response.status() {
+            StatusCode::CONFLICT if response.headers().contains_key("Statite-Stale-Term") => {
+                Err(Unanswered::Stale)
+            }
+            status if TRY_AGAIN.contains(&status) => Err(Unanswered::Status(status)),
+            status => Ok(match bounded_body(response)? {
+                Some(body) => (status, body),
+                None => (StatusCode::BAD_GATEWAY, format!("the answer exceeds {MAX_PAYLOAD} bytes").into()),
+            }),
+        }
+    }
+
+    fn position(&self) -> Result<Option<ServicePosition>, Unanswered> {
+        #[derive(Deserialize)]
+        struct Stated {
+            effects: Seq,
+            digest: String,
+            term: Term,
+        }
+
+        let response = (self.agent.get(format!("{}/.statite/position", self.address)))
+            .header("Statite-Session", self.session.to_string())
+            .call()?;
+        match response.status() {
+            StatusCode::OK => {}
+            StatusCode::NOT_FOUND => return Ok(None),
+            status => return Err(Unanswered::Status(status)),
+        }
+        let body = bounded_body(response)?.unwrap_or_default();
+        let Stated { effects, digest, term } =
+            serde_json::from_slice(&body).map_err(|error| Unanswered::Position(error.to_string()))?;
+        let digest = u64::from_str_radix(&digest, 16).map_err(|_| Unanswered::Position(digest))?;
+        Ok(Some(ServicePosition { effects, digest: Digest(digest), term }))
+    }
+
+    /// The address of `path`, unless a server could read it as lying outside the service.
+    fn target(&self, path: &str) -> Option<Uri> {
+        let route = path.split('?').next()?.to_ascii_lowercase();
+        let route = route.replace("%2e", ".").replace("%2f", "/").replace("%5c", "\\");
+        let climbs = route.split(['/', '\\', ';']).any(|segment| segment == "..");
+        (path.starts_with('/') && !climbs).then(|| format!("{}{path}", self.address).parse().ok())?
+    }
+}
+
+/// `None` if the body is larger than an app can be given.
+fn bounded_body(mut response: Response<Body>) -> Result<Option<Bytes>, ureq::Error> {
+    match response.body_mut().with_config().limit(MAX_PAYLOAD as u64 + 1).read_to_vec() {
+        Ok(body) => Ok((body.len() <= MAX_PAYLOAD).then(|| body.into())),
+        Err(ureq::Error::BodyExceedsLimit(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// The machine's trusted authorities, or those that `SSL_CERT_FILE` names.
+fn system_roots() -> RootCerts {
+    static ROOTS: OnceLock<RootCerts> = OnceLock::new();
+    let load = || {
+        let found = rustls_native_certs::load_native_certs();
+        found.errors.iter().for_each(|error| tracing::warn!(%error, "cannot read trusted certificates"));
+        found.certs.iter().map(|der| Certificate::from_der(der).to_owned()).into()
+    };
+    ROOTS.get_or_init(load).clone()
+}
+
+#[cfg(test)]
+mod tests;

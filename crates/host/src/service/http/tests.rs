@@ -1,0 +1,111 @@
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::thread;
+
+use crossbeam_channel::Receiver;
+
+use super::*;
+
+const SESSION: SessionId = SessionId([0xab; 16]);
+
+/// Accepts one connection and gives these answers in turn. Each request comes back in lower case.
+fn service_answering(answers: &[(&str, &str)]) -> (Service, Receiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}/orders", listener.local_addr().unwrap());
+    let whole = |(head, body): &(&str, &str)| {
+        format!("HTTP/1.1 {head}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    };
+    let answers: Vec<_> = answers.iter().map(whole).collect();
+    let (seen, requests) = crossbeam_channel::unbounded();
+    thread::spawn(move || {
+        let mut stream = BufReader::new(listener.accept().unwrap().0);
+        for answer in answers {
+            let mut request = String::new();
+            while stream.read_line(&mut request).unwrap() > 2 {}
+            request.make_ascii_lowercase();
+            let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            stream.by_ref().take(length.unwrap_or(0)).read_to_string(&mut request).unwrap();
+            let _ = seen.send(request);
+            let _ = stream.get_mut().write_all(answer.as_bytes());
+        }
+    });
+    (Service::new(SESSION, &address), requests)
+}
+
+fn effect(path: &str) -> Call {
+    Call::Effect { number: Seq(7), effect: Effect { path: path.into(), body: "bolt".into() } }
+}
+
+fn call(service: &Service, call: &Call) -> Result<ServiceAnswer, Unanswered> {
+    service.call(Term(3), call, Instant::now() + Duration::from_secs(60))
+}
+
+fn status(answer: Result<ServiceAnswer, Unanswered>) -> u16 {
+    let Ok(ServiceAnswer::Effect { status, .. }) = answer else { panic!("{answer:?}") };
+    status
+}
+
+#[test]
+fn effects_carry_their_key_and_term_over_one_connection() {
+    let (service, requests) = service_answering(&[("201 Created", "one"), ("500 Oops", "two")]);
+    let answer = call(&service, &effect("/parts?n=1")).unwrap();
+    assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 201, body: "one".into() });
+    let request = requests.recv().unwrap();
+    assert!(request.starts_with("post /orders/parts?n=1 ") && request.ends_with("bolt"), "{request}");
+    for header in [&format!("idempotency-key: {SESSION}/7"), "statite-effect: 7", "statite-term: 3"] {
+        assert!(request.contains(header), "{request}");
+    }
+    assert_eq!(status(call(&service, &effect("/parts"))), 500);
+}
+
+#[test]
+fn a_rejection_for_an_old_term_or_for_now_is_not_an_answer() {
+    let stale = "409 Conflict\r\nStatite-Stale-Term: 9";
+    let (service, _) = service_answering(&[(stale, ""), ("503 Busy", ""), ("409 Conflict", "")]);
+    assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Stale)));
+    assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Status(_))));
+    assert_eq!(status(call(&service, &effect("/"))), 409);
+}
+
+#[test]
+fn nothing_leaves_after_the_lease_but_the_connection_is_kept() {
+    let (service, requests) = service_answering(&[("200 OK", ""), ("200 OK", "")]);
+    assert!(service.call(Term(3), &effect("/late"), Instant::now()).is_err());
+    assert_eq!(status(call(&service, &effect("/timely"))), 200);
+    assert!(requests.recv().unwrap().contains("/timely"));
+    assert!(service.call(Term(3), &effect("/late"), Instant::now()).is_err());
+    assert!(!requests.recv().unwrap().contains("/late"));
+}
+
+#[test]
+fn an_app_reaches_only_the_granted_service() {
+    let (service, requests) = service_answering(&[("307 Moved\r\nLocation: /elsewhere", ""), ("200 OK", "")]);
+    for path in
+        ["/../admin", "/%2E%2e/admin", "/a/..%2f..", "@evil.example/", "-private", "/a b", "/a\r\nX: y"]
+    {
+        assert_eq!(status(call(&service, &effect(path))), 403, "{path}");
+    }
+    assert_eq!(status(call(&service, &effect("/parts"))), 307);
+    assert_eq!(requests.try_iter().count(), 1);
+}
+
+#[test]
+fn an_answer_is_whole_or_replaced() {
+    let (fits, too_long) = ("x".repeat(MAX_PAYLOAD), "x".repeat(MAX_PAYLOAD + 1));
+    let (service, _) = service_answering(&[("200 OK", &fits), ("200 OK", &too_long)]);
+    let answer = call(&service, &effect("/")).unwrap();
+    assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: fits.into() });
+    assert_eq!(status(call(&service, &effect("/"))), 502);
+}
+
+#[test]
+fn only_a_404_means_that_the_service_keeps_no_position() {
+    let stated = r#"{"effects": 5, "digest": "00000000000000ff", "term": 2}"#;
+    let answers = [("200 OK", stated), ("200 OK", "{}"), ("500 Oops", ""), ("404 Not Found", "")];
+    let (service, _) = service_answering(&answers);
+    let position = ServicePosition { effects: Seq(5), digest: Digest(0xff), term: Term(2) };
+    assert_eq!(call(&service, &Call::Position).unwrap(), ServiceAnswer::Position(Some(position)));
+    assert!(call(&service, &Call::Position).is_err());
+    assert!(call(&service, &Call::Position).is_err());
+    assert_eq!(call(&service, &Call::Position).unwrap(), ServiceAnswer::Position(None));
+}

@@ -1,0 +1,69 @@
+//! Calls to the outside service. Each session has its own thread and connection, so one slow
+//! service holds up nobody else.
+
+mod gate;
+mod http;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use statite_protocol::{Call, Input, ServiceAnswer, SessionId, Term};
+
+use self::http::Service;
+use crate::context::Context;
+use crate::threads::Worker;
+
+pub(crate) struct Caller {
+    line: Arc<Line>,
+    worker: Worker,
+}
+
+struct Line {
+    context: Arc<Context>,
+    session: SessionId,
+    bundle: [u8; 32],
+    /// Holds `None` if the manifest grants no service.
+    service: OnceLock<Option<Service>>,
+}
+
+impl Caller {
+    pub fn new(context: &Arc<Context>, session: SessionId, bundle: [u8; 32]) -> Self {
+        let line = Line { context: context.clone(), session, bundle, service: OnceLock::new() };
+        Self { line: line.into(), worker: Worker::new("service", &context.spawner) }
+    }
+
+    /// The protocol makes one call at a time in each term, which bounds the queue.
+    pub fn call(&mut self, term: Term, call: Call, not_after: Instant) {
+        let line = self.line.clone();
+        self.worker.run(move || {
+            let Line { context, session, .. } = &*line;
+            let answer = line.call(term, &call, not_after).unwrap_or_else(|why| {
+                tracing::warn!(%session, %term, why, "a call to the app's service will be made again");
+                context.metrics.failed_calls.inc();
+                ServiceAnswer::Failed
+            });
+            context.metrics.calls.inc();
+            context.mailbox.input(Input::Service { session: *session, term, answer });
+        });
+    }
+}
+
+impl Line {
+    fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, String> {
+        match (self.service()?, call) {
+            (Some(service), _) => service.call(term, call, not_after).map_err(|why| why.to_string()),
+            (None, Call::Position) => Ok(ServiceAnswer::Position(None)),
+            (None, Call::Effect { .. }) => Err("the manifest grants no service".into()),
+        }
+    }
+
+    fn service(&self) -> Result<Option<&Service>, String> {
+        if let Some(known) = self.service.get() {
+            return Ok(known.as_ref());
+        }
+        let bundle =
+            self.context.stored_bundle(&self.bundle).ok_or("the app's bundle is not on this host")?;
+        let address = bundle.manifest().capabilities.service.as_deref();
+        Ok(self.service.get_or_init(|| address.map(|address| Service::new(self.session, address))).as_ref())
+    }
+}
