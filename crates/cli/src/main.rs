@@ -1,6 +1,8 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
 mod commands;
+mod operator_args;
+mod output;
 mod progress;
 mod scenario_args;
 

@@ -1,11 +1,18 @@
 //! The subcommands. An error means that the command could not run.
 
+mod completions;
 mod demo;
+mod deploy;
+mod host;
 mod keys;
+mod logs;
 mod plan;
+mod replay;
 mod run;
 mod scenario;
+mod session;
 mod sim;
+mod status;
 mod terminal;
 mod token;
 
@@ -21,6 +28,13 @@ pub enum Command {
     Token(token::Args),
     Terminal(terminal::Args),
     Sim(sim::Args),
+    Host(host::Args),
+    Status(status::Args),
+    Session(session::Args),
+    Deploy(deploy::Args),
+    Logs(logs::Args),
+    Replay(replay::Args),
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -34,6 +48,13 @@ impl Command {
             Self::Token(args) => token::run(args),
             Self::Terminal(args) => terminal::run(args),
             Self::Sim(args) => sim::run(args),
+            Self::Host(args) => host::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Session(args) => session::run(args),
+            Self::Deploy(args) => deploy::run(args),
+            Self::Logs(args) => logs::run(args),
+            Self::Replay(args) => replay::run(args),
+            Self::Completions(args) => completions::run(args),
         }
     }
 }

@@ -1,0 +1,141 @@
+//! `statite host`: be a host, or drain one.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use miette::{IntoDiagnostic, Result};
+use serde_json::json;
+use statite_host::{HostConfig, RealEnvironment};
+use statite_protocol::HostId;
+use statite_protocol::wire::Role;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::operator_args::{OperatorArgs, host_id};
+use crate::output::list;
+
+/// Lines beyond these are dropped, so that a stuck terminal or journal cannot stop the live thread.
+const BUFFERED_LINES: usize = 4096;
+
+/// Run one host from its configuration file, or drain a running one
+#[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    after_help = "\
+SIGTERM or Ctrl-C hands the host's sessions on before it stops. A second one stops it at once.
+
+Examples:
+  statite host /etc/statite/host.toml --log-format json
+  statite host drain 7
+  statite host drain 7 --undo
+  statite host schema > host.schema.json"
+)]
+pub struct Args {
+    /// The host's configuration; see docs/operating.md
+    #[arg(required = true)]
+    config: Option<PathBuf>,
+    /// The form of the log on standard error
+    #[arg(long, value_enum, default_value_t)]
+    log_format: LogFormat,
+    /// What to log: a level, and exceptions by source, as in `info,app=off`
+    #[arg(long, env = "STATITE_LOG", default_value = "info", value_name = "FILTER")]
+    log: Targets,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum LogFormat {
+    #[default]
+    Text,
+    /// One object on each line
+    Json,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Drain(Drain),
+    /// Print the JSON schema of hosts' configuration files
+    Schema,
+}
+
+/// Have a host hand its sessions on and decline new ones. It keeps running
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if some session still needs the host when the wait is over.
+
+Examples:
+  statite host drain 7 && ssh sat7 systemctl restart statite
+  statite host drain 7 --wait 0s --json
+  statite host drain 7 --undo")]
+struct Drain {
+    #[arg(value_parser = host_id)]
+    host: HostId,
+    /// Let the host take sessions again
+    #[arg(long)]
+    undo: bool,
+    /// How long to wait for the last session to leave
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    wait: Duration,
+    #[command(flatten)]
+    operator: OperatorArgs,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.action {
+        Some(Action::Drain(args)) => return drain(&args),
+        Some(Action::Schema) => println!("{:#}", HostConfig::json_schema().as_value()),
+        None => {
+            let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
+            let _flushed_on_drop = start_logging(args.log_format, args.log);
+            statite_host::serve(&config, Arc::new(RealEnvironment)).into_diagnostic()?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
+    let buffer = NonBlockingBuilder::default().buffered_lines_limit(BUFFERED_LINES).thread_name("logger");
+    let (writer, guard) = buffer.finish(io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+    let lines = match format {
+        LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(filter).init();
+    guard
+}
+
+fn drain(args: &Drain) -> Result<ExitCode> {
+    let (host, mut operator) = (args.host, args.operator.connect()?);
+    operator.drain(host, !args.undo).into_diagnostic()?;
+    if args.undo {
+        args.operator
+            .print(json!({ "host": host, "draining": false }), &format!("{host} takes sessions again"));
+        return Ok(ExitCode::SUCCESS);
+    }
+
+    let give_up = Instant::now() + args.wait;
+    let remaining = loop {
+        let mut sessions = operator.status_of(&[host]).remove(0).into_diagnostic()?.sessions;
+        sessions.retain(|held| held.role != Role::Remnant && held.ending.is_none());
+        if sessions.is_empty() || Instant::now() >= give_up {
+            break sessions;
+        }
+        thread::sleep(Duration::from_millis(100));
+    };
+    let ids: Vec<_> = remaining.iter().map(|held| held.session.to_string()).collect();
+    let text = match &remaining[..] {
+        [] => format!("{host} is drained, and may be stopped"),
+        some => {
+            format!("{host} is draining, but is still needed by {}", list(some.iter().map(|held| &held.name)))
+        }
+    };
+    args.operator.print(json!({ "host": host, "draining": true, "remaining": ids }), &text);
+    Ok(if remaining.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,85 @@
+//! `statite session create`.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use bytes::Bytes;
+use miette::{IntoDiagnostic, Result, bail, miette};
+use serde_json::json;
+use statite_client::Operator;
+use statite_client::operator::{Call, NewSession, Reply};
+use statite_protocol::{HostId, MemberId};
+
+use super::within;
+use crate::commands::deploy::movable_bundle;
+use crate::operator_args::OperatorArgs;
+use crate::output::list;
+
+const STARTING_TIME: Duration = Duration::from_secs(10);
+
+/// Start a session of an app over a site
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  statite session create turbine-7 --site north --app my-app
+  statite session create turbine-8 --site north --app $HASH --args '{\"blade\": 2}' --json")]
+pub struct Args {
+    /// What operators will call it
+    name: String,
+    /// One of the cluster file's sites; may be left out if there is only one
+    #[arg(long)]
+    site: Option<String>,
+    /// The app's directory, or the hash that `statite deploy` printed
+    #[arg(long, default_value = ".")]
+    app: String,
+    /// Given to the app's first turn
+    #[arg(long, default_value = "", hide_default_value = true)]
+    args: String,
+}
+
+pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let sky = operator.cluster().sky.clone();
+    let site = match &args.site {
+        Some(name) => sky.site_named(name),
+        None => sky.sites().next().filter(|_| sky.site_count() == 1),
+    };
+    let Some(site) = site else {
+        bail!("--site must be one of: {}", list(sky.sites().filter_map(|site| sky.site_name(site))));
+    };
+    let survey = operator.survey().into_diagnostic()?;
+    if let Some(taken) =
+        survey.sessions().iter().find(|held| held.is_open() && held.status().name == args.name)
+    {
+        bail!("session {} is called `{}` already; close it, or choose another name", taken.id(), args.name);
+    }
+    let bundle = match blake3::Hash::from_hex(&args.app) {
+        Ok(hash) => deployed(operator, survey.answering().map(|status| status.host), hash)?,
+        Err(_) => movable_bundle(Path::new(&args.app))?.bytes().clone(),
+    };
+
+    let new = NewSession { args: args.args.into(), ..NewSession::new(&args.name, site, bundle) };
+    let charter = operator.create(&new).into_diagnostic()?;
+    let (id, crew) = (charter.id(), charter.founders.map(MemberId::host));
+    // So that the next command finds it served.
+    within(STARTING_TIME, || operator.source_of(id).ok());
+    let text = format!("Created {} as {id}, on {}", args.name, list(crew));
+    out.print(
+        json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "crew": crew }),
+        &text,
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn deployed(
+    operator: &mut Operator,
+    mut hosts: impl Iterator<Item = HostId>,
+    hash: blake3::Hash,
+) -> Result<Bytes> {
+    let fetch = |host| match operator.call(host, &Call::GetBundle(hash.into())) {
+        Ok(Reply::Bytes(bundle)) if blake3::hash(&bundle) == hash => Some(bundle),
+        _ => None,
+    };
+    hosts
+        .find_map(fetch)
+        .ok_or_else(|| miette!("no host that answers has the app {hash}; run `statite deploy`"))
+}

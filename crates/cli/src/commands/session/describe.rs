@@ -1,0 +1,127 @@
+//! A session's present state, as text and as JSON.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use statite_client::operator::Sighting;
+use statite_protocol::wire::{Duty, Reason, Role, SessionStatus};
+use statite_protocol::{HostId, SiteId};
+use statite_sky::Sky;
+
+use crate::output::{mib, millis, or_dash, printable, span};
+
+pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
+    let row = |session: &Sighting| {
+        let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
+        let columns = [
+            format!("{:?}", session.id()),
+            printable(&status.name),
+            site_name(sky, status.site),
+            state(session).into(),
+            or_dash(session.source()),
+            or_dash(successor),
+            or_dash(fence.map(span)),
+            or_dash(standby),
+            status.clients.to_string(),
+            mib(status.needs.state_bytes),
+        ];
+        columns.join("\t") + "\n"
+    };
+    let head = "ID\tNAME\tSITE\tSTATE\tSOURCE\tSUCCESSOR\tMOVES IN\tSTANDBY\tCLIENTS\tMEMORY\n";
+    head.to_owned() + &sessions.iter().map(row).collect::<String>()
+}
+
+pub fn details(sky: &Sky, session: &Sighting) -> String {
+    let status = session.status();
+    let mut text = format!("Session\t{} ({})\n", printable(&status.name), session.id());
+    text += &format!("App\t{}\n", blake3::Hash::from(status.bundle));
+    text += &format!("Site\t{}\n", site_name(sky, status.site));
+    text += &format!(
+        "State\t{}, in term {}\n",
+        ending(session).as_deref().unwrap_or(state(session)),
+        status.term
+    );
+    text += &format!("Clients\t{}\n", status.clients);
+    text += &format!(
+        "Needs\t{} and {:.2} cores for each copy\n",
+        mib(status.needs.state_bytes),
+        status.needs.cores
+    );
+    if let (Some(successor), _, Some(fence)) = plan(status) {
+        text += &format!("Next\t{successor}, in {}\n", span(fence));
+    }
+    text += "\nHOST\tROLE\tLOG\tCOMMITTED\tBASE\tCOPY BEHIND BY\n";
+    for (host, held) in &session.holders {
+        let (log, base) = (format!("{} to {}", held.log_start, held.log_end), or_dash(held.base));
+        text += &format!(
+            "{host}\t{}\t{log}\t{}\t{base}\t{}\n",
+            role(held.role),
+            held.committed,
+            or_dash(held.lag.map(span))
+        );
+    }
+    text
+}
+
+pub fn json(sky: &Sky, session: &Sighting) -> Value {
+    let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
+    let holder = |(host, held): &(HostId, SessionStatus)| {
+        json!({
+            "host": host, "role": role(held.role), "term": held.term, "log_start": held.log_start,
+            "log_end": held.log_end, "committed": held.committed, "base": held.base, "lag_ms": held.lag.map(millis),
+        })
+    };
+    json!({
+        "id": session.id().to_string(),
+        "name": status.name,
+        "app": blake3::Hash::from(status.bundle).to_string(),
+        "site": site_name(sky, status.site),
+        "state": state(session),
+        "ending": ending(session),
+        "term": status.term,
+        "source": session.source(),
+        "successor": successor,
+        "standby": standby,
+        "moves_in_ms": fence.map(millis),
+        "clients": status.clients,
+        "state_bytes": status.needs.state_bytes,
+        "cores": status.needs.cores,
+        "holders": session.holders.iter().map(holder).collect::<Value>(),
+    })
+}
+
+/// The successor, the standby and the time until the fence, which only a source knows.
+fn plan(status: &SessionStatus) -> (Option<HostId>, Option<HostId>, Option<Duration>) {
+    match status.role {
+        Role::Source { successor, standby, fence_after } => (successor, standby, fence_after),
+        _ => (None, None, None),
+    }
+}
+
+fn state(session: &Sighting) -> &'static str {
+    match session.source() {
+        _ if !session.is_open() => "ended",
+        Some(_) => "serving",
+        None => "sourceless",
+    }
+}
+
+fn ending(session: &Sighting) -> Option<String> {
+    let ending = session.holders.iter().find_map(|(_, held)| held.ending.clone())?;
+    Some(printable(&Reason::Ended(ending).to_string()))
+}
+
+fn role(role: Role) -> &'static str {
+    match role {
+        Role::Source { .. } => "source",
+        Role::Follower(Duty::Successor { standby: true, .. }) => "successor and standby",
+        Role::Follower(Duty::Successor { .. }) => "successor",
+        Role::Follower(Duty::Standby) => "standby",
+        Role::Follower(Duty::Witness) => "witness",
+        Role::Remnant => "remnant",
+    }
+}
+
+fn site_name(sky: &Sky, site: SiteId) -> String {
+    sky.site_name(site).map_or_else(|| site.to_string(), str::to_owned)
+}

@@ -1,0 +1,187 @@
+//! `statite session`: start, inspect, move, save and end sessions.
+
+mod create;
+mod describe;
+mod story;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use miette::{IntoDiagnostic, Result};
+use serde_json::json;
+use statite_client::Operator;
+use statite_client::operator::{Reader, Sighting, Topic, handovers};
+use statite_host::archive::{Archive, Saved};
+use statite_protocol::HostId;
+
+use crate::operator_args::{OperatorArgs, host_id};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const CLOSING_TIME: Duration = Duration::from_secs(10);
+
+/// Create, inspect, move, save and close sessions
+#[derive(clap::Args)]
+#[command(after_help = "A session is given by its name or by the start of its id.
+
+Examples:
+  statite session create turbine-7 --site north --app my-app
+  statite session list
+  statite session show turbine-7
+  statite session move turbine-7 --to 4
+  statite session close turbine-7")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    operator: OperatorArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Create(create::Args),
+    /// List the sessions that any host holds
+    #[command(after_help = "Examples:
+  statite session list
+  statite session list --json | jq -r '.[] | select(.source == 4) | .id'")]
+    List,
+    /// Show a session's crew, why each recent successor was chosen, and where the time went
+    #[command(after_help = "Examples:
+  statite session show turbine-7 --handovers 1
+  statite session show 3fa2 --json | jq '.handovers[].phases_ms'")]
+    Show {
+        session: String,
+        /// How many of the latest handovers to explain
+        #[arg(long, default_value_t = 3, value_name = "COUNT")]
+        handovers: usize,
+    },
+    /// Move a session now, by an ordinary planned handover
+    #[command(after_help = "Exits with 1 if it has not arrived when the wait is over. The move then goes on.
+
+Examples:
+  statite session move turbine-7
+  statite session move turbine-7 --to 4 --wait 10s")]
+    Move {
+        session: String,
+        /// A host in range of the session's site [default: the best one]
+        #[arg(long, value_parser = host_id, value_name = "HOST")]
+        to: Option<HostId>,
+        /// How long to wait for it to arrive
+        #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, value_name = "TIME")]
+        wait: Duration,
+    },
+    /// Copy a session's newest base and the log after it, for `statite replay`
+    #[command(after_help = "Examples:
+  statite session save turbine-7 --out saved && statite replay saved --engine pulley")]
+    Save {
+        session: String,
+        #[arg(long, value_name = "DIRECTORY")]
+        out: PathBuf,
+    },
+    /// End a session for good. Its clients are told, and its state is deleted
+    #[command(after_help = "Examples:
+  statite session save turbine-7 --out last && statite session close turbine-7")]
+    Close {
+        session: String,
+    },
+}
+
+pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
+    let operator = &mut out.connect()?;
+    match action {
+        Action::Create(args) => create::run(args, operator, &out),
+        Action::List => list(operator, &out),
+        Action::Show { session, handovers } => show(operator, &out, &session, handovers),
+        Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
+        Action::Save { session, out: directory } => save(operator, &out, &session, &directory),
+        Action::Close { session } => close(operator, &out, &session),
+    }
+}
+
+fn list(operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let sessions = operator.survey().into_diagnostic()?.sessions();
+    let sky = &operator.cluster().sky;
+    let json = sessions.iter().map(|session| describe::json(sky, session)).collect();
+    out.print(json, &describe::table(sky, &sessions));
+    Ok(ExitCode::SUCCESS)
+}
+
+fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -> Result<ExitCode> {
+    let survey = operator.survey().into_diagnostic()?;
+    let session = survey.find(name).into_diagnostic()?;
+    let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
+    let handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
+    let latest = &handovers[handovers.len().saturating_sub(count)..];
+
+    let sky = &operator.cluster().sky;
+    let (mut json, mut text) = (describe::json(sky, &session), describe::details(sky, &session));
+    json["handovers"] = latest.iter().map(story::json).collect();
+    latest.iter().for_each(|handover| text += &format!("\n{}", story::text(handover)));
+    out.print(json, &text);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn hand_over(
+    operator: &mut Operator,
+    out: &OperatorArgs,
+    name: &str,
+    to: Option<HostId>,
+    wait: Duration,
+) -> Result<ExitCode> {
+    let id = find(operator, name)?.id();
+    let from = operator.move_session(id, to).into_diagnostic()?;
+    let has_arrived = |source: &HostId| to.map_or(*source != from, |to| *source == to);
+    let arrived = within(wait, || operator.source_of(id).ok().map(|(source, _)| source).filter(has_arrived));
+    let text = match arrived {
+        Some(source) if source == from => format!("{name} is on {source} already"),
+        Some(source) => format!("{name} moved from {from} to {source}"),
+        None => format!("{name} has not moved yet; `statite logs {name} --notices` shows what it waits for"),
+    };
+    out.print(json!({ "id": id.to_string(), "from": from, "to": arrived }), &text);
+    Ok(if arrived.is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn save(operator: &mut Operator, out: &OperatorArgs, name: &str, directory: &Path) -> Result<ExitCode> {
+    let session = find(operator, name)?;
+    let Saved { host, base, through } = Archive::at(directory).save(operator, &session).into_diagnostic()?;
+    let text = format!("Saved the base at {base} and the log through entry {through}, from {host}");
+    out.print(
+        json!({ "id": session.id().to_string(), "host": host, "base": base, "through": through }),
+        &text,
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn close(operator: &mut Operator, out: &OperatorArgs, name: &str) -> Result<ExitCode> {
+    let session = find(operator, name)?;
+    let id = session.id();
+    if session.is_open() {
+        operator.close(id).into_diagnostic()?;
+    }
+    // A source that is lost between agreeing and committing forgets, so only the log's word counts.
+    let closed = within(CLOSING_TIME, || {
+        let still_open =
+            operator.survey().ok()?.sessions().iter().any(|held| held.id() == id && held.is_open());
+        (!still_open).then_some(())
+    });
+    let text =
+        format!("{name} {}", if closed.is_some() { "is closed" } else { "is not closed yet; try again" });
+    out.print(json!({ "id": id.to_string(), "closed": closed.is_some() }), &text);
+    Ok(if closed.is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {
+    operator.survey().into_diagnostic()?.find(name).into_diagnostic()
+}
+
+/// Looks until something is found or the time is up.
+fn within<T>(time: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let give_up = Instant::now() + time;
+    loop {
+        match look() {
+            None if Instant::now() < give_up => thread::sleep(LOOK_EVERY),
+            found => return found,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! `statite status`: the cluster at a glance.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use miette::{IntoDiagnostic, Result};
+use serde::Serialize;
+use serde_json::json;
+use statite_client::operator::OperatorError;
+use statite_protocol::HostId;
+use statite_protocol::wire::{HostStatus, Role};
+use statite_sky::{Sky, SkyTime};
+
+use crate::operator_args::OperatorArgs;
+use crate::output::{list, mib};
+
+/// Show every host, and whether every session has a source
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if an open session has no source.
+
+Examples:
+  statite status
+  statite status --all --cluster /etc/statite/cluster.toml
+  statite status --json | jq '.hosts[] | select(.state == \"silent\")'")]
+pub struct Args {
+    /// Also list the hosts that hold nothing and are over no site
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    operator: OperatorArgs,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    host: HostId,
+    state: &'static str,
+    in_range_of: Vec<&'a str>,
+    source_of: usize,
+    follower_of: usize,
+    state_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut operator = args.operator.connect()?;
+    let survey = operator.survey().into_diagnostic()?;
+    let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
+    let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
+    let mut open = survey.sessions();
+    open.retain(|session| session.is_open());
+    let unserved: Vec<_> = open.iter().filter(|session| session.source().is_none()).collect();
+
+    let mut text = String::from("HOST\tSTATE\tSOURCE OF\tFOLLOWS\tMEMORY\tIN RANGE OF\n");
+    let shown: Vec<_> = rows.iter().filter(|row| args.all || !row.is_idle()).collect();
+    for Row { host, state, in_range_of, source_of, follower_of, state_bytes, .. } in &shown {
+        text += &format!(
+            "{host}\t{state}\t{source_of}\t{follower_of}\t{}\t{}\n",
+            mib(*state_bytes),
+            list(in_range_of)
+        );
+    }
+    text += &format!("\n{} of {} hosts answer", survey.answering().count(), rows.len());
+    if shown.len() < rows.len() {
+        text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
+    }
+    text += &format!("\n{} of {} open sessions have a source", open.len() - unserved.len(), open.len());
+    if !unserved.is_empty() {
+        text += &format!("; without one: {}", list(unserved.iter().map(|session| &session.status().name)));
+    }
+
+    let without_source: Vec<_> = unserved.iter().map(|session| session.id().to_string()).collect();
+    let json = json!({ "hosts": rows, "open_sessions": open.len(), "without_source": without_source });
+    args.operator.print(json, &text);
+    Ok(if unserved.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl<'a> Row<'a> {
+    fn new(sky: &'a Sky, now: SkyTime, host: HostId, status: &Result<HostStatus, OperatorError>) -> Self {
+        let sessions = status.as_ref().map_or(&[][..], |status| &status.sessions);
+        let below = sky.sites().filter(|&site| sky.ground_delay(host, site, now).is_some());
+        Self {
+            host,
+            state: match status {
+                Ok(status) if status.draining => "draining",
+                Ok(_) => "up",
+                Err(OperatorError::Unreachable(_)) if !sky.reachable(host, now) => "away",
+                Err(OperatorError::Unreachable(_)) => "silent",
+                Err(_) => "faulty",
+            },
+            in_range_of: below.filter_map(|site| sky.site_name(site)).collect(),
+            source_of: sessions.iter().filter(|held| matches!(held.role, Role::Source { .. })).count(),
+            follower_of: sessions.iter().filter(|held| matches!(held.role, Role::Follower(_))).count(),
+            state_bytes: sessions
+                .iter()
+                .filter(|held| held.lag.is_some())
+                .map(|held| held.needs.state_bytes)
+                .sum(),
+            error: status.as_ref().err().map(ToString::to_string),
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        matches!(self.state, "up" | "away")
+            && self.in_range_of.is_empty()
+            && self.source_of + self.follower_of == 0
+    }
+}

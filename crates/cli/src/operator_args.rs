@@ -1,0 +1,46 @@
+//! What every operator's command takes: a cluster, a credential and a form of output.
+
+use std::path::PathBuf;
+
+use miette::{IntoDiagnostic, Result};
+use statite_client::{Cluster, Operator, read_secret};
+use statite_protocol::HostId;
+
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct OperatorArgs {
+    /// The cluster file
+    #[arg(long, global = true, env = "STATITE_CLUSTER", default_value = "cluster.toml", value_name = "FILE")]
+    cluster: PathBuf,
+    /// An operator's credential [default: operator.credential beside the cluster file]
+    #[arg(long, global = true, env = "STATITE_CREDENTIAL", value_name = "FILE")]
+    credential: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl OperatorArgs {
+    pub fn connect(&self) -> Result<Operator> {
+        let help =
+            |flag| move |error| miette::miette!(help = format!("name the file with {flag}"), "{error}");
+        let cluster = Cluster::load(&self.cluster).map_err(help("--cluster or STATITE_CLUSTER"))?;
+        let path =
+            self.credential.clone().unwrap_or_else(|| self.cluster.with_file_name("operator.credential"));
+        let credential = read_secret(&path).map_err(help("--credential or STATITE_CREDENTIAL"))?;
+        Operator::new(&cluster, credential, None).into_diagnostic()
+    }
+
+    /// Prints whichever of the two was asked for.
+    pub fn print(&self, json: serde_json::Value, text: &str) {
+        output::print(&if self.json { format!("{json:#}") } else { output::align(text) });
+    }
+}
+
+/// Takes `7` as well as `h7`, which is how hosts are printed.
+pub fn host_id(text: &str) -> Result<HostId, String> {
+    let number = text.strip_prefix('h').unwrap_or(text).parse();
+    number.map(HostId).map_err(|_| "expected a host's number, such as 7 or h7".into())
+}
