@@ -136,6 +136,20 @@ impl Host {
         self.monitor.as_ref().map(|monitor| monitor.address)
     }
 
+    /// Runs as the whole of a process. The first SIGTERM or SIGINT drains the host; the second stops it.
+    pub fn serve(self) -> Result<(), HostError> {
+        let (mut signals, stopper) = (Signals::new([SIGTERM, SIGINT])?, self.stopper());
+        thread::Builder::new().name("signals".into()).spawn(move || {
+            let mut signals = signals.forever();
+            signals.next();
+            tracing::info!("draining; signal again to stop at once");
+            stopper.drain();
+            signals.next();
+            stopper.stop();
+        })?;
+        self.wait().inspect(|()| tracing::info!("stopped"))
+    }
+
     /// Waits until the host has stopped.
     pub fn wait(mut self) -> Result<(), HostError> {
         let ended = self.live.take().expect("only this takes the thread").join();
@@ -148,22 +162,6 @@ impl Drop for Host {
         self.stopper.stop();
         self.live.take().map(JoinHandle::join);
     }
-}
-
-/// Runs a host as the whole of a process. The first SIGTERM or SIGINT drains it; the second stops it.
-pub fn serve(config: &HostConfig, environment: Arc<dyn Environment>) -> Result<(), HostError> {
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
-    let host = Host::start(config, environment)?;
-    let stopper = host.stopper();
-    thread::Builder::new().name("signals".into()).spawn(move || {
-        let mut signals = signals.forever();
-        signals.next();
-        tracing::info!("draining; signal again to stop at once");
-        stopper.drain();
-        signals.next();
-        stopper.stop();
-    })?;
-    host.wait().inspect(|()| tracing::info!("stopped"))
 }
 
 fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {

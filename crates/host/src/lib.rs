@@ -30,4 +30,4 @@ mod threads;
 
 pub use config::HostConfig;
 pub use environment::{Environment, RealEnvironment};
-pub use host::{Host, HostError, Stopper, serve};
+pub use host::{Host, HostError, Stopper};

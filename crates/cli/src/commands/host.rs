@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_host::{HostConfig, RealEnvironment};
+use statite_host::{Host, HostConfig, RealEnvironment};
+use statite_lab::Rig;
 use statite_protocol::HostId;
 use statite_protocol::wire::Role;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -46,6 +47,9 @@ pub struct Args {
     /// What to log: a level, and exceptions by source, as in `info,app=off`
     #[arg(long, env = "STATITE_LOG", default_value = "info", value_name = "FILTER")]
     log: Targets,
+    /// Take the machine's faults from the lab at standard input
+    #[arg(long, hide = true)]
+    rig: bool,
     #[command(subcommand)]
     action: Option<Action>,
 }
@@ -93,7 +97,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         None => {
             let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
             let _flushed_on_drop = start_logging(args.log_format, args.log);
-            statite_host::serve(&config, Arc::new(RealEnvironment)).into_diagnostic()?;
+            let rig = args.rig.then(Rig::attach).transpose().into_diagnostic()?;
+            let host = match &rig {
+                Some(rig) => Host::start(&config, rig.clone()).inspect(|_| rig.listening()),
+                None => Host::start(&config, Arc::new(RealEnvironment)),
+            };
+            host.and_then(Host::serve).into_diagnostic()?;
         }
     }
     Ok(ExitCode::SUCCESS)
