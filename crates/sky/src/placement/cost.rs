@@ -1,22 +1,31 @@
-//! The prices by which placement compares its options. One unit is about a millisecond of hop.
+//! The prices by which placement compares its options. A hop of 3.5 ms costs as much as a base.
 
 use super::timing::Timing;
 use crate::geometry::Pass;
 
 /// Seeding one more member.
 pub const BASE: f64 = 4.0;
-/// The most by which a session's salt changes the price of a host. It is what spreads sessions.
-pub const SALT: f64 = 4.0;
-/// The discount for the successor advised last time. It exceeds [`SALT`], so advice holds still.
+/// The most by which a session's salt changes the price of a plane. It is what spreads sessions:
+/// each keeps to the planes it likes, where a taste in single hosts would average out along a chain.
+pub const PLANE_SALT: f64 = 8.0;
+/// The same for a host, which spreads sessions within a plane.
+pub const HOST_SALT: f64 = 2.0;
+/// How much more salt counts for a new session, which has no base at stake yet.
+pub const FIRST_SALT: f64 = 8.0;
+/// For each millisecond to a member: its log takes room on every link on the way, and so does its base.
+pub const PER_MS_AWAY: f64 = 0.2;
+/// The discount for the successor advised last time. It keeps advice still as timetables change.
 pub const LOYALTY: f64 = 8.0;
 /// All three members in one plane: losing it can lose the session.
 pub const SINGLE_PLANE: f64 = 28.0;
 /// No standby in range at present.
-pub const NO_STANDBY: f64 = 60.0;
+pub const NO_STANDBY: f64 = 100.0;
 /// No standby in range at some time before another could be seeded.
-pub const STANDBY_ENDING: f64 = 30.0;
+pub const STANDBY_ENDING: f64 = 50.0;
+/// No standby in range at some later time before the fence, so that another base will be needed.
+pub const STANDBY_LATER: f64 = 2.0 * BASE;
 /// A member that will soon be out of reach.
-pub const LEAVING: f64 = 100.0;
+pub const LEAVING: f64 = 200.0;
 /// Clients going unserved, for however short a time.
 pub const OUTAGE: f64 = 300.0;
 
@@ -31,7 +40,7 @@ pub fn shared_plane(spread_planes: bool) -> f64 {
 
 /// The promise is about each pause and not their sum, so two short hops must beat one twice as long.
 pub fn hop(delay_ms: f64) -> f64 {
-    let near = delay_ms.min(FAR_MS).powi(2) / 3.0;
+    let near = delay_ms.min(FAR_MS).powi(3) / 11.0;
     if delay_ms < FAR_MS { near } else { near + 15.0 + 3.0 * (delay_ms - FAR_MS) }
 }
 

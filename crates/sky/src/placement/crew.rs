@@ -4,7 +4,7 @@
 //! in another plane. Every pair of candidates is priced, and a member is free, so the crew changes
 //! only when a role would otherwise go unfilled.
 
-use super::successor::{Handover, cheapest, taste};
+use super::successor::{Handover, cheapest};
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
 use crate::geometry::Span;
@@ -113,11 +113,13 @@ impl Planner<'_> {
         } else {
             // A member that is of use for longer puts off the next base.
             let useful = window.map_or(0.0, |window| window.end - self.now).min(4.0 * self.timing.seed);
-            2.0 * cost::BASE - cost::BASE * useful / (4.0 * self.timing.seed) + taste(situation.salt, host)
+            2.0 * cost::BASE - cost::BASE * useful / (4.0 * self.timing.seed)
+                + cost::BASE * scatter(situation.salt, u64::from(host.0))
         };
         let leaving = cost::LEAVING * (1.0 - (reach_end - self.now) / self.timing.replace).max(0.0).ceil();
-        // The log crosses every link to a member, and the far one sets the latency once another is lost.
-        let distance = hop_ms / 20.0;
+
+        let streams = if situation.members.contains(&host) { 1.0 } else { 2.0 };
+        let distance = cost::PER_MS_AWAY * hop_ms * streams;
         // Of two members that are otherwise alike, the one that has set is the one to let go.
         let spent =
             if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
@@ -133,21 +135,21 @@ impl Planner<'_> {
         pair: [Candidate; 2],
     ) -> f64 {
         let [a, b] = pair;
-        let commit = cost::hop(a.hop_ms.min(b.hop_ms)) / 2.0;
+        let commit = cost::hop(a.hop_ms.min(b.hop_ms)) / 3.0;
 
         let own = self.geometry.plane(situation.source);
         let planes = match [a.plane == own, b.plane == own, a.plane == b.plane] {
-            [true, true, _] => cost::SINGLE_PLANE,
+            [true, true, _] => cost::SINGLE_PLANE + self.timetable.shared_plane,
             [false, false, false] => 0.0,
             _ => self.timetable.shared_plane,
         };
 
         // From the fence on, the old source is the standby and its successor plans for itself.
         let fence = handover.map_or(f64::INFINITY, |handover| handover.fence);
-        let needed_until =
-            (self.now + self.timing.replace).min(fence).min(view.pass.map_or(self.now, |pass| pass.set));
+        let stay_ends = fence.min(view.pass.map_or(self.now, |pass| pass.set));
+        let needed_until = stay_ends.min(self.now + self.timing.replace);
         let covered_until = self.standby_until(pair.iter());
-        let mut standby = 0.0;
+        let mut standby = if covered_until < stay_ends { cost::STANDBY_LATER } else { 0.0 };
         if covered_until <= self.now {
             standby += cost::NO_STANDBY;
         }

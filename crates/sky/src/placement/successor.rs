@@ -36,9 +36,8 @@ impl Planner<'_> {
         let mut sources: Vec<(f64, HostId)> = (self.timetable.entries.iter())
             .filter(|entry| entry.pass.span().contains(self.now) && !avoid.contains(&entry.pass.host))
             .map(|entry| {
-                // No base is at stake yet, so salt may outweigh more than it does later.
-                let taste = 4.0 * taste(salt, entry.pass.host);
-                (entry.onward + taste + self.brevity(entry.pass), entry.pass.host)
+                let own = self.taste(salt, entry.pass.host) + self.brevity(entry.pass) / 2.0;
+                (entry.onward + cost::FIRST_SALT * own, entry.pass.host)
             })
             .collect();
         sources.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -51,7 +50,7 @@ impl Planner<'_> {
         let from = own.pass;
         let priced = self.options(situation).filter_map(|entry| {
             let chain = self.timetable.chain(self.geometry, self.timing, own, entry)?;
-            Some((chain + bias(situation, entry.pass.host), entry.pass))
+            Some((chain + self.bias(situation, entry.pass.host), entry.pass))
         });
         let to = cheapest(priced).filter(|to| to.host != situation.source)?;
         Some(if to.rise < from.set {
@@ -93,7 +92,7 @@ impl Planner<'_> {
             let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
             let hop = cost::hop(view.near.hop_ms(pass.host));
             let future = onward.min(cost::OUTAGE) + self.brevity(*pass);
-            (wait + seeding + hop + future + bias(situation, pass.host), *pass)
+            (wait + seeding + hop + future + self.bias(situation, pass.host), *pass)
         }))?;
         match serving {
             Some(from) => (to.rise < from.set).then(|| self.at_short_notice(from, to)),
@@ -139,17 +138,18 @@ impl Planner<'_> {
         let needed = self.timing.short_notice + self.timing.retry;
         cost::short_stay(self.timing, left) + cost::OUTAGE / 2.0 * (1.0 - left / needed).max(0.0)
     }
-}
 
-/// How one session's price for a host differs from every other session's.
-fn bias(situation: &Situation, host: HostId) -> f64 {
-    let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
-    let advised = if situation.successor == Some(host) { cost::LOYALTY } else { 0.0 };
-    taste(situation.salt, host) - seeded - advised
-}
+    /// How one session's price for a host differs from every other session's.
+    fn bias(&self, situation: &Situation, host: HostId) -> f64 {
+        let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
+        let advised = if situation.successor == Some(host) { cost::LOYALTY } else { 0.0 };
+        self.taste(situation.salt, host) - seeded - advised
+    }
 
-pub(super) fn taste(salt: u64, host: HostId) -> f64 {
-    cost::SALT * scatter(salt, u64::from(host.0))
+    fn taste(&self, salt: u64, host: HostId) -> f64 {
+        cost::PLANE_SALT * scatter(!salt, u64::from(self.geometry.plane(host)))
+            + cost::HOST_SALT * scatter(salt, u64::from(host.0))
+    }
 }
 
 pub(super) fn cheapest<T>(priced: impl Iterator<Item = (f64, T)>) -> Option<T> {

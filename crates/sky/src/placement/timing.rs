@@ -43,7 +43,7 @@ impl Timing {
             retry: margin(8.0, 1.2),
             spread: margin(40.0, 2.0),
             seed: margin(60.0, 9.0),
-            replace: margin(30.0, 4.0),
+            replace: margin(45.0, 4.0),
             catch_up: margin(6.0, 1.5),
             hot_before_set: margin(4.0, 4.0),
             short_notice: margin(0.0, 5.0),

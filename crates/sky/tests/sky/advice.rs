@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use proptest::prelude::*;
 use statite_sky::{HostId, SiteId, Situation, Sky};
 
 use crate::{secs, sky};
@@ -91,7 +92,7 @@ fn the_deadline_for_a_base_does_not_recede() {
 
 #[test]
 fn a_member_is_replaced_well_before_it_is_out_of_reach() {
-    let sky = written("reach_after_s = 50", &[(0, -100, 0), (1, -10, 900), (2, -10, 900), (3, -10, 900)]);
+    let sky = written("reach_after_s = 60", &[(0, -100, 0), (1, -10, 900), (2, -10, 900), (3, -10, 900)]);
     assert!(sky.advise(&on(1, [0, 2]), secs(10.0)).crew.contains(&HostId(0)));
     assert_eq!(
         BTreeSet::from_iter(sky.advise(&on(1, [0, 2]), secs(25.0)).crew),
@@ -161,4 +162,53 @@ fn new_sessions_spread_over_the_hosts_in_range() {
         led[crew[0].0 as usize] += 1;
     }
     assert!(led[..3].iter().all(|&count| count > 70) && led[3..] == [0, 0], "{led:?}");
+}
+
+fn any_sky() -> impl Strategy<Value = Sky> {
+    let passes = prop::collection::vec((-100..500, 1..300), 1..8);
+    let topology = prop::sample::select(vec!["mesh", "ring", "listed"]);
+    (passes, topology, 0..200, 1..30, any::<bool>()).prop_map(|(passes, topology, reach, speedup, repeats)| {
+        let period = if repeats { "period_s = 400" } else { "" };
+        let keys = format!("topology = '{topology}'\nspeedup = {speedup}\nreach_before_s = {reach}\nreach_after_s = {reach}\n{period}");
+        let passes: Vec<_> = passes.iter().zip(0..).map(|(&(rise, length), host)| (host, rise, rise + length)).collect();
+        written(&keys, &passes)
+    })
+}
+
+fn any_situation() -> impl Strategy<Value = Situation> {
+    let host = || (0..9u32).prop_map(HostId);
+    let some = move || prop::collection::vec(host(), 0..4);
+    (any::<u64>(), host(), some(), some(), prop::option::of(host()), prop::option::of(host())).prop_map(
+        |(salt, source, members, avoid, successor, pinned)| Situation {
+            salt,
+            source,
+            members,
+            avoid,
+            successor,
+            pinned,
+            ..on(0, [0, 0])
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn any_advice_can_be_acted_on(sky in any_sky(), situation in any_situation(), orbit_time in 0.0..900.0) {
+        let now = secs(orbit_time / sky.speedup());
+        let advice = sky.advise(&situation, now);
+        let usable = |host: &HostId| *host != situation.source && !situation.avoid.contains(host);
+        prop_assert!(advice.crew.len() <= 2 && BTreeSet::from_iter(&advice.crew).len() == advice.crew.len());
+        prop_assert!(advice.crew.iter().all(|host| usable(host) && sky.reachable(*host, now)));
+        prop_assert!(advice.next.is_none_or(|next| usable(&next.to) && next.after <= next.latest));
+        prop_assert!(advice.standby.is_none_or(|host| advice.crew.contains(&host) && sky.window(host, SiteId(0), now).is_some()));
+
+        let routed = |host: &HostId| usable(host) && sky.route(situation.source, *host, now).is_some();
+        prop_assert!(advice.crew.len() >= sky.hosts().filter(routed).count().min(2));
+        let overhead = || advice.in_range.iter().map(|&(host, _)| host);
+        if !overhead().any(|host| host == situation.source) && overhead().any(|host| routed(&host)) {
+            prop_assert!(advice.next.is_some_and(|next| next.after.is_zero() && overhead().any(|host| host == next.to)));
+        }
+    }
 }
