@@ -21,6 +21,7 @@ mod load;
 mod manifest;
 mod membrane;
 mod patience;
+mod protect;
 mod region;
 mod state;
 mod tape;

@@ -11,7 +11,7 @@ use statite_membrane::{Engine, Finish, Program, SystemBindings, Wasm};
 use statite_protocol::{App, ClientId, Emission, Event};
 use statite_reference::Settings;
 
-const CUTS: usize = 20;
+const CUTS: usize = 11;
 
 struct Session {
     wasm: Wasm,
@@ -54,15 +54,16 @@ impl Session {
         spread(batches.collect())[0] * 1e3 / 400.0
     }
 
-    /// Cuts while turns run at `rate`. Returns the longest single stop, the total time and the rounds.
-    fn cut(&mut self, rate: f64) -> (Duration, Duration, usize) {
+    /// Cuts while turns run at `rate`. Returns the longest stop, the total time, the rounds and the slowest turn.
+    fn cut(&mut self, rate: f64) -> (Duration, Duration, usize, Duration) {
         let (began, turns_before) = (Instant::now(), self.turns);
         let (mut cut, mut longest) = timed(|| self.wasm.begin_cut());
+        let mut slowest = Duration::ZERO;
         for round in 1.. {
             let copier = thread::spawn(move || cut.copy().map(|()| cut).unwrap());
             while !copier.is_finished() {
                 if ((self.turns - turns_before) as f64) < began.elapsed().as_secs_f64() * rate {
-                    self.turn();
+                    slowest = slowest.max(timed(|| self.turn()).1);
                 }
             }
             let copied = copier.join().unwrap();
@@ -73,7 +74,7 @@ impl Session {
                 Finish::Done(image) => {
                     let total = began.elapsed();
                     assert!(image.memory() == self.wasm.image().unwrap().memory());
-                    return (longest, total, round);
+                    return (longest, total, round, slowest);
                 }
             }
         }
@@ -127,9 +128,11 @@ fn cuts() {
         let stop = spread(cuts.iter().map(|cut| cut.0).collect());
         let total = spread(cuts.iter().map(|cut| cut.1).collect());
         let rounds = cuts.iter().map(|cut| cut.2).max().unwrap();
+        let turn = spread(cuts.iter().map(|cut| cut.3).collect());
         let after = session.turn_time();
         println!(
-            "{name:25} [p50, max] stop {stop:.3?} ms, in all {total:.0?} ms; {rounds} rounds; then {after:.2} µs a turn"
+            "{name:25} [p50, max] stop {stop:.3?} ms, slowest turn {turn:.3?} ms, \
+             in all {total:.0?} ms; {rounds} rounds; then {after:.2} µs a turn"
         );
     }
 }
