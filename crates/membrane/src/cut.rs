@@ -14,7 +14,6 @@ use std::{
 use crate::{
     Image, ImageError, PAGE,
     load::OVERHANG,
-    protect::{self, Protection},
     region::{Lent, Region},
 };
 
@@ -34,7 +33,6 @@ pub struct Cut {
     stale: Vec<u32>,
     rounds: u32,
     token: Arc<()>,
-    protection: Option<Protection>,
 }
 
 #[must_use]
@@ -47,11 +45,6 @@ pub enum Finish {
 impl Cut {
     /// One round of copying, for any thread but the app's. The first takes all of memory.
     pub fn copy(&mut self) -> Result<(), ImageError> {
-        if let Some(protection) = &mut self.protection {
-            self.stale = protection.written(self.source.size(), true)?;
-        } else if protect::selected() {
-            self.protection = Some(Protection::arm(self.source.address(), self.source.size())?);
-        }
         let copy = match &mut self.copy {
             Some(copy) => copy,
             none => none.insert(Region::new(0)?),
@@ -92,7 +85,7 @@ impl Cuts {
         self.collect(cards);
         let token = Arc::new(());
         self.0.push(Watch { cut: Arc::downgrade(&token), written: Vec::new() });
-        Cut { source: source.clone(), copy: None, stale: Vec::new(), rounds: 0, token, protection: None }
+        Cut { source: source.clone(), copy: None, stale: Vec::new(), rounds: 0, token }
     }
 
     pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {
@@ -100,18 +93,11 @@ impl Cuts {
         let watch = self.0.iter_mut().find(|watch| watch.cut.as_ptr() == Arc::as_ptr(&cut.token));
         merge(&mut cut.stale, &mem::take(&mut watch.expect("a cut is finished where it began").written));
 
-        if let Some(protection) = &mut cut.protection {
-            cut.stale = protection.written(cut.source.size(), false).expect("the range is registered");
-        }
         let is_quick = cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS;
         // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.
         match cut.copy.take_if(|copy| is_quick && copy.len() == cut.source.size()) {
             Some(mut memory) => {
                 refresh(&cut.source, &mut memory, &cut.stale);
-                if let Some(protection) = cut.protection {
-                    // Lifting the protection walks every page, so it cannot happen in the stop.
-                    std::thread::spawn(move || drop(protection));
-                }
                 Finish::Done(Image { header, memory })
             }
             None => Finish::Again(cut),

@@ -21,7 +21,6 @@ mod load;
 mod manifest;
 mod membrane;
 mod patience;
-mod protect;
 mod region;
 mod state;
 mod tape;

@@ -56,12 +56,7 @@ impl Region {
         #[cfg(target_os = "linux")]
         // SAFETY: the range is ours, and the advice does not change its contents.
         unsafe {
-            let small = std::env::var_os("STATITE_SMALL_PAGES").is_some();
-            libc::madvise(
-                base,
-                ADDRESS_SPACE,
-                if small { libc::MADV_NOHUGEPAGE } else { libc::MADV_HUGEPAGE },
-            )
+            libc::madvise(base, ADDRESS_SPACE, libc::MADV_HUGEPAGE)
         };
         region.grow(len)?;
         Ok(region)
@@ -171,10 +166,6 @@ impl Drop for Region {
 pub(crate) struct Lent(Arc<Region>);
 
 impl Lent {
-    pub fn address(&self) -> u64 {
-        self.0.base as u64
-    }
-
     /// Never shrinks.
     pub fn size(&self) -> usize {
         self.0.size()

@@ -114,9 +114,7 @@ impl Wasm {
 
     /// Starts a cut, which costs this thread microseconds. Any number may be under way at once.
     pub fn begin_cut(&mut self) -> Cut {
-        if !crate::protect::selected() {
-            self.switch_to(Variant::Marking);
-        }
+        self.switch_to(Variant::Marking);
         let cards = &mut self.cards.data_mut(self.store.get_mut())[..self.lent.size() / PAGE];
         self.cuts.begin(cards, &self.lent)
     }
