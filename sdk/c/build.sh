@@ -1,0 +1,19 @@
+#!/bin/sh
+# Builds C sources into the WebAssembly module NAME.wasm.
+# Usage: build.sh NAME SOURCES_AND_FLAGS...
+# WASM_CC names the compiler, such as wasi-sdk's clang.
+set -eu
+name=$1
+shift
+
+cc=${WASM_CC:-$(command -v clang-19 || command -v clang || true)}
+if [ -z "$cc" ]; then
+    echo "No C compiler for WebAssembly. Set WASM_CC to wasi-sdk's clang," >&2
+    echo "or on Debian install clang-19, lld-19, wasi-libc and libclang-rt-19-dev-wasm32." >&2
+    exit 1
+fi
+
+# With the stack first in memory, overflowing it traps instead of overwriting the app's data.
+"$cc" --target=wasm32-wasi -mexec-model=reactor -O2 -mbulk-memory -I"$(dirname "$0")" \
+    -Wl,--stack-first -Wl,-z,stack-size=262144 -Wl,--strip-debug -o "$name.wasm" "$@"
+chmod -x "$name.wasm"

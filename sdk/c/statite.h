@@ -1,0 +1,82 @@
+/* Write Statite apps in C or C++: version 1 of the interface between app and host.
+ *
+ * An app defines the handlers that it wants and keeps its state in ordinary variables. It has no code to
+ * save or restore them, and cannot tell when it moves to another host. Each handler call is one turn, and
+ * nothing that a turn emits is seen until the turn is on two hosts' disks.
+ *
+ * A host call that names a capability needs it granted in statite.toml.
+ */
+#ifndef STATITE_H
+#define STATITE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define STATITE_HANDLER(name) __attribute__((export_name(#name))) void name
+#define STATITE_CALL(name) __attribute__((import_module("statite_v1"), import_name(#name)))
+
+/* The largest input, output, effect body or answer. */
+#define STATITE_MAX_PAYLOAD 65536
+
+/* Why a host call was declined. */
+enum { STATITE_TOO_LARGE = -1, STATITE_TOO_MANY = -2, STATITE_INVALID = -3, STATITE_NOT_FOUND = -4 };
+
+enum statite_level { STATITE_ERROR, STATITE_WARN, STATITE_INFO, STATITE_DEBUG };
+
+/* Handlers. `len` is the length of the turn's payload, which statite_payload fetches. */
+
+/* The first turn. The payload is the arguments that the session was created with. */
+STATITE_HANDLER(statite_start)(size_t len);
+/* A client attached for the first time. */
+STATITE_HANDLER(statite_joined)(uint32_t client);
+/* Each client's inputs arrive exactly once and in order. */
+STATITE_HANDLER(statite_input)(uint32_t client, size_t len);
+STATITE_HANDLER(statite_timer)(uint64_t id);
+/* The service answered an effect. Answers arrive in order, and the payload is the body. */
+STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
+
+/* Host calls. */
+
+/* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
+STATITE_CALL(payload) size_t statite_payload(void *into, size_t capacity);
+/* Ends the session. Clients are given the message as the reason. */
+STATITE_CALL(abort) __attribute__((noreturn)) void statite_abort(const char *message, size_t len);
+
+/* output: sends to one client, or to all that have joined. Returns 0, or why not. */
+STATITE_CALL(send) int32_t statite_send(uint32_t client, const void *payload, size_t len);
+STATITE_CALL(broadcast) int32_t statite_broadcast(const void *payload, size_t len);
+
+/* clock: nanoseconds since the session started. It never goes back. */
+STATITE_CALL(clock) uint64_t statite_clock(void);
+/* wall_clock: nanoseconds since 1970 on the current host. It may jump when the session moves. */
+STATITE_CALL(wall_clock) uint64_t statite_wall_clock(void);
+/* random: cryptographically secure bytes. */
+STATITE_CALL(random) void statite_random(void *into, size_t len);
+/* probe: a value that is local to the current host. */
+STATITE_CALL(probe) uint64_t statite_probe(void);
+
+/* timers: asks for statite_timer once statite_clock reaches `deadline`. Returns 0, or why not. */
+STATITE_CALL(timer_set) int32_t statite_timer_set(uint64_t id, uint64_t deadline);
+STATITE_CALL(timer_cancel) void statite_timer_cancel(uint64_t id);
+
+/* log: writes a line to the current host's log. So does printf. */
+STATITE_CALL(log) void statite_log(enum statite_level level, const char *line, size_t len);
+
+/* assets: copies up to `capacity` bytes from `offset` on. Returns the asset's whole length, or why not.
+ * The same files can be opened with fopen, under /assets. */
+STATITE_CALL(asset_read)
+int32_t statite_asset_read(const char *name, size_t name_len, size_t offset, void *into, size_t capacity);
+
+/* service: posts `body` to `path` once this turn is safe. Returns the effect's number, or why not. */
+STATITE_CALL(effect)
+int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
