@@ -98,7 +98,11 @@ impl Service {
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
-        self.queue.extend(self.effects.on_answer(now, answer));
+        // Answers go ahead of waiting inputs, or an overloaded app would never hear from outside.
+        if let Some(event) = self.effects.on_answer(now, answer) {
+            let inputs = self.queue.iter().position(|queued| matches!(queued, Event::Input { .. }));
+            self.queue.insert(inputs.unwrap_or(self.queue.len()), event);
+        }
     }
 
     /// Hands the copy its next batch, if there is anything to run or to note.
