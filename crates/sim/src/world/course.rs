@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::Seq;
 
-use super::{Event, World};
+use super::{CAPABLE_SPEED, Event, World};
 use crate::dice::ms;
 use crate::plan::Weather;
 use crate::report::{Checked, ensure};
@@ -117,6 +117,8 @@ impl World {
     fn heal(&mut self) -> Stage {
         tell!(self, Story, "the faults are over");
         self.network.heal();
+        // A host that cannot run the load is a fault too: no protocol can work off a backlog on it.
+        self.hosts.iter_mut().for_each(|host| host.speed = host.speed.max(CAPABLE_SPEED));
         let terminals = self
             .terminals
             .iter()

@@ -23,6 +23,8 @@ use crate::trace::{Trace, tell};
 
 /// More events than this within one inspection mean that messages are breeding.
 const FLOOD: u64 = 500_000;
+/// The least speed at which a host can run every plan's load.
+const CAPABLE_SPEED: f64 = 0.5;
 
 pub(crate) enum Event {
     /// With a `life`, the event is for that process only.
@@ -90,7 +92,7 @@ impl World {
         // The plan was drawn from the seed itself, so the run takes another stream.
         let mut dice = Dice::new(Digest(plan.seed).chain(b"run").0);
         let sky = plan.sky.build().expect("plans hold only valid skies");
-        let slowest = if plan.weather >= Weather::Storm { 0.2 } else { 0.5 };
+        let slowest = if plan.weather >= Weather::Storm { 0.2 } else { CAPABLE_SPEED };
         let hosts = sky.hosts().map(|_| Host::new(dice.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
         let mut agenda = Agenda::new();
         [Event::SkyMoves, Event::Begin, Event::Inspect]
