@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use statite_protocol::wire::{MemberMessage, PeerBody};
 use statite_protocol::{HostId, SiteId};
 use statite_sky::Sky;
 
@@ -57,6 +58,39 @@ pub enum Meddling {
     Hold,
     /// Packets get through, and again, long after, when the rule ends.
     Echo,
+    /// One packet in five is held, or doubled, for up to five seconds of its own.
+    Straggle,
+}
+
+/// What a message between hosts is about. Harming one topic alone opens races that harming all
+/// packets alike hardly ever does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Entries,
+    /// Heartbeats, votes, acknowledgements and snapshots.
+    Control,
+    Fence,
+    Duties,
+    Joining,
+    Enquiries,
+    Other,
+}
+
+impl Topic {
+    pub fn of(body: &PeerBody) -> Self {
+        match body {
+            PeerBody::Member { message, .. } => match message {
+                MemberMessage::Raft(raft) if raft.entries.is_empty() => Self::Control,
+                MemberMessage::Raft(_) => Self::Entries,
+                MemberMessage::Fence(_) => Self::Fence,
+                MemberMessage::Brief(_) | MemberMessage::Report(_) => Self::Duties,
+                MemberMessage::Seated => Self::Joining,
+                _ => Self::Other,
+            },
+            PeerBody::Enquire(_) | PeerBody::Standing(_) | PeerBody::Release { .. } => Self::Enquiries,
+            _ => Self::Joining,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +98,7 @@ pub struct Rule {
     pub from: Ends,
     pub to: Ends,
     pub meddling: Meddling,
+    pub only: Option<Topic>,
     pub until: Duration,
 }
 
@@ -126,12 +161,20 @@ impl Network {
     /// Whether a stream between two hosts can make progress.
     pub fn connects(&self, a: HostId, b: HostId, now: Duration) -> bool {
         let (a, b) = (End::Host(a), End::Host(b));
-        let mut rules = applying(&self.rules, a, b, now).chain(applying(&self.rules, b, a, now));
+        let mut rules = [(a, b), (b, a)]
+            .into_iter()
+            .flat_map(|(from, to)| applying(&self.rules, from, to, Topic::Other, now));
         rules.all(|rule| !matches!(rule.meddling, Meddling::Cut | Meddling::Hold))
     }
 
     /// When a packet sent now arrives, and when its double does. The second needs the first.
-    pub fn carry(&mut self, from: End, to: End, now: Duration) -> Option<(Duration, Option<Duration>)> {
+    pub fn carry(
+        &mut self,
+        from: End,
+        to: End,
+        topic: Topic,
+        now: Duration,
+    ) -> Option<(Duration, Option<Duration>)> {
         let (delay, loss_percent) = match (from, to) {
             (End::Host(_), End::Host(_)) => (self.hop, self.laser_loss_percent),
             (End::Host(host), End::Terminal(_)) | (End::Terminal(_), End::Host(host)) => {
@@ -149,7 +192,7 @@ impl Network {
             *last = arrival;
         }
         let mut double = None;
-        for rule in applying(&self.rules, from, to, now) {
+        for rule in applying(&self.rules, from, to, topic, now) {
             match rule.meddling {
                 Meddling::Cut => return None,
                 Meddling::Lose if self.dice.percent(30) => return None,
@@ -158,12 +201,21 @@ impl Network {
                 Meddling::Reorder => arrival += self.dice.span(Duration::ZERO, ms(30)),
                 Meddling::Hold => arrival = arrival.max(rule.until),
                 Meddling::Echo => double = Some(arrival.max(rule.until)),
+                Meddling::Straggle => {
+                    let late = arrival + self.dice.span(Duration::ZERO, ms(5_000));
+                    match self.dice.below(10) {
+                        0 => arrival = late,
+                        1 => double = Some(late),
+                        _ => {}
+                    }
+                }
             }
         }
         Some((arrival, double))
     }
 }
 
-fn applying(rules: &[Rule], from: End, to: End, now: Duration) -> impl Iterator<Item = &Rule> {
-    rules.iter().filter(move |rule| rule.until > now && rule.from.contains(from) && rule.to.contains(to))
+fn applying(rules: &[Rule], from: End, to: End, topic: Topic, now: Duration) -> impl Iterator<Item = &Rule> {
+    let about = rules.iter().filter(move |rule| rule.only.is_none_or(|only| only == topic));
+    about.filter(move |rule| rule.until > now && rule.from.contains(from) && rule.to.contains(to))
 }

@@ -101,7 +101,7 @@ impl Plan {
             sessions,
             clients,
             input_gap,
-            longest_input: dice.pick(&[8, 8, 100, 3_000]),
+            longest_input: if dice.percent(2) { 60_000 } else { dice.pick(&[8, 8, 100, 3_000]) },
             turn_cost: (input_gap * load_percent / 100 / clients).min(ms(5)),
             state_bytes: dice.pick(&[100, 100, 256 << 20]),
             transfer: ms(dice.pick(&[5, 50, if rough { 900 } else { 300 }])),

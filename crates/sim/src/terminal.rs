@@ -12,7 +12,7 @@ use crate::agenda::Alarm;
 use crate::app;
 use crate::dice::{ms, us};
 use crate::host::{Clock, HostEvent};
-use crate::network::End;
+use crate::network::{End, Topic};
 use crate::plan::{Finale, Plan, Weather};
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
@@ -140,10 +140,12 @@ impl World {
             terminal.client.set_hosts_in_range(self.network.in_range());
             terminal.client.poll(terminal.clock.read(now), &mut sent);
             for (host, message) in sent {
-                self.transmit(End::Terminal(index), End::Host(host), message, |message| Event::Host {
-                    host,
-                    life: None,
-                    event: HostEvent::Input(Input::Client { session, client, message }),
+                self.transmit(End::Terminal(index), End::Host(host), Topic::Other, message, |message| {
+                    Event::Host {
+                        host,
+                        life: None,
+                        event: HostEvent::Input(Input::Client { session, client, message }),
+                    }
                 });
             }
             self.check_wait(index)?;

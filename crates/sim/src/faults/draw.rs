@@ -6,7 +6,7 @@ use statite_protocol::Notice;
 
 use crate::dice::{Dice, ms};
 use crate::host::Damage;
-use crate::network::Meddling;
+use crate::network::{Meddling, Topic};
 use crate::plan::{Plan, Weather};
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,8 @@ pub enum Reach {
     Everyone,
     Hosts,
     OneVoter,
+    /// Other hosts, on one topic only.
+    About(Topic),
     Clients,
     Sink,
 }
@@ -131,24 +133,30 @@ impl Harm {
         }
     }
 
-    fn draw(dice: &mut Dice) -> Self {
-        use Meddling::{Cut, Duplicate, Echo, Hold, Lose, Reorder};
+    fn draw(dice: &mut Dice, rough: bool) -> Self {
+        use Meddling::{Cut, Duplicate, Echo, Hold, Lose, Reorder, Straggle};
         use Reach::{Clients, Everyone, Hosts, OneVoter, Sink};
-        match dice.below(20) {
+        use Topic::{Control, Duties, Enquiries, Entries, Fence, Joining};
+        match dice.below(if rough { 24 } else { 20 }) {
             0..2 => Self::Kill,
             2..5 => Self::PowerLoss,
             5..7 => Self::wreck(dice),
             7..9 => Self::Freeze,
             9..11 => dice.pick(&[Self::SlowDisk, Self::FullDisk]),
             11..17 => Self::Packets(
-                dice.pick(&[Cut, Cut, Cut, Cut, Hold, Hold, Echo, Lose, Duplicate, Reorder]),
+                dice.pick(&[Cut, Cut, Cut, Cut, Hold, Hold, Echo, Lose, Duplicate, Reorder, Straggle]),
                 dice.pick(&[
                     Everyone, Everyone, Everyone, Hosts, Hosts, OneVoter, OneVoter, Clients, Clients, Sink,
                 ]),
                 dice.pick(&[Way::Both, Way::Both, Way::Out, Way::In]),
             ),
             17 => dice.pick(&[Self::ClockJump, Self::Glitch, Self::Glitch, Self::Drain, Self::Drain]),
-            _ => dice.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
+            18..20 => dice.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
+            _ => Self::Packets(
+                dice.pick(&[Cut, Hold, Hold, Echo, Straggle]),
+                Reach::About(dice.pick(&[Control, Duties, Enquiries, Entries, Fence, Joining])),
+                dice.pick(&[Way::Both, Way::Out, Way::In]),
+            ),
         }
     }
 
@@ -169,7 +177,7 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
         Weather::Single => dice.number(1..=2),
         Weather::Storm | Weather::Disaster => dice.number(2..=14),
     };
-    let mut harms: Vec<_> = (0..dice.number(2..=8)).map(|_| Harm::draw(dice)).collect();
+    let mut harms: Vec<_> = (0..dice.number(2..=8)).map(|_| Harm::draw(dice, rough)).collect();
     if plan.weather == Weather::Disaster {
         harms.extend([Harm::wreck(dice), Harm::wreck(dice)]);
     }
@@ -193,8 +201,8 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
     let (aims, phases) = if rough { (&aims[..], &phases[..]) } else { (&aims[..9], &phases[..8]) };
 
     let fault = |_| {
-        let (delay, lasts) =
-            (ms(dice.pick(&[0, 0, 4, 12, 60])), ms(dice.pick(&[30, 300, 600, 1_500, 4_000])));
+        let (delay, usual) = (ms(dice.pick(&[0, 0, 4, 12, 60])), dice.pick(&[30, 300, 600, 1_500, 4_000]));
+        let lasts = ms(if dice.below(10 * count as usize) == 0 { 45_000 } else { usual });
         Fault {
             session: dice.below(plan.sessions),
             harm: dice.pick(&harms),
@@ -203,5 +211,11 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
             lasts: dice.span(lasts / 3, lasts),
         }
     };
-    (0..count).map(fault).collect()
+    let mut faults: Vec<_> = (0..count).map(fault).collect();
+    if rough && dice.percent(30) {
+        // Recovery is the least travelled path, so start it and let the other faults fall on it.
+        let aim = dice.pick(&[TwoVoters, Crew, EveryHost]);
+        faults[0] = Fault { harm: Harm::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };
+    }
+    faults
 }

@@ -19,6 +19,8 @@ use crate::world::{Event, World};
 
 /// A fault whose phase has not come by then strikes anyway.
 const TRAP_PATIENCE: Duration = ms(3_000);
+/// How long a crew has to replace a host that died. It covers a base that trickles in.
+pub const REPAIR: Duration = ms(15_000);
 
 #[derive(Debug)]
 pub enum FaultEvent {
@@ -38,6 +40,8 @@ pub struct Faults {
     traps: Vec<(u64, Fault)>,
     /// When the last of those that have struck is over.
     pub over_at: Duration,
+    /// When a host died alone that stays away for long, until the crews are whole without it.
+    pub unrepaired_since: Option<Duration>,
     damaged_disks: u32,
 }
 
@@ -118,25 +122,26 @@ impl World {
             let others: Vec<_> = voters.into_iter().filter(|voter| !victims.contains(voter)).collect();
             let theirs = match reach {
                 Reach::OneVoter if !others.is_empty() => Ends::of([End::Host(self.dice.pick(&others))]),
-                Reach::OneVoter | Reach::Hosts => Ends::HOSTS,
+                Reach::OneVoter | Reach::About(_) | Reach::Hosts => Ends::HOSTS,
                 Reach::Everyone => Ends::ALL,
                 Reach::Clients => Ends::TERMINALS,
                 Reach::Sink => Ends::SINK,
             };
             // A group that is cut off stays in touch within itself, unless it is everybody.
             let theirs = if fault.aim == Aim::EveryHost { theirs } else { theirs.without(ours) };
-            self.meddle(ours, theirs, meddling, way, until);
+            let only = if let Reach::About(topic) = reach { Some(topic) } else { None };
+            self.meddle(Rule { from: ours, to: theirs, meddling, only, until }, way);
             return Ok(());
         }
         victims.into_iter().try_for_each(|host| self.strike_host(host, fault, until))
     }
 
-    fn meddle(&mut self, ours: Ends, theirs: Ends, meddling: Meddling, way: Way, until: Duration) {
+    fn meddle(&mut self, outward: Rule, way: Way) {
         if way != Way::In {
-            self.network.impose(Rule { from: ours, to: theirs, meddling, until });
+            self.network.impose(outward);
         }
         if way != Way::Out {
-            self.network.impose(Rule { from: theirs, to: ours, meddling, until });
+            self.network.impose(Rule { from: outward.to, to: outward.from, ..outward });
         }
     }
 
@@ -191,6 +196,9 @@ impl World {
                     self.sessions.iter_mut().for_each(|session| session.oracle.may_lose = may_lose);
                 }
                 let back = self.dice.span(now + fault.lasts / 2, until);
+                if self.plan.weather == Weather::Single && back > now + REPAIR {
+                    self.faults.unrepaired_since = Some(now);
+                }
                 self.agenda.at(back, Event::Fault(FaultEvent::Restart(id)));
             }
             Harm::Freeze => {
@@ -226,7 +234,11 @@ impl World {
         terminal.excused_until = terminal.excused_until.max(wakes);
         match fault.harm {
             Harm::ClientAway => {
-                self.meddle(Ends::of([End::Terminal(index)]), Ends::HOSTS, Meddling::Cut, Way::Both, until)
+                let from = Ends::of([End::Terminal(index)]);
+                self.meddle(
+                    Rule { from, to: Ends::HOSTS, meddling: Meddling::Cut, only: None, until },
+                    Way::Both,
+                );
             }
             Harm::ClientRestart if !terminal.is_finished() => terminal.restart(&self.plan, wakes),
             _ => terminal.asleep_until = wakes,

@@ -10,7 +10,7 @@ use statite_protocol::{
 use super::HostEvent;
 use crate::app::GLITCH;
 use crate::dice::{ms, us};
-use crate::network::End;
+use crate::network::{End, Topic};
 use crate::report::{Checked, ensure};
 use crate::terminal::TerminalEvent;
 use crate::trace::tell;
@@ -87,10 +87,8 @@ impl World {
             ensure!(decoded.is_some(), Contract, "{message:?} does not survive the wire");
             message = decoded.unwrap_or(message);
         }
-        self.transmit(End::Host(from), End::Host(to), message, |message| Event::Host {
-            host: to,
-            life: None,
-            event: HostEvent::Input(Input::Peer { from, message }),
+        self.transmit(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| {
+            Event::Host { host: to, life: None, event: HostEvent::Input(Input::Peer { from, message }) }
         });
         Ok(())
     }
@@ -100,9 +98,8 @@ impl World {
         let session = self.session(id)?;
         session.oracle.replied(from, log_end, client, &message)?;
         let terminal = session.first_terminal + client.0 as usize;
-        self.transmit(End::Host(from), End::Terminal(terminal), message, |message| Event::Terminal {
-            terminal,
-            event: TerminalEvent::Message { from, message },
+        self.transmit(End::Host(from), End::Terminal(terminal), Topic::Other, message, |message| {
+            Event::Terminal { terminal, event: TerminalEvent::Message { from, message } }
         });
         Ok(())
     }
@@ -146,7 +143,7 @@ impl World {
 
         let mut request =
             Request { host, life, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
-        let (arrival, double) = self.network.carry(End::Host(host), End::Sink, now).unzip();
+        let (arrival, double) = self.network.carry(End::Host(host), End::Sink, Topic::Other, now).unzip();
         if let Some(arrival) = double.flatten() {
             self.agenda.at(arrival, Event::Sink(request.clone()));
         }
@@ -164,7 +161,7 @@ impl World {
         let answer = session.sink.serve(request.term, request.call.clone(), keeps_position)?;
         session.oracle.sink_applied(session.sink.applied());
         if request.awaited {
-            match self.network.carry(End::Sink, End::Host(request.host), self.agenda.now()) {
+            match self.network.carry(End::Sink, End::Host(request.host), Topic::Other, self.agenda.now()) {
                 Some((arrival, _)) if arrival < request.expires => self.answer(&request, arrival, answer),
                 _ => self.answer(&request, request.expires, ServiceAnswer::Failed),
             }

@@ -202,7 +202,10 @@ impl World {
                 Input::Synced(ticket)
             }
             HostEvent::Read { session, from, max_bytes } => {
-                Input::LogRead { session, from, entries: self.host(id).disk.read(session, from, max_bytes) }
+                let fails = now < self.host(id).slow_disk_until && self.dice.percent(30);
+                let entries =
+                    if fails { Vec::new() } else { self.host(id).disk.read(session, from, max_bytes) };
+                Input::LogRead { session, from, entries }
             }
         };
         self.tell_node(id, input);

@@ -6,6 +6,7 @@ use statite_protocol::Seq;
 
 use super::{CAPABLE_SPEED, Event, World};
 use crate::dice::ms;
+use crate::faults::REPAIR;
 use crate::plan::Weather;
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
@@ -74,8 +75,10 @@ impl World {
         self.agenda.after(self.plan.move_gap.unwrap_or_default(), Event::OperatorMoves);
         self.hosts.iter_mut().for_each(|host| host.disk.back_up());
         if self.plan.weather >= Weather::Storm {
+            let within = self.plan.span / self.dice.pick(&[1, 1, 3, 10]);
+            let begins = self.dice.span(Duration::ZERO, self.plan.span - within);
             for fault in std::mem::take(&mut self.faults.waiting) {
-                let delay = self.dice.span(Duration::ZERO, self.plan.span);
+                let delay = self.dice.span(begins, begins + within);
                 self.schedule(delay, fault);
             }
         }
@@ -88,6 +91,14 @@ impl World {
         if self.plan.weather != Weather::Calm && self.dice.percent(10) {
             self.hosts.iter_mut().for_each(|host| host.disk.back_up());
         }
+        if let Some(since) = self.faults.unrepaired_since {
+            match self.defect() {
+                Some(defect) => {
+                    ensure!(now < since + REPAIR, Progress, "{REPAIR:?} after a host died, {defect}")
+                }
+                None => self.faults.unrepaired_since = None,
+            }
+        }
         if self.faults.pending > 0 || now < until.max(over_at) {
             return Ok(Stage::Faults { until });
         }
@@ -95,8 +106,7 @@ impl World {
             return Ok(self.heal());
         }
         if over_at.is_zero() || now >= over_at + BETWEEN_SINGLE_FAULTS {
-            let living: Vec<_> = self.sessions.iter().filter(|s| s.finale.is_none()).map(|s| s.id).collect();
-            if let Some(defect) = living.into_iter().find_map(|session| self.survey(session).defect()) {
+            if let Some(defect) = self.defect() {
                 ensure!(now < over_at + GRACE, Progress, "{GRACE:?} after a single fault, {defect}");
             } else if let Some(fault) = self.faults.waiting.pop() {
                 let delay = self.dice.span(Duration::ZERO, self.plan.span / 3);
@@ -104,6 +114,11 @@ impl World {
             }
         }
         Ok(Stage::Faults { until })
+    }
+
+    fn defect(&mut self) -> Option<String> {
+        let living: Vec<_> = self.sessions.iter().filter(|s| s.finale.is_none()).map(|s| s.id).collect();
+        living.into_iter().find_map(|session| self.survey(session).defect())
     }
 
     pub(super) fn move_something(&mut self) -> Checked {

@@ -13,7 +13,7 @@ use crate::agenda::Agenda;
 use crate::dice::{Dice, ms};
 use crate::faults::{self, FaultEvent, Faults};
 use crate::host::{Clock, Host, HostEvent, Request};
-use crate::network::{End, Network};
+use crate::network::{End, Network, Topic};
 use crate::oracle::Oracle;
 use crate::plan::{Finale, Plan, Weather};
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
@@ -222,8 +222,15 @@ impl World {
     }
 
     /// Puts a packet on the network, which may lose it or double it.
-    pub(crate) fn transmit<M: Clone>(&mut self, from: End, to: End, message: M, arrive: impl Fn(M) -> Event) {
-        let Some((arrival, double)) = self.network.carry(from, to, self.agenda.now()) else { return };
+    pub(crate) fn transmit<M: Clone>(
+        &mut self,
+        from: End,
+        to: End,
+        topic: Topic,
+        message: M,
+        arrive: impl Fn(M) -> Event,
+    ) {
+        let Some((arrival, double)) = self.network.carry(from, to, topic, self.agenda.now()) else { return };
         if let Some(again) = double {
             self.agenda.at(again, arrive(message.clone()));
         }
