@@ -1,0 +1,134 @@
+//! `statite run` on real processes. These assert safety and tidiness, never speed.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+
+/// A run of the smoke scenario that keeps all its files in one directory.
+struct Smoke(TempDir);
+
+impl Smoke {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn data(&self) -> PathBuf {
+        self.0.path().join("data")
+    }
+
+    fn command(&self, sets: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_statite"));
+        command.arg("run").arg(Path::new(SCENARIOS).join("smoke.toml")).arg("--out").arg(self.0.path());
+        command.arg(format!("--set=lab.log_dir={}", self.data().display()));
+        command.args(sets.iter().map(|set| format!("--set={set}")));
+        command
+    }
+
+    /// Returns the exit status and all that was printed.
+    fn run(&self, sets: &[&str]) -> (Option<i32>, String) {
+        let output = self.command(sets).output().unwrap();
+        (output.status.code(), String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned())
+    }
+
+    fn start_and_await(&self, sets: &[&str], words: &str) -> Child {
+        let mut lab = self.command(sets).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(lab.stderr.as_mut().unwrap()).lines().map_while(Result::ok);
+        assert!(lines.any(|line| line.contains(words)), "the lab ended before saying {words}");
+        lab
+    }
+
+    fn report(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.0.path().join("report.json")).unwrap()).unwrap()
+    }
+
+    /// Every process that the lab starts names its data directory.
+    fn is_tidy(&self) -> bool {
+        let data = format!("{}/", self.data().display());
+        let commands =
+            fs::read_dir("/proc").unwrap().flatten().flat_map(|it| fs::read(it.path().join("cmdline")));
+        let running = commands.filter(|command| String::from_utf8_lossy(command).contains(&data)).count();
+        running == 0 && fs::read_dir(self.data()).into_iter().flatten().count() == 0
+    }
+}
+
+#[test]
+fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&[]);
+    assert_eq!(status, Some(0), "{printed}");
+    assert!(smoke.is_tidy());
+
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    let promised = "passed violations seed duration_s machines hosts sites sessions state_mib \
+        handovers/planned handovers/unplanned handovers/per_session_min handovers/per_session_max \
+        pause_ms/p95 control_ms/p95 hop_ms/p95 latency_ms/floor latency_ms/p999 stalls_per_session_hour \
+        output_gap_ms/max faults/injected faults/never_triggered resume_s/count refusals catch_up_s/max \
+        cost_us_per_input link/peak_use link/bytes_per_handover growth/link_bytes growth/open_files";
+    for key in promised.split_whitespace() {
+        assert!(report.pointer(&format!("/{key}")).is_some(), "{key}");
+    }
+    let rows = fs::read_to_string(smoke.0.path().join("handovers.csv")).unwrap().lines().count() as u64;
+    let handovers = ["planned", "unplanned"].map(|kind| report["handovers"][kind].as_u64().unwrap());
+    assert_eq!(rows, 1 + handovers[0] + handovers[1]);
+}
+
+#[test]
+fn a_fault_that_never_fires_fails_the_run() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&["duration=1s", "expect={timing=false}"]);
+    assert_eq!(status, Some(1), "{printed}");
+    assert_eq!(smoke.report()["faults"]["never_triggered"], 1);
+    assert_eq!(smoke.report()["violations"].as_array().unwrap().len(), 1, "{printed}");
+}
+
+#[test]
+fn an_interrupted_lab_tidies_up_and_does_not_pass() {
+    let smoke = Smoke::new();
+    let mut lab = smoke.start_and_await(&["duration=10m"], "offering load");
+    assert!(!smoke.is_tidy());
+    assert!(Command::new("sh").arg("-c").arg(format!("kill -INT {}", lab.id())).status().unwrap().success());
+    assert_eq!(lab.wait().unwrap().code(), Some(2));
+    assert!(smoke.is_tidy());
+    assert_eq!(smoke.report()["passed"], false);
+}
+
+#[test]
+fn a_killed_lab_leaves_nothing_behind_not_even_a_frozen_host() {
+    let smoke = Smoke::new();
+    let mut lab = smoke.start_and_await(&["duration=10m", "faults=[{kind='freeze',at='0s'}]"], "fault 0");
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    let give_up = Instant::now() + Duration::from_secs(30);
+    while !smoke.is_tidy() {
+        assert!(Instant::now() < give_up, "a process or a file was left behind");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_scenario_too_large_for_the_machine_starts_nothing() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&["load.state_mib=4000", "sessions[0].count=5000"]);
+    assert_eq!(status, Some(2));
+    assert!(printed.contains("MiB of memory"), "{printed}");
+    assert!(!smoke.data().exists());
+}
+
+#[test]
+fn every_scenario_is_well_formed() {
+    for entry in fs::read_dir(SCENARIOS).unwrap().flatten() {
+        if entry.path().extension().is_some_and(|extension| extension == "toml") {
+            let mut show = Command::new(env!("CARGO_BIN_EXE_statite"));
+            let output = show.args(["scenario", "show"]).arg(entry.path()).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+    }
+}
