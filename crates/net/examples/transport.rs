@@ -1,5 +1,5 @@
 //! Measures the transport on loopback: `cargo run --release -p statite-net --example transport`.
-//! An argument picks one part: `keys`, `live`, `bulk` or `recovery`.
+//! An argument picks one part: `keys`, `live`, `crowd`, `bulk` or `recovery`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -27,6 +27,9 @@ fn main() {
             plain(clients);
             live(clients);
         }
+    }
+    if wanted("crowd") {
+        crowd();
     }
     if wanted("bulk") {
         for (delay, loss) in [(HOP, 0), (HOP, 1), (8 * HOP, 0), (8 * HOP, 1)] {
@@ -174,6 +177,36 @@ fn warm() {
     println!(
         "never asleep: {:.1?} of each end per datagram and answer",
         (thread_time() - used) / EXCHANGES / 2
+    );
+}
+
+/// A host rises, and every client at its sites dials it in the same instant.
+fn crowd() {
+    const CLIENTS: u32 = 27;
+    let rise = |_| {
+        let (key, address) = (ClusterKey::generate(), own_address());
+        let mut host = Party::new(config(&key, key.host(B), address, &[]));
+        let bind = |client| config(&key, key.token(Grant { client, ..GRANT }), any_port(), &[(B, address)]);
+        let mut clients: Vec<_> = (0..CLIENTS).map(|client| Endpoint::bind(bind(client)).unwrap()).collect();
+        let mut longest = Duration::ZERO;
+        while host.events.len() < CLIENTS as usize {
+            for client in &mut clients {
+                client.connect(B).unwrap();
+                client.receive(&mut Vec::new());
+                client.flush();
+            }
+            let used = thread_time();
+            host.endpoint.receive(&mut host.events);
+            host.endpoint.flush();
+            longest = longest.max(thread_time() - used);
+        }
+        longest
+    };
+    let mut turns: Vec<_> = (0..9).map(rise).collect();
+    turns.sort();
+    println!(
+        "{CLIENTS} clients dial at once: the host's longest turn takes {:.1?}, at worst {:.1?}",
+        turns[4], turns[8]
     );
 }
 
