@@ -68,6 +68,13 @@ afresh every 150 ms, with earlier calls left open; resending the first packet wo
 
 The benchmark's first outages were multiples of 150 ms, in phase with the dialling, which flattered the last row (46 and 54 ms).
 
+## When a host rises
+
+Handshakes run on the live thread, and all the clients of a site dial a rising host in the same instant, when it is already voting for their
+sessions. With 27 callers, the host's longest turn took **37 ms** of processor time (median of nine, load average over 50). I had guessed at 10. Callers now
+queue and are let in one at a time, and the longest turn is **2.4 ms** at one a millisecond. The interval is 2 ms, to leave the thread half free. A thread for
+handshakes would remove the rest, but `quinn-proto` finishes them inside the connection, which would have to change threads.
+
 ## Datagrams that cannot go stale
 
 Client traffic travels in QUIC datagrams, and the protocol above repeats what is lost, so the lease gates every packet. Datagrams bypass the window. One case

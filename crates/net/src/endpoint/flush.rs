@@ -12,10 +12,17 @@ impl Endpoint {
     /// Runs the timers that are due and sends what may be sent. No datagram outlives this call.
     pub fn flush(&mut self) {
         let now = Instant::now();
+        self.links.touch_due(now);
+        self.flush_links(now);
+        // Handshakes are slow, so they come after whatever is waiting to leave.
         if self.next_dial.is_some_and(|due| due <= now) {
             self.keep_calling(now);
         }
-        self.links.touch_due(now);
+        self.admit(now);
+        self.flush_links(now);
+    }
+
+    fn flush_links(&mut self, now: Instant) {
         while let Some(handle) = self.links.pop_dirty() {
             self.flush_link(handle, now);
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, EndpointEvent, Incoming, VarInt};
+use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, EndpointEvent, VarInt};
 use statite_sky::HostId;
 
 use super::route::Route;
@@ -128,31 +128,6 @@ impl Endpoint {
                 self.routes.entry(host.into()).and_modify(|route| route.attempts.push(handle));
             }
             Err(error) => tracing::warn!(host = host.0, %address, %error, "cannot dial"),
-        }
-    }
-
-    /// Begins a handshake with a stranger, if there is room. Under pressure, strangers must first show
-    /// that they can receive at their address, so forged ones cannot take the remaining room.
-    pub(super) fn admit(&mut self, incoming: Incoming, now: Instant) {
-        let full = self.handshakes >= self.config.max_handshakes
-            || self.quic.open_connections() >= self.config.max_connections;
-        let Some(mut config) = self.accepting.clone().filter(|_| !full) else {
-            return self.quic.ignore(incoming);
-        };
-        if self.handshakes >= self.config.max_handshakes / 2 && !incoming.remote_address_validated() {
-            return match self.quic.retry(incoming, &mut self.socket.outgoing) {
-                Ok(transmit) => self.socket.send(&transmit),
-                Err(error) => self.quic.ignore(error.into_incoming()),
-            };
-        }
-        let gauge = Arc::new(Gauge::default());
-        config.transport_config(self.config.quic_transport(gauge.clone()));
-        match self.quic.accept(incoming, now, &mut self.socket.outgoing, Some(Arc::new(config))) {
-            Ok((handle, quic)) => {
-                self.handshakes += 1;
-                self.links.insert(handle, Link::new(quic, gauge, Stage::Accepting, now));
-            }
-            Err(error) => error.response.iter().for_each(|transmit| self.socket.send(transmit)),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The endpoint as its owner sees it. The files beside this one are the steps of its loop.
 
+mod door;
 mod flush;
 mod lifecycle;
 mod receive;
@@ -18,6 +19,7 @@ use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
 use statite_sky::HostId;
 
+use self::door::Door;
 use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
@@ -101,7 +103,7 @@ pub struct Endpoint {
     waker: Waker,
     quic: quinn_proto::Endpoint,
     dialling: Arc<QuicClientConfig>,
-    accepting: Option<ServerConfig>,
+    door: Option<Door>,
     links: Table,
     routes: FxHashMap<Peer, Route>,
     /// The hosts being called, which `flush` visits when `next_dial` has come.
@@ -123,9 +125,10 @@ impl Endpoint {
         let Config { authority, credential, bind: address, .. } = &config;
         let identity = credential.identity();
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
-        let accepting = match identity {
+        let door = match identity {
             Identity::Host(_) => {
-                Some(ServerConfig::with_crypto(tls::accepting(authority, credential).map_err(unusable)?))
+                let tls = tls::accepting(authority, credential).map_err(unusable)?;
+                Some(Door::new(ServerConfig::with_crypto(tls)))
             }
             _ => None,
         };
@@ -134,9 +137,9 @@ impl Endpoint {
         Ok(Self {
             socket: Socket::bind(*address, config.packet_size()).map_err(unbound)?,
             waker: Waker::new().map_err(unbound)?,
-            quic: quinn_proto::Endpoint::new(quic_config, accepting.clone().map(Arc::new), false, None),
+            quic: quinn_proto::Endpoint::new(quic_config, door.as_ref().map(Door::config), false, None),
             dialling: tls::dialling(authority, credential).map_err(unusable)?,
-            accepting,
+            door,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
             calling: Vec::new(),
@@ -271,6 +274,7 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
+        self.dismiss_callers();
         let now = Instant::now();
         self.links.handles().into_iter().for_each(|handle| self.discard(handle, now));
     }

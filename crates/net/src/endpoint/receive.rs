@@ -50,7 +50,7 @@ impl Endpoint {
                         unread = unread.filter(|handle| self.links.handles().contains(handle));
                     }
                 }
-                Some(DatagramEvent::NewConnection(incoming)) => self.admit(incoming, now),
+                Some(DatagramEvent::NewConnection(incoming)) => self.knock(incoming),
                 Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit),
                 None => {}
             }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::time::TimeSpec;
 
-use super::Endpoint;
+use super::{Door, Endpoint};
 
 impl Endpoint {
     /// Sleeps until a packet arrives, a [`Waker`](crate::Waker) wakes it, a flush is due or `until` comes.
@@ -32,7 +32,8 @@ impl Endpoint {
     /// When `receive` and `flush` must next be called even if no packet comes.
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
-        [self.links.next_deadline(), self.next_dial, undelivered].into_iter().flatten().min()
+        let door = self.door.as_ref().and_then(Door::deadline);
+        [self.links.next_deadline(), self.next_dial, door, undelivered].into_iter().flatten().min()
     }
 }
 
