@@ -250,7 +250,7 @@ impl Source {
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
             let duty = match self.service {
-                Some(_) => self.placement.duty(ctx.now, follower, &self.roster),
+                Some(_) => self.placement.duty(ctx, follower, &self.roster),
                 // Whoever has a copy first will serve.
                 None => Duty::Standby,
             };

@@ -15,6 +15,8 @@ use crate::{Action, HostId, MemberId, MoveCause, Notice, Shunned, Time};
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long before a fence its successor starts to replay each entry at once.
 const NEAR: Duration = Duration::from_millis(300);
+/// A source with less than this left of its window is about to set.
+const SETTING: Duration = Duration::from_millis(1500);
 /// An operator's request that cannot be met in this time lapses.
 const REQUEST_LIFE: Duration = Duration::from_secs(30);
 /// For a member that the advice gives no deadline.
@@ -148,13 +150,15 @@ impl Placement {
         deadline.map_or(SEED_WITHIN, |&(_, within)| self.left(now, within))
     }
 
-    pub fn duty(&self, now: Time, member: MemberId, roster: &Roster) -> Duty {
-        let host = member.host();
+    pub fn duty(&self, ctx: &Context, member: MemberId, roster: &Roster) -> Duty {
+        let (now, host) = (ctx.now, member.host());
         // Until the advised standby is hot, any copy that is in range stays on in its place.
         let relieved = roster.iter().any(|(other, f)| Some(other.host()) == self.standby() && f.is_hot(now));
         let has_copy =
             roster.get(member).and_then(|f| f.report.as_ref()).is_none_or(|report| report.lag.is_some());
-        let stands_in = !relieved && has_copy && !self.window(host, now).is_zero();
+        // With the source about to set, it is even worth making one: whichever is hot first will serve.
+        let setting = self.window(ctx.host.id, now) < SETTING;
+        let stands_in = !relieved && (has_copy || setting) && !self.window(host, now).is_zero();
         let standby = self.standby() == Some(host) || stands_in;
         match self.next(now) {
             Some(next) if next.to == host => Duty::Successor { standby, near: next.after < NEAR },
