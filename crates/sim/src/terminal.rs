@@ -44,6 +44,8 @@ pub struct Terminal {
     answered_at: Duration,
     /// When the last fault on this client ends. No wait is held against the session before then.
     pub excused_until: Duration,
+    /// What it collected meanwhile takes time to run, so until that is done only progress is demanded.
+    pub clears_backlog: bool,
     pub asleep_until: Duration,
     pub poisons: bool,
 }
@@ -64,6 +66,7 @@ impl Terminal {
             refusal: None,
             answered_at: joins,
             excused_until: Duration::ZERO,
+            clears_backlog: false,
             asleep_until: joins,
             poisons: false,
         }
@@ -211,6 +214,14 @@ impl World {
                 oracle.acknowledged(terminal.id, through)?;
                 terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize);
                 (terminal.acknowledged, terminal.answered_at) = (through, now);
+                terminal.clears_backlog &= now < terminal.excused_until
+                    || terminal
+                        .unacknowledged
+                        .front()
+                        .is_some_and(|(offered, _)| now > *offered + RESUMPTION / 4);
+                if terminal.clears_backlog {
+                    terminal.excused_until = terminal.excused_until.max(now);
+                }
             }
             ClientEvent::Output { number, payload } => {
                 ensure!(
