@@ -47,8 +47,14 @@ impl Gate {
         self.outbound.through() >= account.outputs.last()
     }
 
-    pub fn greet(&mut self) {
+    /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
+    /// rest again. A hello that merely came late costs a few repeats.
+    pub fn greet(&mut self, outputs: Seq) {
         self.told = None;
+        let kept = outputs.max(self.confirmed);
+        if kept < self.outbound.through() {
+            self.outbound = Outbound::after(kept);
+        }
     }
 
     /// Passes new inputs to `queue`, in order. `account` is the committed one.

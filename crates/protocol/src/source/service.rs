@@ -238,7 +238,7 @@ impl Service {
         }
         let gate = self.gates.entry(client).or_insert_with(|| Gate::new(account));
         gate.admitted = true;
-        gate.greet();
+        gate.greet(hello.outputs);
         Ok(())
     }
 

@@ -1,0 +1,108 @@
+//! Real hosts and a terminal, set up by the same commands that an operator would type.
+
+use std::io::{BufRead, BufReader};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const HOSTS: u16 = 4;
+const APP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../apps/maintenance");
+
+/// Killed without warning when dropped.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A cluster with one session of the reference app, called `job`.
+pub struct Cluster {
+    hosts: Vec<Option<Process>>,
+    terminal: Option<Process>,
+    pub terminal_address: SocketAddr,
+    session: String,
+    directory: TempDir,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        // A loopback address of its own lets each cluster use fixed ports.
+        let ip = Ipv4Addr::new(127, rand::random_range(200..250), rand::random(), rand::random_range(1..255));
+        let mut cluster = Self {
+            hosts: Vec::new(),
+            terminal: None,
+            terminal_address: (ip, 7300).into(),
+            session: String::new(),
+            directory: tempfile::tempdir().unwrap(),
+        };
+        let ports = (0..HOSTS).map(|host| 7400 + 2 * host);
+        let addresses: Vec<_> = ports.clone().map(|port| format!("{ip}:{port}")).collect();
+        cluster.run(&["keys", "new", ".", "--hosts", &addresses.join(",")]);
+        for (host, port) in ports.enumerate() {
+            let config = format!(
+                "id = {host}\ncluster = 'cluster.toml'\ncredentials = 'host-{host}.credential'\n\
+                 log_directory = '{host}/log'\nbase_directory = '{host}/bases'\n\
+                 bind = {{ live = '{ip}:{port}', bulk = '{ip}:{}' }}",
+                port + 1
+            );
+            let name = format!("host-{host}.toml");
+            std::fs::write(cluster.path(&name), config).unwrap();
+            let process =
+                cluster.command(&["host", &name]).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+            cluster.hosts.push(Some(Process(process.unwrap())));
+        }
+        while cluster.json(&["deploy", APP])["hosts"].as_array().unwrap().len() < HOSTS.into() {
+            let mut hosts = cluster.hosts.iter_mut().flatten();
+            assert!(hosts.all(|host| host.0.try_wait().unwrap().is_none()), "a host failed to start");
+        }
+        cluster.session =
+            cluster.json(&["session", "create", "job", "--app", APP])["id"].as_str().unwrap().into();
+        cluster.start_terminal();
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn token(&self, client: u32) -> String {
+        self.run(&["token", &self.session, "--client", &client.to_string()]).trim().into()
+    }
+
+    pub fn start_terminal(&mut self) {
+        let mut command = self.command(&["terminal", "--listen", &self.terminal_address.to_string()]);
+        let terminal = self.terminal.insert(Process(command.stdout(Stdio::piped()).spawn().unwrap()));
+        let announcement = BufReader::new(terminal.0.stdout.as_mut().unwrap()).lines().next();
+        assert!(announcement.is_some(), "the terminal failed to start");
+    }
+
+    pub fn kill_terminal(&mut self) {
+        self.terminal = None;
+    }
+
+    pub fn kill_host(&mut self, host: usize) {
+        self.hosts[host] = None;
+    }
+
+    pub fn json(&self, args: &[&str]) -> Value {
+        serde_json::from_str(&self.run(&[args, &["--json"]].concat())).unwrap()
+    }
+
+    pub fn run(&self, args: &[&str]) -> String {
+        let output = self.command(args).output().unwrap();
+        assert!(output.status.success(), "statite {args:?}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_statite"));
+        command.args(args).current_dir(self.directory.path()).env_clear();
+        command
+    }
+}
