@@ -8,6 +8,7 @@ mod placement;
 mod reshape;
 mod roster;
 mod service;
+mod strain;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use self::placement::Placement;
 use self::reshape::Reshaper;
 use self::roster::Roster;
 use self::service::Service;
+use self::strain::{Load, Strain};
 use crate::context::Context;
 use crate::member::{Member, Upkeep};
 use crate::wire::{Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Role, Tombstone};
@@ -39,6 +41,7 @@ pub(crate) struct Source {
     placement: Placement,
     reshaper: Reshaper,
     handover: Handover,
+    strain: Strain,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
     closing: bool,
@@ -66,6 +69,7 @@ impl Source {
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
             handover: Handover::default(),
+            strain: Strain::default(),
             service: None,
             closing: false,
             ended_at: None,
@@ -223,10 +227,15 @@ impl Source {
 
     fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
         self.roster.observe(ctx.now, &member.consensus);
+        let load =
+            self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
+        if load == Load::CatchingUp {
+            self.roster.excuse_slowness();
+        }
         for (host, why) in self.roster.unfit_hosts(ctx.now) {
             self.placement.shun(ctx, host, why);
         }
-        if self.service.as_mut().is_some_and(|service| service.is_outrun(ctx.now, member)) {
+        if load == Load::Outrun {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
         self.placement.ask_if_due(ctx, &member.consensus, &self.roster, ctx.now.since(self.since));

@@ -168,6 +168,10 @@ impl Roster {
         self.iter().filter(|(_, follower)| follower.is_hot(now)).map(|(member, _)| member.host()).collect()
     }
 
+    pub fn excuse_slowness(&mut self) {
+        self.followers.values_mut().for_each(|follower| follower.slow_since = None);
+    }
+
     /// Hosts that are present but should be passed over for a while.
     pub fn unfit_hosts(&self, now: Time) -> Vec<(HostId, Shunned)> {
         let judge = |follower: &Follower| {

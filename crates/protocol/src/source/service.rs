@@ -25,9 +25,8 @@ const UNCOMMITTED_ENTRIES: usize = 4096;
 const CONFIRM_AFTER: Duration = Duration::from_millis(200);
 /// After a recovery, how long the other clients get to object once one has vouched for the log.
 const OBJECTIONS: Duration = Duration::from_millis(300);
-/// A source that is busy, with a queue of this much work for this long, is too slow.
-const OUTRUN_BACKLOG: Duration = Duration::from_millis(50);
-const OUTRUN_FOR: Duration = Duration::from_millis(700);
+/// A queue of more than this much work is a backlog.
+const BACKLOG: Duration = Duration::from_millis(50);
 
 /// A recovered session may have been read from old disks. It does nothing until those outside it
 /// confirm that it holds all they saw.
@@ -53,7 +52,6 @@ pub(super) struct Service {
     last_batch: Time,
     next_timer: Time,
     serving_since: Option<Time>,
-    outrun_since: Option<Time>,
 }
 
 impl Service {
@@ -73,7 +71,6 @@ impl Service {
             // Only the copy knows its timers, and it says so with each batch.
             next_timer: now,
             serving_since: None,
-            outrun_since: None,
         }
     }
 
@@ -275,14 +272,12 @@ impl Service {
         term
     }
 
-    /// Whether inputs have been arriving faster than this host can run them.
-    pub fn is_outrun(&mut self, now: Time, member: &Member) -> bool {
-        let swamped = member.copy.as_ref().is_some_and(|copy| {
-            let busy = copy.meter.load(copy.meter.turn_rate).is_some_and(|load| load > 0.8);
-            busy && self.queue.len() as f32 > copy.meter.turn_rate * OUTRUN_BACKLOG.as_secs_f32()
-        });
-        self.outrun_since = swamped.then(|| self.outrun_since.unwrap_or(now));
-        self.outrun_since.is_some_and(|since| now.since(since) >= OUTRUN_FOR)
+    /// The length of the queue, if the copy is busy and it holds more than a moment's work.
+    pub fn backlog(&self, member: &Member) -> Option<usize> {
+        let meter = &member.copy.as_ref()?.meter;
+        let busy = meter.load(meter.turn_rate)? > 0.8;
+        Some(self.queue.len())
+            .filter(|&queued| busy && queued as f32 > meter.turn_rate * BACKLOG.as_secs_f32())
     }
 
     pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {

@@ -1,0 +1,53 @@
+//! Tells a source that is too slow from one that is only working off a backlog.
+//!
+//! Both run flat out with a long queue. But after an outage the queue shrinks, and the rate of turns
+//! says nothing about what the session needs. Judged by that rate, every host would be too slow.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A queue is judged by how it changes over this long.
+const SPAN: Duration = Duration::from_millis(700);
+/// Measured rates take about this long to forget a backlog.
+const AFTERMATH: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Load {
+    Ordinary,
+    CatchingUp,
+    /// Inputs arrive faster than this host can run them.
+    Outrun,
+}
+
+#[derive(Default)]
+pub(super) struct Strain {
+    /// When the present span began, and the longest that the queue has been in it.
+    span: Option<(Time, usize)>,
+    outrun: bool,
+    catching_up_until: Time,
+}
+
+impl Strain {
+    /// `backlog` is the length of the queue, if that is long and the copy is busy.
+    pub fn observe(&mut self, now: Time, backlog: Option<usize>) -> Load {
+        match backlog {
+            None => (self.span, self.outrun) = (None, false),
+            Some(queued) => {
+                let (since, longest) = self.span.get_or_insert((now, queued));
+                *longest = queued.max(*longest);
+                if now.since(*since) >= SPAN {
+                    // Back-pressure makes a full queue rise and fall a little.
+                    self.outrun = queued * 10 > *longest * 9;
+                    self.span = Some((now, queued));
+                }
+                self.catching_up_until = now + AFTERMATH;
+            }
+        }
+        match () {
+            () if self.outrun => Load::Outrun,
+            () if now < self.catching_up_until => Load::CatchingUp,
+            () => Load::Ordinary,
+        }
+    }
+}
