@@ -24,7 +24,7 @@ pub(super) enum Stage {
         until: Duration,
     },
     Healing {
-        since: Duration,
+        due: Duration,
         goals: Goals,
     },
     Done,
@@ -54,10 +54,10 @@ impl World {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Opening => self.open()?,
             Stage::Faults { until } => self.continue_faults(until)?,
-            Stage::Healing { since, mut goals } => match self.shortfall(&mut goals) {
+            Stage::Healing { due, mut goals } => match self.shortfall(&mut goals) {
                 Some(what) => {
-                    ensure!(now < since + GRACE, Progress, "{GRACE:?} after the last fault, {what}");
-                    Stage::Healing { since, goals }
+                    ensure!(now < due, Progress, "long after the last fault, {what}");
+                    Stage::Healing { due, goals }
                 }
                 None => Stage::Done,
             },
@@ -144,7 +144,9 @@ impl World {
             repaired: vec![false; self.sessions.len()],
             tidy: vec![false; self.sessions.len()],
         };
-        Stage::Healing { since: self.agenda.now(), goals }
+        // At the heaviest load, the slowest capable host has a fifth of its time left for a backlog.
+        let backlog: u64 = self.terminals.iter().map(|t| t.offered().beyond(t.acknowledged)).sum();
+        Stage::Healing { due: self.agenda.now() + GRACE + self.plan.turn_cost * 10 * backlog as u32, goals }
     }
 
     /// The first goal that has not been reached.
