@@ -173,7 +173,12 @@ impl Maintenance {
 
     fn begin_output(&mut self, head: Head) {
         self.turns += 1;
-        let head = Head { turn: self.turns, readings: self.readings.len() as u8, digest: self.model.digest(), ..head };
+        let head = Head {
+            turn: self.turns,
+            readings: self.readings.len() as u8,
+            digest: self.model.digest(),
+            ..head
+        };
         self.output.clear();
         self.output.extend_from_slice(bytes_of(&head));
         for reading in self.readings.drain(..) {

@@ -79,7 +79,8 @@ impl Model {
 
     pub fn absorb_bytes(&mut self, bytes: &[u8]) {
         let (words, rest) = bytes.as_chunks();
-        let digest = words.iter().fold(bytes.len() as u64, |digest, word| fold(digest, u64::from_le_bytes(*word)));
+        let digest =
+            words.iter().fold(bytes.len() as u64, |digest, word| fold(digest, u64::from_le_bytes(*word)));
         self.absorb(rest.iter().fold(digest, |digest, &byte| fold(digest, byte.into())));
     }
 

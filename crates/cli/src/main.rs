@@ -4,6 +4,7 @@ mod commands;
 mod operator_args;
 mod output;
 mod progress;
+mod project;
 mod scenario_args;
 
 use std::process::ExitCode;

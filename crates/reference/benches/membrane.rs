@@ -1,4 +1,4 @@
-//! What the membrane costs under the reference app: `cargo bench -p statite-reference [turns|cuts|images]`.
+//! What the membrane costs: `cargo bench -p statite-reference [turns|cuts|images|sqlite]`.
 
 use std::{
     thread,
@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rand::RngCore;
-use statite_membrane::{Engine, Finish, Program, SystemBindings, Wasm};
+use statite_membrane::{Bundle, Engine, Finish, Program, SystemBindings, Wasm};
 use statite_protocol::{App, ClientId, Emission, Event};
 use statite_reference::Settings;
 
@@ -153,9 +153,32 @@ fn images() {
     println!("into an image {dissolve:.0?}, page hashes {hashes:.0?}, restore {restore:.0?}");
 }
 
+/// Code that calls and stores far more than the reference app does.
+fn sqlite() {
+    let Ok(bundle) =
+        Bundle::read_project(concat!(env!("CARGO_MANIFEST_DIR"), "/../../apps/logbook").as_ref())
+    else {
+        return println!("SQLite is left out: run `cargo xtask apps logbook` first");
+    };
+    for engine in Engine::ALL {
+        let (program, compile) = timed(|| Program::load(&bundle, engine).unwrap());
+        let [plain, cutting] = [false, true].map(|cutting| {
+            let mut wasm = Wasm::new(&program, Box::new(SystemBindings::default())).unwrap();
+            wasm.record(&Event::Start { args: Bytes::new() }, &mut Vec::new(), &mut Vec::new()).unwrap();
+            let _cut = cutting.then(|| wasm.begin_cut());
+            let inputs =
+                vec![Event::Input { client: ClientId(0), payload: "add T7 changed the gearbox oil".into() }];
+            Session { wasm, inputs, turns: 0, tape: Vec::new(), emitted: Vec::new() }.turn_time()
+        });
+        println!(
+            "{engine:9} SQLite insert {plain:7.2} µs, during a cut {cutting:7.2} µs; compiled in {compile:.1?}"
+        );
+    }
+}
+
 fn main() {
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
-    for (name, part) in [("turns", turns as fn()), ("cuts", cuts), ("images", images)] {
+    for (name, part) in [("turns", turns as fn()), ("cuts", cuts), ("images", images), ("sqlite", sqlite)] {
         if wanted.as_deref().is_none_or(|wanted| wanted == name) {
             part();
         }

@@ -154,7 +154,9 @@ pub fn log(level: Level, line: impl AsRef<str>) {
 /// Reads a file from the bundle, by its path below the assets directory. Needs `assets`.
 pub fn asset(name: &str) -> Result<Vec<u8>, Error> {
     // SAFETY: the host only reads the name, and writes only within the slice.
-    let read = |into: &mut [u8]| unsafe { sys::asset_read(name.as_ptr(), name.len(), 0, into.as_mut_ptr(), into.len()) };
+    let read = |into: &mut [u8]| unsafe {
+        sys::asset_read(name.as_ptr(), name.len(), 0, into.as_mut_ptr(), into.len())
+    };
     let mut bytes = vec![0; checked(read(&mut []))? as usize];
     read(&mut bytes);
     Ok(bytes)
@@ -175,7 +177,7 @@ macro_rules! app {
         const _: () = {
             use $crate::{App, Client, glue::Slot};
 
-            ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
+    ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
 
             #[unsafe(no_mangle)]
             extern "C" fn statite_start(len: usize) {

@@ -13,6 +13,7 @@ unsafe extern "C" {
     pub safe fn timer_set(id: u64, deadline: u64) -> i32;
     pub safe fn timer_cancel(id: u64);
     pub fn log(level: u32, line: *const u8, len: usize);
-    pub fn asset_read(name: *const u8, name_len: usize, offset: usize, into: *mut u8, capacity: usize) -> i32;
+    pub fn asset_read(name: *const u8, name_len: usize, offset: usize, into: *mut u8, capacity: usize)
+    -> i32;
     pub fn effect(path: *const u8, path_len: usize, body: *const u8, body_len: usize) -> i64;
 }

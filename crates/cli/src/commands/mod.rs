@@ -1,11 +1,13 @@
 //! The subcommands. An error means that the command could not run.
 
+mod check;
 mod completions;
 mod demo;
 mod deploy;
 mod host;
 mod keys;
 mod logs;
+mod new;
 mod plan;
 mod replay;
 mod run;
@@ -31,6 +33,8 @@ pub enum Command {
     Host(host::Args),
     Status(status::Args),
     Session(session::Args),
+    New(new::Args),
+    Check(check::Args),
     Deploy(deploy::Args),
     Logs(logs::Args),
     Replay(replay::Args),
@@ -51,6 +55,8 @@ impl Command {
             Self::Host(args) => host::run(args),
             Self::Status(args) => status::run(args),
             Self::Session(args) => session::run(args),
+            Self::New(args) => new::run(args),
+            Self::Check(args) => check::run(args),
             Self::Deploy(args) => deploy::run(args),
             Self::Logs(args) => logs::run(args),
             Self::Replay(args) => replay::run(args),

@@ -1,0 +1,83 @@
+//! An app author's first steps, through the real binary.
+
+use std::{fs, path::Path, process::Command};
+
+use statite_membrane::{Bundle, Engine, Program, SystemBindings, Wasm};
+use statite_protocol::{App, ClientId, Emission, Event};
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// The exit status, and everything that was printed.
+fn statite(directory: &Path, args: &[&str]) -> (i32, String) {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_statite")).args(args).current_dir(directory).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn check_tells_a_movable_app_from_one_that_is_not() {
+    let (status, said) = statite(Path::new(REPOSITORY), &["check", "apps/maintenance"]);
+    assert!(status == 0 && said.contains("can be moved"), "{said}");
+
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    fs::copy(format!("{REPOSITORY}/apps/maintenance/maintenance.wasm"), root.join("app.wasm")).unwrap();
+    fs::write(root.join("statite.toml"), "name = 'app'\nmodule = 'app.wasm'").unwrap();
+    let (status, said) = statite(root, &["check"]);
+    assert!(status == 1 && said.contains("add `random = true`"), "{said}");
+    assert_eq!(statite(root, &["check", "app.wasm"]).0, 0);
+}
+
+#[test]
+fn new_overwrites_nothing_and_refuses_a_name_that_would_not_build() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    assert_eq!(statite(root, &["new", "notes"]).0, 0);
+    let (status, said) = statite(root, &["check", "notes"]);
+    assert!(status == 2 && said.contains("--build"), "{said}");
+    for name in ["notes", "my notes", "7notes", "a\"b"] {
+        assert_eq!(statite(root, &["new", name]).0, 2, "{name}");
+    }
+    assert_eq!(fs::read_dir(root).unwrap().count(), 1);
+}
+
+#[test]
+fn the_published_manifest_schema_is_current() {
+    let published = fs::read_to_string(format!("{REPOSITORY}/docs/manifest.schema.json")).unwrap();
+    let (_, current) = statite(Path::new(REPOSITORY), &["check", "--schema"]);
+    assert!(published == current, "run `statite check --schema > docs/manifest.schema.json`");
+}
+
+fn a_new_project_builds_and_remembers_across_a_move(language: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    assert_eq!(statite(root, &["new", "field-notes", "--language", language]).0, 0);
+    let (status, said) = statite(root, &["check", "--build", "field-notes"]);
+    assert_eq!(status, 0, "{said}");
+
+    let bundle = Bundle::read_project(&root.join("field-notes")).unwrap();
+    let program = |engine| Program::load(&bundle, engine).unwrap();
+    let input = |note: &'static str| Event::Input { client: ClientId(3), payload: note.into() };
+    let (mut tape, mut emitted) = (Vec::new(), Vec::new());
+    let mut app = Wasm::new(&program(Engine::Cranelift), Box::new(SystemBindings::default())).unwrap();
+    app.record(&Event::Start { args: Default::default() }, &mut tape, &mut emitted).unwrap();
+    app.record(&input("oil"), &mut tape, &mut emitted).unwrap();
+    let image = app.into_image().unwrap();
+    let mut app =
+        Wasm::restore(&program(Engine::Pulley), image, Box::new(SystemBindings::default())).unwrap();
+    app.record(&input("bolts"), &mut tape, &mut emitted).unwrap();
+    let payload = "note 2: bolts (the one before: oil)".into();
+    assert_eq!(emitted[1], Emission::Output { to: Some(ClientId(3)), payload });
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_builds_a_new_rust_project() {
+    a_new_project_builds_and_remembers_across_a_move("rust");
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_builds_a_new_c_project() {
+    a_new_project_builds_and_remembers_across_a_move("c");
+}

@@ -1,0 +1,50 @@
+//! Building the apps, each by the command in its own manifest.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+
+use crate::{repository, shell, stamp};
+
+/// Builds the named apps, or all of them.
+pub fn build(names: &[String]) -> Result<()> {
+    let names = if names.is_empty() { all()? } else { names.to_vec() };
+    for name in names {
+        let directory = repository().join("apps").join(&name);
+        let manifest = fs::read_to_string(directory.join("statite.toml"));
+        let manifest: toml::Table =
+            manifest.with_context(|| format!("there is no app `{name}` in apps/"))?.parse()?;
+        let command = manifest.get("build").and_then(toml::Value::as_str);
+        shell(&directory, command.with_context(|| format!("`{name}` has no `build` in its manifest"))?)?;
+        if name == stamp::APP {
+            stamp::write(repository())?;
+        }
+    }
+    Ok(())
+}
+
+/// Compilers differ, so a rebuilt reference app need not have the committed one's bytes. It is put through
+/// the same tests instead, and the committed one is then put back.
+pub fn test() -> Result<()> {
+    stamp::check(repository())?;
+    let paths = [stamp::MODULE, stamp::STAMP].map(|path| repository().join(path));
+    let committed = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let outcome = build(&[]).and_then(|()| {
+        shell(repository(), "cargo test --locked --package statite-reference")?;
+        shell(repository(), "cargo test --locked --tests -- --ignored wasm_toolchain")
+    });
+    paths.iter().zip(committed).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    outcome
+}
+
+fn all() -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(repository().join("apps"))? {
+        let entry = entry?;
+        if entry.path().join("statite.toml").exists() {
+            names.push(entry.file_name().to_string_lossy().into_owned());
+        }
+    }
+    names.sort();
+    Ok(names)
+}

@@ -1,0 +1,40 @@
+//! The repository's chores.
+
+mod apps;
+mod stamp;
+
+use std::{path::Path, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Build the apps in apps/ for WebAssembly. See apps/README.md for the tools that this needs
+    Apps {
+        /// The default is all of them
+        names: Vec<String>,
+    },
+    /// Build every app from its source, and run the tests that need a WebAssembly toolchain
+    TestApps,
+}
+
+fn main() -> Result<()> {
+    match Task::parse() {
+        Task::Apps { names } => apps::build(&names),
+        Task::TestApps => apps::test(),
+    }
+}
+
+fn repository() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the repository")
+}
+
+fn shell(directory: &Path, command: &str) -> Result<()> {
+    eprintln!("$ {command}");
+    let status = Command::new("sh").args(["-c", command]).current_dir(directory).status();
+    let status = status.with_context(|| format!("cannot start `sh` in {}", directory.display()))?;
+    ensure!(status.success(), "`{command}` failed in {} ({status})", directory.display());
+    Ok(())
+}
