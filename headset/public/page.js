@@ -1,27 +1,22 @@
 import { Session } from "./client.js";
 import { Kind, Note, parse, shared, telemetry } from "./maintenance.js";
 import { LatencyChart, element, log, setStatus, write } from "./panel.js";
-import { HEIGHT, WIDTH, drawScene } from "./scene.js";
-import { Visor } from "./visor.js";
 const TELEMETRY_MS = 10;
-const FRAME_MS = 66;
-const PRESENCE_MS = 1000;
+const PRESENCE_MS = 50;
+const WATCHED_MS = 3000;
 const CAMERA_BACKLOG = 50;
 const address = new URLSearchParams(location.hash.slice(1));
 const token = address.get("token");
 const isExpert = address.get("role") === "expert";
 class Headset {
     session;
-    visor = new Visor(element("view").getContext("2d"));
+    painter = new Worker("painter.js", { type: "module" });
     chart = new LatencyChart(element("chart"));
-    camera = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
     sentAt = new Map();
-    remoteFrame;
+    counts = { saved: 0, outputs: 0, turns: 0, moves: 0 };
     client;
     host;
-    moves = 0;
     connected = true;
-    encoding = false;
     expertSeenAt = -Infinity;
     constructor(token) {
         const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
@@ -29,15 +24,26 @@ class Headset {
         addEventListener("pagehide", () => keepPosition(token, this.session.close()));
         addEventListener("pageshow", (event) => event.persisted && location.reload());
         if (isExpert) {
-            setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS / 4);
+            setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS);
             element("view").onclick = (click) => this.point(click);
         }
         else {
             setInterval(() => this.send(telemetry(performance.now() / 1000)), TELEMETRY_MS);
-            setInterval(() => void this.sendFrame(), FRAME_MS);
         }
-        setInterval(() => this.chart.draw(performance.now()), 200);
-        this.draw();
+        setInterval(() => {
+            this.chart.draw(performance.now());
+            write("pending", this.session.pending);
+            for (const [id, count] of Object.entries(this.counts))
+                write(id, count);
+        }, 200);
+        const view = element("view").transferControlToOffscreen();
+        this.paint({ type: "start", view, hasCamera: !isExpert }, [view]);
+        this.painter.onmessage = ({ data }) => {
+            if (data.type === "captured")
+                this.sendFrame(data.jpeg);
+            else
+                log("Receiving the technician's camera");
+        };
     }
     handlers() {
         return {
@@ -49,9 +55,9 @@ class Headset {
             },
             moved: (host, term) => this.onMoved(host, term),
             serving: () => setStatus("good", "Live"),
-            acknowledged: (through) => write("saved", through),
+            acknowledged: (through) => (this.counts.saved = through),
             output: (number, payload) => {
-                write("outputs", number);
+                this.counts.outputs = number;
                 const output = parse(payload);
                 if (output)
                     this.onOutput(output);
@@ -78,7 +84,7 @@ class Headset {
         }
         else if (this.host !== host) {
             log(`Moved from host ${this.host} to host ${host}`);
-            write("moves", ++this.moves);
+            this.counts.moves++;
             this.chart.mark(host);
         }
         this.host = host;
@@ -86,9 +92,9 @@ class Headset {
         write("term", `term ${term}`);
     }
     onOutput(output) {
-        write("turns", output.turn);
+        this.counts.turns = output.turn;
         if (output.kind === Kind.Overlay)
-            this.visor.show(output);
+            this.paint({ type: "overlay", overlay: output });
         if (output.kind === Kind.Shared)
             this.onNote(output.body[0], output.body.subarray(1));
         const isReceipt = (output.kind === Kind.Receipt || output.kind === Kind.Shared) && output.client === this.client;
@@ -100,7 +106,7 @@ class Headset {
     }
     onNote(note, body) {
         if (note === Note.Pointer) {
-            this.visor.point(body[0] ?? 0, body[1] ?? 0);
+            this.paint({ type: "pointer", across: body[0] ?? 0, down: body[1] ?? 0 });
             log(isExpert ? "You pointed" : "The expert pointed");
         }
         else if (note === Note.Presence && !isExpert) {
@@ -109,13 +115,7 @@ class Headset {
             this.expertSeenAt = performance.now();
         }
         else if (note === Note.Frame && isExpert) {
-            const show = (frame) => {
-                if (!this.remoteFrame)
-                    log("Receiving the technician's camera");
-                this.remoteFrame?.close();
-                this.remoteFrame = frame;
-            };
-            createImageBitmap(new Blob([body.slice()])).then(show, () => log("A frame could not be decoded"));
+            this.paint({ type: "frame", jpeg: body });
         }
     }
     send(payload) {
@@ -123,29 +123,17 @@ class Headset {
         if (number !== undefined)
             this.sentAt.set(number, performance.now());
     }
-    async sendFrame() {
-        if (this.encoding || this.session.pending > CAMERA_BACKLOG)
+    sendFrame(jpeg) {
+        if (this.session.pending > CAMERA_BACKLOG)
             return;
-        this.encoding = true;
-        if (document.hidden)
-            drawScene(this.camera.getContext("2d"), performance.now() / 1000);
-        const picture = await new Promise((done) => this.camera.toBlob(done, "image/jpeg", 0.7));
-        const jpeg = new Uint8Array((await picture?.arrayBuffer()) ?? new ArrayBuffer(0));
-        this.encoding = false;
-        const watched = performance.now() - this.expertSeenAt < 3 * PRESENCE_MS;
-        this.send(watched ? shared(Note.Frame, jpeg) : jpeg);
+        this.send(performance.now() - this.expertSeenAt < WATCHED_MS ? shared(Note.Frame, jpeg) : jpeg);
     }
     point({ offsetX, offsetY }) {
         const { clientWidth, clientHeight } = element("view");
         this.send(shared(Note.Pointer, [(255 * offsetX) / clientWidth, (255 * offsetY) / clientHeight]));
     }
-    draw() {
-        const now = performance.now();
-        if (!isExpert)
-            drawScene(this.camera.getContext("2d"), now / 1000);
-        this.visor.draw(isExpert ? this.remoteFrame : this.camera, now);
-        write("pending", this.session.pending);
-        requestAnimationFrame(() => this.draw());
+    paint(message, transfer = []) {
+        this.painter.postMessage(message, transfer);
     }
 }
 function keepPosition(token, position) {

@@ -55,9 +55,11 @@ export class Visor {
         pen.arc(x, y, 34 + 3 * Math.sin(now / 180), 0, 2 * Math.PI);
         pen.moveTo(x - 26, y - 26);
         pen.lineTo(x - 56, y - 56);
-        pen.lineTo(x - 190, y - 56);
+        pen.lineTo(x - 210, y - 56);
         pen.stroke();
-        this.label("Expert: look here", x - 190, y - 64, POINTER_INK);
+        pen.fillStyle = "rgba(5, 14, 26, 0.8)";
+        pen.fillRect(x - 210, y - 82, 154, 25);
+        this.label("Expert: look here", x - 133, y - 65, POINTER_INK, "center");
     }
     label(text, x, y, colour, align = "left") {
         Object.assign(this.pen, { font: `13px ${FONT}`, fillStyle: colour, textAlign: align });

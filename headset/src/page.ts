@@ -3,13 +3,13 @@
 
 import { type Handlers, type Position, Session } from "./client.js";
 import { Kind, Note, type Output, parse, shared, telemetry } from "./maintenance.js";
+import type { FromPainter, ToPainter } from "./painter.js";
 import { LatencyChart, element, log, setStatus, write } from "./panel.js";
-import { HEIGHT, WIDTH, drawScene } from "./scene.js";
-import { Visor } from "./visor.js";
 
 const TELEMETRY_MS = 10;
-const FRAME_MS = 66;
-const PRESENCE_MS = 1000;
+const PRESENCE_MS = 50;
+/** Frames are passed on to the expert for this long after the last sign of one. */
+const WATCHED_MS = 3000;
 /** Old pictures are no use, so the camera pauses while this many inputs wait. Telemetry goes on. */
 const CAMERA_BACKLOG = 50;
 
@@ -19,17 +19,14 @@ const isExpert = address.get("role") === "expert";
 
 class Headset {
   private readonly session: Session;
-  private readonly visor = new Visor(element<HTMLCanvasElement>("view").getContext("2d")!);
+  private readonly painter = new Worker("painter.js", { type: "module" });
   private readonly chart = new LatencyChart(element("chart"));
-  private readonly camera = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
   /** When each input that lacks its receipt was sent. A receipt never overtakes its acknowledgement. */
   private readonly sentAt = new Map<number, number>();
-  private remoteFrame: ImageBitmap | undefined;
+  private readonly counts = { saved: 0, outputs: 0, turns: 0, moves: 0 };
   private client: number | undefined;
   private host: number | undefined;
-  private moves = 0;
   private connected = true;
-  private encoding = false;
   private expertSeenAt = -Infinity;
 
   constructor(token: string) {
@@ -39,14 +36,23 @@ class Headset {
     addEventListener("pageshow", (event) => event.persisted && location.reload());
 
     if (isExpert) {
-      setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS / 4);
+      setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS);
       element("view").onclick = (click) => this.point(click);
     } else {
       setInterval(() => this.send(telemetry(performance.now() / 1000)), TELEMETRY_MS);
-      setInterval(() => void this.sendFrame(), FRAME_MS);
     }
-    setInterval(() => this.chart.draw(performance.now()), 200);
-    this.draw();
+    setInterval(() => {
+      this.chart.draw(performance.now());
+      write("pending", this.session.pending);
+      for (const [id, count] of Object.entries(this.counts)) write(id, count);
+    }, 200);
+
+    const view = element<HTMLCanvasElement>("view").transferControlToOffscreen();
+    this.paint({ type: "start", view, hasCamera: !isExpert }, [view]);
+    this.painter.onmessage = ({ data }: MessageEvent<FromPainter>) => {
+      if (data.type === "captured") this.sendFrame(data.jpeg);
+      else log("Receiving the technician's camera");
+    };
   }
 
   private handlers(): Handlers {
@@ -58,9 +64,9 @@ class Headset {
       },
       moved: (host, term) => this.onMoved(host, term),
       serving: () => setStatus("good", "Live"),
-      acknowledged: (through) => write("saved", through),
+      acknowledged: (through) => (this.counts.saved = through),
       output: (number, payload) => {
-        write("outputs", number);
+        this.counts.outputs = number;
         const output = parse(payload);
         if (output) this.onOutput(output);
       },
@@ -85,7 +91,7 @@ class Headset {
       log(`Joined on host ${host}`);
     } else if (this.host !== host) {
       log(`Moved from host ${this.host} to host ${host}`);
-      write("moves", ++this.moves);
+      this.counts.moves++;
       this.chart.mark(host);
     }
     this.host = host;
@@ -94,8 +100,8 @@ class Headset {
   }
 
   private onOutput(output: Output): void {
-    write("turns", output.turn);
-    if (output.kind === Kind.Overlay) this.visor.show(output);
+    this.counts.turns = output.turn;
+    if (output.kind === Kind.Overlay) this.paint({ type: "overlay", overlay: output });
     if (output.kind === Kind.Shared) this.onNote(output.body[0], output.body.subarray(1));
     const isReceipt = (output.kind === Kind.Receipt || output.kind === Kind.Shared) && output.client === this.client;
     const sentAt = this.sentAt.get(output.number);
@@ -107,18 +113,13 @@ class Headset {
 
   private onNote(note: Note | undefined, body: Uint8Array): void {
     if (note === Note.Pointer) {
-      this.visor.point(body[0] ?? 0, body[1] ?? 0);
+      this.paint({ type: "pointer", across: body[0] ?? 0, down: body[1] ?? 0 });
       log(isExpert ? "You pointed" : "The expert pointed");
     } else if (note === Note.Presence && !isExpert) {
       if (this.expertSeenAt === -Infinity) log("The expert joined");
       this.expertSeenAt = performance.now();
     } else if (note === Note.Frame && isExpert) {
-      const show = (frame: ImageBitmap) => {
-        if (!this.remoteFrame) log("Receiving the technician's camera");
-        this.remoteFrame?.close();
-        this.remoteFrame = frame;
-      };
-      createImageBitmap(new Blob([body.slice()])).then(show, () => log("A frame could not be decoded"));
+      this.paint({ type: "frame", jpeg: body });
     }
   }
 
@@ -127,16 +128,9 @@ class Headset {
     if (number !== undefined) this.sentAt.set(number, performance.now());
   }
 
-  private async sendFrame(): Promise<void> {
-    if (this.encoding || this.session.pending > CAMERA_BACKLOG) return;
-    this.encoding = true;
-    // A tab in the background gets no animation frames, and the expert's may be the one in front.
-    if (document.hidden) drawScene(this.camera.getContext("2d")!, performance.now() / 1000);
-    const picture = await new Promise<Blob | null>((done) => this.camera.toBlob(done, "image/jpeg", 0.7));
-    const jpeg = new Uint8Array((await picture?.arrayBuffer()) ?? new ArrayBuffer(0));
-    this.encoding = false;
-    const watched = performance.now() - this.expertSeenAt < 3 * PRESENCE_MS;
-    this.send(watched ? shared(Note.Frame, jpeg) : jpeg);
+  private sendFrame(jpeg: Uint8Array): void {
+    if (this.session.pending > CAMERA_BACKLOG) return;
+    this.send(performance.now() - this.expertSeenAt < WATCHED_MS ? shared(Note.Frame, jpeg) : jpeg);
   }
 
   private point({ offsetX, offsetY }: MouseEvent): void {
@@ -144,12 +138,8 @@ class Headset {
     this.send(shared(Note.Pointer, [(255 * offsetX) / clientWidth, (255 * offsetY) / clientHeight]));
   }
 
-  private draw(): void {
-    const now = performance.now();
-    if (!isExpert) drawScene(this.camera.getContext("2d")!, now / 1000);
-    this.visor.draw(isExpert ? this.remoteFrame : this.camera, now);
-    write("pending", this.session.pending);
-    requestAnimationFrame(() => this.draw());
+  private paint(message: ToPainter, transfer: Transferable[] = []): void {
+    this.painter.postMessage(message, transfer);
   }
 }
 

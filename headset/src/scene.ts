@@ -1,6 +1,6 @@
-// A stand-in for the headset's camera: a wind farm at dusk, seen from a nacelle by someone who sways.
+// A stand-in for the headset's camera: a wind farm at dusk, seen by someone who sways.
 
-type Pen = CanvasRenderingContext2D;
+type Pen = OffscreenCanvasRenderingContext2D;
 
 export const WIDTH = 960;
 export const HEIGHT = 540;

@@ -14,7 +14,7 @@ export class Visor {
   private readonly levels = new Float32Array(BARS);
   private pointer: { x: number; y: number; at: number } | undefined;
 
-  constructor(private readonly pen: CanvasRenderingContext2D) {}
+  constructor(private readonly pen: OffscreenCanvasRenderingContext2D) {}
 
   /** The overlay's picture is a slice of the app's state, which is shown as a bar for each byte. */
   show(overlay: Output): void {
@@ -60,9 +60,11 @@ export class Visor {
     pen.arc(x, y, 34 + 3 * Math.sin(now / 180), 0, 2 * Math.PI);
     pen.moveTo(x - 26, y - 26);
     pen.lineTo(x - 56, y - 56);
-    pen.lineTo(x - 190, y - 56);
+    pen.lineTo(x - 210, y - 56);
     pen.stroke();
-    this.label("Expert: look here", x - 190, y - 64, POINTER_INK);
+    pen.fillStyle = "rgba(5, 14, 26, 0.8)";
+    pen.fillRect(x - 210, y - 82, 154, 25);
+    this.label("Expert: look here", x - 133, y - 65, POINTER_INK, "center");
   }
 
   private label(text: string, x: number, y: number, colour: string, align: CanvasTextAlign = "left"): void {

@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = &page_files![
     "client.js",
     "maintenance.js",
     "page.js",
+    "painter.js",
     "panel.js",
     "scene.js",
     "visor.js"
