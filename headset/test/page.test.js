@@ -28,25 +28,29 @@ async function carriesOn(page, count) {
   }
 }
 
-/** Checks the frames beneath the page: outputs in order, and one receipt for each input of `client`. */
-function witness(page, client) {
-  const seen = { outputs: 0, receipts: 0, faults: [] };
-  page.on("pageerror", (error) => seen.faults.push(String(error)));
-  page.on("websocket", (socket) => {
-    // A page that is being unloaded may not have read its last frames, so a connection may start earlier.
-    let last;
-    socket.on("framereceived", ({ payload }) => {
-      if (typeof payload === "string") return;
-      const number = Number(payload.readBigUInt64BE(0));
-      if (last === undefined ? number > seen.outputs + 1 : number !== last + 1) seen.faults.push(`output ${number}`);
-      last = number;
-      if (number <= seen.outputs) return;
-      seen.outputs = number;
-      const isReceipt = [2, 6].includes(payload[16]) && payload.readUInt32LE(20) === client;
-      if (isReceipt && Number(payload.readBigUInt64LE(32)) !== ++seen.receipts) seen.faults.push(`receipt in ${number}`);
-    });
-  });
-  return seen;
+/**
+ * Runs in the page, beneath its client, and carries on across a reload. Outputs must come in order with
+ * no gap or repeat, with one receipt for each input of `client`.
+ */
+function witness(client) {
+  const seen = JSON.parse(sessionStorage.getItem("seen")) ?? { outputs: 0, receipts: 0, faults: [] };
+  window.seen = seen;
+  addEventListener("pagehide", () => sessionStorage.setItem("seen", JSON.stringify(seen)));
+  addEventListener("error", ({ message }) => seen.faults.push(message));
+  addEventListener("unhandledrejection", ({ reason }) => seen.faults.push(String(reason)));
+  const check = (what, number, expected) => number === expected || seen.faults.push(`${what} ${number}, not ${expected}`);
+  window.WebSocket = class extends WebSocket {
+    constructor(url) {
+      super(url);
+      this.addEventListener("message", ({ data }) => {
+        if (typeof data === "string") return;
+        const frame = new DataView(data);
+        check("output", Number(frame.getBigUint64(0)), ++seen.outputs);
+        const isReceipt = [2, 6].includes(frame.getUint8(16)) && frame.getUint32(20, true) === client;
+        if (isReceipt) check("receipt", Number(frame.getBigUint64(32, true)), ++seen.receipts);
+      });
+    }
+  };
 }
 
 test("a technician and an expert work through every interruption", { timeout: 180_000 }, async (t) => {
@@ -58,8 +62,9 @@ test("a technician and an expert work through every interruption", { timeout: 18
   t.after(() => browser.close());
   const newPage = () => browser.newPage({ viewport: { width: 1360, height: 830 } });
   const [technician, expert] = [await newPage(), await newPage()];
-  const witnesses = [witness(technician, 0), witness(expert, 1)];
-  const bothCarryOn = () => Promise.all([carriesOn(technician, 200), carriesOn(expert, 8)]);
+  await technician.addInitScript(witness, 0);
+  await expert.addInitScript(witness, 1);
+  const bothCarryOn = () => Promise.all([carriesOn(technician, 400), carriesOn(expert, 40)]);
 
   await technician.goto(cluster.address);
   await screenshot(technician, "headset-join");
@@ -78,6 +83,7 @@ test("a technician and an expert work through every interruption", { timeout: 18
   await bothCarryOn();
   await expert.click("#view", { position: { x: 410, y: 205 } });
   await shows(technician, "#log li", "The expert pointed");
+  await carriesOn(technician, 50);
   assert.ok((await figure(technician, "latency")) > 0);
   await screenshot(technician, "headset-technician");
   await screenshot(expert, "headset-expert");
@@ -85,7 +91,7 @@ test("a technician and an expert work through every interruption", { timeout: 18
   await cluster.kill("terminal");
   await shows(technician, "#status", "Reconnecting");
   await screenshot(technician, "headset-reconnecting");
-  assert.ok((await figure(technician, "pending")) > 0);
+  await shows(technician, "#pending", /^\d\d/);
   await cluster.startTerminal();
   await bothCarryOn();
 
@@ -97,6 +103,7 @@ test("a technician and an expert work through every interruption", { timeout: 18
   await cluster.run("session", "close", "job");
   for (const page of [technician, expert]) await shows(page, "#notice", "the session was closed");
   await screenshot(technician, "headset-closed");
+  const witnesses = [await technician.evaluate(() => window.seen), await expert.evaluate(() => window.seen)];
   assert.deepEqual(witnesses.flatMap(({ faults }) => faults), []);
-  assert.equal(witnesses[0].receipts, await figure(technician, "saved"));
+  await shows(technician, "#saved", new RegExp(`^${witnesses[0].receipts.toLocaleString("en")}$`));
 });
