@@ -96,12 +96,17 @@ impl Plan {
             client_settings: ClientSettings {
                 datagram_bytes,
                 buffer_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
+                confirm_on_delivery: dice.percent(60),
                 ..ClientSettings::default()
             },
             sessions,
             clients,
             input_gap,
-            longest_input: if dice.percent(2) { 60_000 } else { dice.pick(&[8, 8, 100, 3_000]) },
+            longest_input: if dice.percent(2) && input_gap > ms(10) {
+                60_000
+            } else {
+                dice.pick(&[8, 8, 100, 3_000])
+            },
             turn_cost: (input_gap * load_percent / 100 / clients).min(ms(5)),
             state_bytes: dice.pick(&[100, 100, 256 << 20]),
             transfer: ms(dice.pick(&[5, 50, if rough { 900 } else { 300 }])),

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostMessage, Reason, Refusal};
-use statite_protocol::{Client, ClientEvent, ClientId, Digest, Ending, HostId, Input, Seq, Start, Term};
+use statite_protocol::{
+    Client, ClientEvent, ClientId, ClientSettings, Digest, Ending, HostId, Input, Seq, Start, Term,
+};
 
 use crate::agenda::Alarm;
 use crate::app;
@@ -27,6 +29,16 @@ pub enum TerminalEvent {
     Message { from: HostId, message: HostMessage },
 }
 
+/// What an application would start again from.
+#[derive(Default)]
+struct Saved {
+    acknowledged: Seq,
+    delivered: Seq,
+    digest: Digest,
+    /// The inputs that have been acknowledged since.
+    inputs: Vec<(Duration, Bytes)>,
+}
+
 pub struct Terminal {
     pub session: usize,
     pub id: ClientId,
@@ -38,6 +50,7 @@ pub struct Terminal {
     pub acknowledged: Seq,
     pub delivered: Seq,
     digest: Digest,
+    saved: Saved,
     term: Term,
     pub refusal: Option<Refusal>,
     /// When it was last acknowledged or refused, or a refusal ended.
@@ -62,6 +75,7 @@ impl Terminal {
             acknowledged: Seq(0),
             delivered: Seq(0),
             digest: Digest::default(),
+            saved: Saved::default(),
             term: Term(0),
             refusal: None,
             answered_at: joins,
@@ -80,11 +94,25 @@ impl Terminal {
         self.refusal.as_ref().is_some_and(|refusal| !refusal.can_reopen())
     }
 
+    fn save(&mut self) {
+        let Self { acknowledged, delivered, digest, .. } = *self;
+        self.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
+        self.client.confirm(delivered);
+    }
+
     /// The application starts again at `when`, from what it had saved, and offers the rest anew.
     pub fn restart(&mut self, plan: &Plan, when: Duration) {
+        if plan.client_settings.confirm_on_delivery {
+            self.save();
+        }
+        (self.acknowledged, self.delivered, self.digest) =
+            (self.saved.acknowledged, self.saved.delivered, self.saved.digest);
+        self.saved.inputs.drain(..).rev().for_each(|input| self.unacknowledged.push_front(input));
+
         let start =
             Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
-        self.client = Client::new(start, plan.client_settings.clone(), self.clock.read(when));
+        let settings = ClientSettings { buffer_bytes: usize::MAX, ..plan.client_settings.clone() };
+        self.client = Client::new(start, settings, self.clock.read(when));
         self.unacknowledged.iter().for_each(|(_, payload)| _ = self.client.offer(payload.clone()));
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
     }
@@ -121,6 +149,9 @@ impl World {
 
     fn offer(&mut self, index: usize) {
         let terminal = &mut self.terminals[index];
+        if self.dice.percent(20) {
+            terminal.save();
+        }
         let burst = self.dice.pick(&[1, 1, 1, 1, 1, 1, 2, 8]);
         for _ in 0..burst {
             let kind = if terminal.poisons { app::POISON } else { app::ORDINARY };
@@ -212,7 +243,10 @@ impl World {
                     terminal.acknowledged
                 );
                 oracle.acknowledged(terminal.id, through)?;
-                terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize);
+                terminal
+                    .saved
+                    .inputs
+                    .extend(terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize));
                 (terminal.acknowledged, terminal.answered_at) = (through, now);
                 terminal.clears_backlog &= now < terminal.excused_until
                     || terminal

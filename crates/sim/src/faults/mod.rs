@@ -240,7 +240,14 @@ impl World {
                     Way::Both,
                 );
             }
-            Harm::ClientRestart if !terminal.is_finished() => terminal.restart(&self.plan, wakes),
+            Harm::ClientRestart if !terminal.is_finished() => {
+                terminal.restart(&self.plan, wakes);
+                self.sessions[fault.session].oracle.remembers_only(
+                    terminal.id,
+                    terminal.acknowledged,
+                    terminal.delivered,
+                );
+            }
             _ => terminal.asleep_until = wakes,
         }
         self.poll_terminal(index)

@@ -124,6 +124,14 @@ impl Oracle {
         self.compare(client, number, payload)
     }
 
+    /// A client's application went back to what it had saved.
+    pub fn remembers_only(&mut self, client: ClientId, inputs: Seq, outputs: Seq) {
+        if let Some(streams) = self.history.clients.get(&client) {
+            let seen = streams.inputs.index_of(inputs).max(streams.outputs.index_of(outputs));
+            self.seen.insert(client, seen);
+        }
+    }
+
     fn saw(&mut self, client: ClientId, index: Option<Index>) -> Checked {
         ensure!(
             !self.bereft.contains(&client),
