@@ -37,10 +37,12 @@ impl Runner {
                 return Ok(Machine::new(app, Bookmark::default()));
             }
             Seed::Base(position) => self.load(position)?,
-            Seed::Fetch(delivery) => match delivery.recv().map_err(|_| "its base did not arrive")? {
-                Fetched { kept: Some(base), .. } => base,
-                Fetched { position, .. } => self.load(position)?,
-            },
+            Seed::Fetch(delivery) => {
+                match self.fetch(|| delivery.recv()).map_err(|_| "its base did not arrive")? {
+                    Fetched { kept: Some(base), .. } => base,
+                    Fetched { position, .. } => self.load(position)?,
+                }
+            }
         };
         restore(&program, base, self.bindings())
     }
@@ -50,14 +52,15 @@ impl Runner {
         let Machine { app, bookmark, .. } = machine;
         let program = app.program().clone();
         let mut image = app.into_image().map_err(|error| error.to_string())?;
-        let (position, ledger) = match self.context.courier.leap(self.session, donor, &mut image) {
-            Ok(reached) => reached,
-            Err(error) if error.spoiled => return Err(format!("a leap to {donor} broke off: {error}")),
-            Err(error) => {
-                tracing::info!(session = %self.session, %donor, %error, "made no leap");
-                (bookmark.position, wire::encode(&bookmark))
-            }
-        };
+        let (position, ledger) =
+            match self.fetch(|| self.context.courier.leap(self.session, donor, &mut image)) {
+                Ok(reached) => reached,
+                Err(error) if error.spoiled => return Err(format!("a leap to {donor} broke off: {error}")),
+                Err(error) => {
+                    tracing::info!(session = %self.session, %donor, %error, "made no leap");
+                    (bookmark.position, wire::encode(&bookmark))
+                }
+            };
         restore(&program, Base { position, ledger, image }, self.bindings())
     }
 

@@ -1,12 +1,18 @@
 //! Cutting a base from a copy that keeps running. The caller's thread does the copying, and the
 //! copy's own only looks in between two orders.
 
-use crossbeam_channel::Sender;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use crossbeam_channel::{RecvTimeoutError, Sender};
 use statite_courier::Base;
 use statite_membrane::{Cut, Image};
 use statite_protocol::{Bookmark, wire};
 
 use super::Job;
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Progress {
     Done(Bookmark, Image),
@@ -16,6 +22,9 @@ pub(crate) enum Progress {
 #[derive(Clone)]
 pub(crate) struct Cutter {
     pub(super) jobs: Sender<Job>,
+    /// The copy's thread is waiting for another host's state. A cut must not wait for that: the
+    /// courier takes only a few at a time, and that host may be waiting for one of them.
+    pub(super) fetching: Arc<AtomicBool>,
 }
 
 impl Cutter {
@@ -35,6 +44,13 @@ impl Cutter {
     fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Job) -> Result<T, String> {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let _ = self.jobs.send(job(reply));
-        answer.recv().map_err(|_| "the copy was discarded".into())
+        while !self.fetching.load(Ordering::Relaxed) {
+            match answer.recv_timeout(LOOK_EVERY) {
+                Ok(answer) => return Ok(answer),
+                Err(RecvTimeoutError::Disconnected) => return Err("the copy was discarded".into()),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+        }
+        Err("the copy is itself waiting for state".into())
     }
 }

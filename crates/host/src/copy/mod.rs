@@ -37,6 +37,7 @@ pub(crate) struct LiveCopy {
     session: SessionId,
     /// Bounded by the protocol, which waits for reports, and by one job for each cut.
     jobs: Sender<Job>,
+    fetching: Arc<AtomicBool>,
     discarded: Arc<AtomicBool>,
     context: Arc<Context>,
 }
@@ -47,8 +48,9 @@ impl LiveCopy {
         let (jobs, queue) = crossbeam_channel::unbounded();
         let (id, session, discarded) = (blueprint.copy, blueprint.session, Arc::default());
         let runner = Runner::new(context.clone(), session, id, Arc::clone(&discarded));
+        let fetching = runner.fetching.clone();
         context.spawner.spawn("copy", move || runner.live(blueprint, &queue));
-        let copy = Self { id, session, jobs, discarded, context: context.clone() };
+        let copy = Self { id, session, jobs, fetching, discarded, context: context.clone() };
         context.donors.cutters.lock().insert(session, copy.cutter());
         copy
     }
@@ -59,7 +61,7 @@ impl LiveCopy {
     }
 
     pub fn cutter(&self) -> Cutter {
-        Cutter { jobs: self.jobs.clone() }
+        Cutter { jobs: self.jobs.clone(), fetching: self.fetching.clone() }
     }
 }
 

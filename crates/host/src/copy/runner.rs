@@ -16,6 +16,7 @@ use crate::context::Context;
 pub(super) struct Runner {
     pub context: Arc<Context>,
     pub session: SessionId,
+    pub fetching: Arc<AtomicBool>,
     copy: CopyId,
     discarded: Arc<AtomicBool>,
     governor: Governor,
@@ -26,7 +27,7 @@ type LastWords = Box<CopyReport>;
 
 impl Runner {
     pub fn new(context: Arc<Context>, session: SessionId, copy: CopyId, discarded: Arc<AtomicBool>) -> Self {
-        Self { context, session, copy, discarded, governor: Governor::default() }
+        Self { context, session, fetching: Arc::default(), copy, discarded, governor: Governor::default() }
     }
 
     pub fn live(mut self, blueprint: Blueprint, jobs: &Receiver<Job>) {
@@ -97,6 +98,14 @@ impl Runner {
         let result = step();
         self.context.metrics.cut_stop_seconds.observe(began.elapsed().as_secs_f64());
         result
+    }
+
+    /// Waits for state from another host, declining cuts meanwhile.
+    pub fn fetch<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.fetching.store(true, Ordering::Relaxed);
+        let fetched = wait();
+        self.fetching.store(false, Ordering::Relaxed);
+        fetched
     }
 
     pub fn is_discarded(&self) -> bool {
