@@ -11,6 +11,9 @@ const TOLERATED_QUEUE: f64 = 0.0012;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
 /// thread or a burst does not.
 const PROBES_PER_ROUND: u32 = 3;
+/// After a queue, the share creeps up for this many rounds. If none has come back by then, whoever
+/// caused it has gone.
+const CAUTIOUS_ROUNDS: u32 = 20;
 /// The least delay seen is forgotten after between one and two of these.
 const BASELINE_LIFE: Duration = Duration::from_secs(5);
 /// Shares of the path's capacity: where a throttle starts, and below which it never goes.
@@ -20,7 +23,8 @@ const LEAST_SHARE: f64 = 0.01;
 pub(crate) struct Throttle {
     /// The share of the path's capacity that may be used.
     share: f64,
-    has_met_queue: bool,
+    /// Rounds since the last queue.
+    calm_rounds: u32,
     /// The least delays of this period and the one before. Whatever they include is not a queue.
     baselines: [f64; 2],
     period_began: Instant,
@@ -45,7 +49,7 @@ impl Throttle {
         let baselines = [f64::INFINITY; 2];
         Self {
             share: FIRST_SHARE,
-            has_met_queue: false,
+            calm_rounds: u32::MAX,
             baselines,
             period_began: now,
             round: Round::new(now),
@@ -76,11 +80,14 @@ impl Throttle {
 
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
         let share = if queue > TOLERATED_QUEUE {
-            self.has_met_queue = true;
+            self.calm_rounds = 0;
             // Enough to drain the queue in about two round trips.
             self.share.min(used) * (1.0 - queue / (2.0 * round_trip)).clamp(0.5, 0.9)
         } else {
-            let raised = if self.has_met_queue { self.share * 1.02 + 0.005 } else { self.share * 1.3 };
+            self.calm_rounds = self.calm_rounds.saturating_add(1);
+            // The part that is the same for everybody is what evens out the senders' shares.
+            let boldness = f64::from(self.calm_rounds.saturating_sub(CAUTIOUS_ROUNDS)) * 0.01;
+            let raised = self.share * (1.01 + boldness.min(0.3)) + 0.001;
             // A share that is not being used has not been tested, so it does not grow.
             if used >= 0.75 * self.share { raised } else { self.share }
         };

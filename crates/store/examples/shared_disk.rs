@@ -112,7 +112,7 @@ fn main() {
     beside("alone", &mut || rest());
     beside("saving a base", &mut || bases.save(&preamble, &memory).unwrap());
     beside("loading it", &mut || _ = bases.load(SESSION, position(1)).unwrap().finish(None).unwrap());
-    beside("removing it", &mut || (bases.remove(SESSION, position(1)).unwrap(), rest()).1);
+    beside("removing it", &mut || (bases.remove(SESSION, position(1)).unwrap(), rest(), rest()).1);
     beside("plain write and sync", &mut || {
         std::fs::write(&plain, &memory).unwrap();
         std::fs::File::open(&plain).unwrap().sync_all().unwrap();

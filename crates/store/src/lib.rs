@@ -24,13 +24,13 @@ pub use log::{Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused};
 pub struct Settings {
     /// The size of the log's files, and so the unit in which its space is reclaimed.
     pub segment_bytes: u64,
-    /// The most that bases are written at, all together. The log's upkeep gets as much again.
-    pub background_bytes_per_second: u64,
+    /// The most that bases are written at, all together.
+    pub base_bytes_per_second: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { segment_bytes: 4 << 20, background_bytes_per_second: 400 << 20 }
+        Self { segment_bytes: 4 << 20, base_bytes_per_second: 400 << 20 }
     }
 }
 
@@ -53,7 +53,7 @@ impl Store {
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
         let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, Box::new(report))?;
-        let pace = Pace::new(settings.background_bytes_per_second);
+        let pace = Pace::new(settings.base_bytes_per_second);
         let bases = Bases::open(disk.clone(), base_directory, pace.clone()).at(base_directory)?;
         let bundles = Bundles::new(disk, base_directory, pace);
 

@@ -27,7 +27,7 @@ impl Bases {
         disk.create_directory(directory)?;
         // A killed process can leave a base that has its name, but not yet durably.
         disk.sync_directory(directory)?;
-        let shredder = Shredder::start(disk.clone(), pace.clone())?;
+        let shredder = Shredder::start(disk.clone())?;
         for path in disk.list(directory)? {
             if path.extension().is_some_and(|e| e == Draft::EXTENSION) {
                 shredder.shred(&path)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Sender, bounded};
 
-use crate::disk::{Disk, Draft, Pace};
+use crate::disk::{Disk, Draft, gently};
 
 const SLICE: u64 = 2 << 20;
 const MAX_WAITING: usize = 4096;
@@ -19,13 +19,13 @@ pub(super) struct Shredder {
 }
 
 impl Shredder {
-    pub fn start(disk: Arc<dyn Disk>, pace: Pace) -> io::Result<Self> {
+    pub fn start(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let (doomed, paths) = bounded::<PathBuf>(MAX_WAITING);
         let shredder = Self { disk: disk.clone(), doomed };
         std::thread::Builder::new().name("shredder".into()).spawn(move || {
             for path in paths {
                 // Should this fail, the file goes in one piece.
-                shrink(&*disk, &path, &pace).ok();
+                shrink(&*disk, &path).ok();
                 if let Err(error) = disk.remove(&path) {
                     tracing::warn!(path = %path.display(), %error, "cannot delete until the next start");
                 }
@@ -46,13 +46,12 @@ impl Shredder {
     }
 }
 
-fn shrink(disk: &dyn Disk, path: &Path, pace: &Pace) -> io::Result<()> {
+fn shrink(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     // Otherwise power loss could bring the old name back, on a file that has been cut short.
     disk.sync_directory(path.parent().unwrap_or(path))?;
     let file = disk.open(path)?;
     for slices in (1..file.size()?.div_ceil(SLICE)).rev() {
-        pace.await_turn();
-        file.truncate(slices * SLICE)?;
+        gently(|| file.truncate(slices * SLICE))?;
     }
     Ok(())
 }

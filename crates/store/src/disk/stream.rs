@@ -14,8 +14,18 @@ use super::{Aligned, Disk, File};
 pub(crate) const PIECE: usize = 256 << 10;
 /// The most that one file leaves in the disk's own cache, for somebody's log sync to flush.
 const UNSYNCED: u64 = 2 << 20;
+const LONGEST_REST: Duration = Duration::from_millis(20);
 
-/// Spreads the pieces of all a host's background writers evenly over time.
+/// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
+/// busier the disk is, with whichever host's work, the less of it such chores ask for.
+pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let outcome = chore();
+    std::thread::sleep((4 * start.elapsed()).min(LONGEST_REST));
+    outcome
+}
+
+/// Spreads the pieces of all a host's bases evenly over time.
 #[derive(Clone)]
 pub(crate) struct Pace {
     per_piece: Duration,
@@ -30,7 +40,7 @@ impl Pace {
         }
     }
 
-    pub fn await_turn(&self) {
+    fn await_turn(&self) {
         let now = Instant::now();
         let turn = {
             let mut next = self.next.lock();

@@ -11,7 +11,7 @@ use super::catalog::Holdings;
 use super::queue::{Cargo, Carry};
 use super::segment::{self, Segment, SegmentNumber};
 use super::{Shared, reader, spares};
-use crate::disk::Aligned;
+use crate::disk::{Aligned, gently};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' papers and tombstones go into one frame.
@@ -85,9 +85,8 @@ fn evacuate(shared: &Shared, segment: &Segment) -> io::Result<()> {
     });
     let carry = |cargo| {
         let (_done, written) = crossbeam_channel::bounded(0);
-        shared.pace.await_turn();
         shared.queue.push_carry(Carry { from, cargo, _done });
-        written.recv().ok();
+        gently(|| written.recv().ok());
     };
     for sessions in with_facts.chunks(FACTS_AT_ONCE) {
         carry(Cargo::Facts(sessions.to_vec()));

@@ -25,7 +25,7 @@ use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 use statite_protocol::{Entry, Index, SessionId, Stored, Ticket, Write};
 
-use crate::disk::{ALIGNMENT, Disk, Pace};
+use crate::disk::{ALIGNMENT, Disk};
 use crate::{At, Settings, StoreError};
 use catalog::Catalog;
 use queue::Queue;
@@ -72,7 +72,6 @@ struct Shared {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     settings: Settings,
-    pace: Pace,
     queue: Queue,
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
@@ -113,7 +112,6 @@ impl Log {
             disk,
             directory: directory.to_owned(),
             settings,
-            pace: Pace::new(settings.background_bytes_per_second),
             queue: Queue::default(),
             catalog: Mutex::new(catalog),
             spares: Spares::default(),

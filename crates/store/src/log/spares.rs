@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
-use crate::disk::{ALIGNMENT, Aligned, PIECE};
+use crate::disk::{ALIGNMENT, Aligned, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32;
@@ -39,10 +39,7 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     let file = shared.disk.create(&path)?;
     let size = shared.settings.segment_bytes;
     let zeros = Aligned::zeroed(PIECE);
-    let fill = |offset: u64| {
-        shared.pace.await_turn();
-        file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)])
-    };
+    let fill = |offset: u64| gently(|| file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)]));
     (0..size)
         .step_by(PIECE)
         .try_for_each(fill)
@@ -68,8 +65,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
         shared.spares.put(path.to_owned());
         return Ok(());
     }
-    shared.pace.await_turn();
-    match shared.disk.remove(path) {
+    match gently(|| shared.disk.remove(path)) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }
@@ -84,7 +80,6 @@ pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
         }
         let (path, _) = spares.remove(0);
         drop(spares);
-        shared.pace.await_turn();
-        shared.disk.remove(&path)?;
+        gently(|| shared.disk.remove(&path))?;
     }
 }

@@ -29,7 +29,7 @@ struct Host {
 impl Host {
     fn start(disk: MemoryDisk) -> Self {
         let (sender, events) = crossbeam_channel::unbounded();
-        let settings = Settings { segment_bytes: SEGMENT as u64, background_bytes_per_second: u64::MAX };
+        let settings = Settings { segment_bytes: SEGMENT as u64, ..Settings::default() };
         let report = move |event| drop(sender.send(event));
         let (store, found) =
             Store::open(Arc::new(disk.clone()), Path::new("log"), Path::new("bases"), settings, report)
