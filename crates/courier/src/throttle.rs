@@ -11,9 +11,11 @@ const TOLERATED_QUEUE: f64 = 0.0012;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
 /// thread or a burst does not.
 const PROBES_PER_ROUND: u32 = 3;
-/// After a queue, the share creeps up for this many rounds. If none has come back by then, whoever
-/// caused it has gone.
-const CAUTIOUS_ROUNDS: u32 = 20;
+/// The most of its share that a sender keeps on meeting a queue.
+const LEAST_BACK_OFF: f64 = 0.9;
+/// The share creeps on past where it last met a queue for this many rounds. If none has come back by
+/// then, whoever caused it has gone.
+const CAUTIOUS_ROUNDS: u32 = 7;
 /// The least delay seen is forgotten after between one and two of these.
 const BASELINE_LIFE: Duration = Duration::from_secs(5);
 /// Shares of the path's capacity: where a throttle starts, and below which it never goes.
@@ -23,8 +25,10 @@ const LEAST_SHARE: f64 = 0.01;
 pub(crate) struct Throttle {
     /// The share of the path's capacity that may be used.
     share: f64,
-    /// Rounds since the last queue.
-    calm_rounds: u32,
+    /// The share at which the queue is expected back, and the rounds spent above it without one.
+    suspect: f64,
+    rounds_beyond: u32,
+    last_queue: f64,
     /// The least delays of this period and the one before. Whatever they include is not a queue.
     baselines: [f64; 2],
     period_began: Instant,
@@ -49,7 +53,9 @@ impl Throttle {
         let baselines = [f64::INFINITY; 2];
         Self {
             share: FIRST_SHARE,
-            calm_rounds: u32::MAX,
+            suspect: 0.0,
+            rounds_beyond: u32::MAX,
+            last_queue: 0.0,
             baselines,
             period_began: now,
             round: Round::new(now),
@@ -79,26 +85,43 @@ impl Throttle {
         }
 
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
-        let share = if queue > TOLERATED_QUEUE {
-            self.calm_rounds = 0;
-            // Enough to drain the queue in about two round trips.
-            self.share.min(used) * (1.0 - queue / (2.0 * round_trip)).clamp(0.5, 0.9)
-        } else {
-            self.calm_rounds = self.calm_rounds.saturating_add(1);
-            // The part that is the same for everybody is what evens out the senders' shares.
-            let boldness = f64::from(self.calm_rounds.saturating_sub(CAUTIOUS_ROUNDS)) * 0.01;
-            let raised = self.share * (1.01 + boldness.min(0.3)) + 0.001;
+        if queue > TOLERATED_QUEUE {
+            self.back_off(queue, round_trip, used);
+        } else if used >= 0.75 * self.share {
             // A share that is not being used has not been tested, so it does not grow.
-            if used >= 0.75 * self.share { raised } else { self.share }
-        };
-        self.share = share.clamp(LEAST_SHARE, 1.0);
+            self.advance();
+        }
+        self.last_queue = queue;
         self.round = Round::new(now);
+    }
+
+    fn back_off(&mut self, queue: f64, round_trip: f64, used: f64) {
+        if queue < 0.85 * self.last_queue {
+            // It is draining already.
+            return;
+        }
+        // Enough to drain the queue in about two round trips.
+        let kept = (1.0 - queue / (2.0 * round_trip)).clamp(0.5, LEAST_BACK_OFF);
+        (self.suspect, self.rounds_beyond) = (self.share.min(used), 0);
+        self.share = (self.suspect * kept).max(LEAST_SHARE);
+    }
+
+    fn advance(&mut self) {
+        self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.suspect).into());
+        let boldness = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.01;
+        // The part that is the same for everybody is what evens out the senders' shares.
+        let crept = self.share * (1.01 + boldness.min(0.3)) + 0.001;
+        let regained = (0.85 * self.suspect - self.share).max(0.0) / 4.0;
+        self.share = (crept + regained).min(1.0);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The seconds of traffic that the link's queue holds.
+    const BUFFER: f64 = 0.02;
 
     /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
     /// link's use and its longest queue in seconds, over the last eight.
@@ -112,7 +135,7 @@ mod tests {
             if tick % 3 == 0 {
                 echoes.push((now, now + light + Duration::from_secs_f64(queue + noise(tick / 3))));
             }
-            queue = (queue + (offered - 1.0) * step.as_secs_f64()).max(0.0);
+            queue = (queue + (offered - 1.0) * step.as_secs_f64()).clamp(0.0, BUFFER);
             for (sent, back) in echoes.extract_if(.., |(_, back)| *back <= now) {
                 throttles.iter_mut().for_each(|t| t.observe(sent, back, light, t.share()));
             }

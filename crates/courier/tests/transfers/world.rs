@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use statite_courier::{Base, Courier, Donor, Error, Fetched, Settings, Transfer};
 use statite_emulator::{Emulator, Lane};
 use statite_membrane::Image;
-use statite_net::{AddressBook, ClusterKey, Config, HostAddress, Plane};
+use statite_net::{AddressBook, Authority, ClusterKey, Config, Credential, HostAddress, Plane};
 use statite_protocol::{HostId, Index, Position, SessionId, Term};
 use statite_sky::{Route, Sky, SkyConfig, WrittenPass};
 use statite_store::{Disk, Store};
@@ -21,7 +21,8 @@ pub const POSITION: Position = Position { term: Term(2), index: Index(40) };
 pub struct World {
     pub emulator: Emulator,
     sky: Arc<Sky>,
-    key: ClusterKey,
+    authority: Authority,
+    credentials: Vec<Credential>,
 }
 
 pub struct Host {
@@ -58,7 +59,14 @@ impl World {
         let sky = Arc::new(SkyConfig { sites: vec!["farm".into()], passes, ..sky }.build().unwrap());
         let mut settings = statite_emulator::Settings::new(1, Instant::now(), Vec::new());
         settings.laser.loss = loss;
-        Self { emulator: Emulator::start(sky.clone(), settings).unwrap(), sky, key: ClusterKey::generate() }
+        let key = ClusterKey::generate();
+        let credentials = sky.hosts().map(|host| key.host(host)).collect();
+        Self {
+            emulator: Emulator::start(sky.clone(), settings).unwrap(),
+            sky,
+            authority: key.authority(),
+            credentials,
+        }
     }
 
     pub fn host(&self, number: u32, disk: impl Disk + 'static, directory: &Path, settings: Settings) -> Host {
@@ -69,7 +77,13 @@ impl World {
         };
         let (bind, book) =
             (addresses.bind_host(host, Lane::Bulk), AddressBook::listing(self.sky.hosts().map(address)));
-        let net = Config::new(bind, Plane::Bulk, book, self.key.authority(), self.key.host(host));
+        let net = Config::new(
+            bind,
+            Plane::Bulk,
+            book,
+            self.authority.clone(),
+            self.credentials[number as usize].clone(),
+        );
         let (store, _) = Store::open(Arc::new(disk), directory, directory, Default::default(), drop).unwrap();
         let apps = Arc::new(Apps {
             host,
