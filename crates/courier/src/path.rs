@@ -29,8 +29,6 @@ pub(crate) struct Path {
     origin: Instant,
     probed: Instant,
     unprobed_bytes: usize,
-    /// The sum of its shipments' rates.
-    pub granted: f64,
 }
 
 impl Path {
@@ -45,7 +43,6 @@ impl Path {
             origin: now,
             probed: now,
             unprobed_bytes: 2 * PIECE,
-            granted: 0.0,
         }
     }
 
@@ -70,8 +67,14 @@ impl Path {
     }
 
     /// The bytes per second that the throttle allows.
-    pub fn allowance(&self) -> f64 {
+    fn allowance(&self) -> f64 {
         self.capacity * self.throttle.share()
+    }
+
+    /// The rate at which the transport spreads out each piece. The pieces' own timing sets the
+    /// average, so this must not hold them up; and each step of a slow spread wakes both hosts.
+    pub fn burst_rate(&self) -> f64 {
+        (1.2 * self.allowance()).max(0.3 * self.capacity)
     }
 
     pub fn resources(&self) -> Vec<(Resource, f64)> {
@@ -81,6 +84,7 @@ impl Path {
     /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes
     /// ride with pieces so that they never wake either host by themselves.
     pub fn sent(&mut self, bytes: usize, now: Instant) -> Option<u64> {
+        self.throttle.spend(bytes as f64 / self.capacity);
         self.unprobed_bytes += bytes;
         let gap = if self.unprobed_bytes >= 2 * PIECE { LEAST_PROBE_GAP } else { MOST_PROBE_GAP };
         (now >= self.probed + gap).then(|| {
@@ -92,7 +96,7 @@ impl Path {
     pub fn echoed(&mut self, probe: u64, now: Instant) {
         if let Some(sent) = self.origin.checked_add(Duration::from_micros(probe)).filter(|&sent| sent <= now)
         {
-            self.throttle.observe(sent, now, self.light, self.granted / self.capacity);
+            self.throttle.observe(sent, now, self.light);
         }
     }
 }

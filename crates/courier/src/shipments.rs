@@ -228,7 +228,6 @@ impl Shipments {
     /// Gives every shipment its rate.
     fn plan(&mut self, endpoint: &mut Endpoint, now: Instant) {
         self.paths.retain(|_, path| !path.is_stale(now));
-        self.paths.values_mut().for_each(|path| path.granted = 0.0);
         for &Shipment { to, .. } in &self.queue {
             let route = || self.stock.donor.route(to).unwrap_or_default();
             let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
@@ -252,10 +251,8 @@ impl Shipments {
         let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
         for (shipment, rate) in self.queue.iter_mut().zip(rates) {
             shipment.rate = unscheduled.unwrap_or(rate);
-            let path = self.paths.get_mut(&shipment.to).expect("made above");
-            path.granted += rate;
-            // Pieces set the average; this only spreads each one out, and must not hold them up.
-            endpoint.set_rate(shipment.to, unscheduled.unwrap_or(1.2 * path.allowance()) as u64);
+            let path = &self.paths[&shipment.to];
+            endpoint.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);
         }
     }
 }

@@ -16,10 +16,12 @@ const LEAST_BACK_OFF: f64 = 0.9;
 /// The share creeps on past where it last met a queue for this many rounds. If none has come back by
 /// then, whoever caused it has gone.
 const CAUTIOUS_ROUNDS: u32 = 7;
+/// Growth goes on for two rounds before its queue is noticed, so this bounds the overshoot.
+const MOST_BOLDNESS: f64 = 0.12;
 /// The least delay seen is forgotten after between one and two of these.
 const BASELINE_LIFE: Duration = Duration::from_secs(5);
 /// Shares of the path's capacity: where a throttle starts, and below which it never goes.
-const FIRST_SHARE: f64 = 0.25;
+const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
 
 pub(crate) struct Throttle {
@@ -40,11 +42,13 @@ struct Round {
     began: Instant,
     probes: u32,
     least_delay: f64,
+    /// For how many seconds what was sent would occupy the whole capacity.
+    busy: f64,
 }
 
 impl Round {
     fn new(began: Instant) -> Self {
-        Self { began, probes: 0, least_delay: f64::INFINITY }
+        Self { began, probes: 0, least_delay: f64::INFINITY, busy: 0.0 }
     }
 }
 
@@ -66,9 +70,13 @@ impl Throttle {
         self.share
     }
 
-    /// Takes in the echo of a probe. `light` is the round trip of an empty path, and `used` is the
-    /// share of the capacity that shipments have been granted.
-    pub fn observe(&mut self, sent: Instant, now: Instant, light: Duration, used: f64) {
+    /// Counts bytes as sent, by the seconds that they take at the path's whole capacity.
+    pub fn spend(&mut self, seconds: f64) {
+        self.round.busy += seconds;
+    }
+
+    /// Takes in the echo of a probe. `light` is the round trip of an empty path.
+    pub fn observe(&mut self, sent: Instant, now: Instant, light: Duration) {
         let round_trip = now.saturating_duration_since(sent).as_secs_f64();
         let delay = round_trip - light.as_secs_f64();
         if now >= self.period_began + BASELINE_LIFE {
@@ -85,6 +93,7 @@ impl Throttle {
         }
 
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
+        let used = self.round.busy / (now - self.round.began).as_secs_f64();
         if queue > TOLERATED_QUEUE {
             self.back_off(queue, round_trip, used);
         } else if used >= 0.75 * self.share {
@@ -108,9 +117,9 @@ impl Throttle {
 
     fn advance(&mut self) {
         self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.suspect).into());
-        let boldness = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.01;
+        let boldness = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.005;
         // The part that is the same for everybody is what evens out the senders' shares.
-        let crept = self.share * (1.01 + boldness.min(0.3)) + 0.001;
+        let crept = self.share * (1.01 + boldness.min(MOST_BOLDNESS)) + 0.001;
         let regained = (0.85 * self.suspect - self.share).max(0.0) / 4.0;
         self.share = (crept + regained).min(1.0);
     }
@@ -132,12 +141,13 @@ mod tests {
         for tick in 0..10_000 {
             let now = start + step * tick;
             let offered: f64 = throttles.iter().map(|throttle| 0.8 * throttle.share()).sum();
+            throttles.iter_mut().for_each(|t| t.spend(t.share() * step.as_secs_f64()));
             if tick % 3 == 0 {
                 echoes.push((now, now + light + Duration::from_secs_f64(queue + noise(tick / 3))));
             }
             queue = (queue + (offered - 1.0) * step.as_secs_f64()).clamp(0.0, BUFFER);
             for (sent, back) in echoes.extract_if(.., |(_, back)| *back <= now) {
-                throttles.iter_mut().for_each(|t| t.observe(sent, back, light, t.share()));
+                throttles.iter_mut().for_each(|t| t.observe(sent, back, light));
             }
             if tick >= 2_000 {
                 carried += if queue > 0.0 { 1.0 } else { offered };
