@@ -81,6 +81,10 @@ impl Cuts {
         !self.0.is_empty()
     }
 
+    pub fn began(&self, cut: &Cut) -> bool {
+        self.0.iter().any(|watch| watch.cut.as_ptr() == Arc::as_ptr(&cut.token))
+    }
+
     pub fn begin(&mut self, cards: &mut [u8], source: &Lent) -> Cut {
         self.collect(cards);
         let token = Arc::new(());

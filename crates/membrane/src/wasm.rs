@@ -119,6 +119,11 @@ impl Wasm {
         self.cuts.begin(cards, &self.lent)
     }
 
+    /// Whether this began the cut, and so can finish it.
+    pub fn began(&self, cut: &Cut) -> bool {
+        self.cuts.began(cut)
+    }
+
     /// Completes a cut as of the last turn, unless too much was written since it last copied.
     ///
     /// # Panics

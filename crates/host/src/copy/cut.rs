@@ -54,3 +54,20 @@ impl Cutter {
         Err("the copy is itself waiting for state".into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_that_is_queued_behind_a_leap_gives_up() {
+        let (jobs, queue) = crossbeam_channel::unbounded();
+        let cutter = Cutter { jobs, fetching: Arc::default() };
+        std::thread::scope(|scope| {
+            let cutting = scope.spawn(|| cutter.cut().map(drop));
+            let _unanswered = queue.recv().unwrap();
+            cutter.fetching.store(true, Ordering::Relaxed);
+            assert!(cutting.join().unwrap().unwrap_err().contains("waiting for state"));
+        });
+    }
+}

@@ -46,6 +46,8 @@ impl Runner {
                 Job::Replay(entries) => self.replay(&mut machine, &entries)?,
                 Job::Leap { donor } => machine = self.announce(self.leap(machine, donor))?,
                 Job::BeginCut(reply) => _ = reply.send(self.stop_for_cut(|| machine.app.begin_cut())),
+                // A leap has replaced the state that it was copying. With no reply, the cut fails.
+                Job::FinishCut(cut, _) if !machine.app.began(&cut) => {}
                 Job::FinishCut(cut, reply) => {
                     let _ = reply.send(self.stop_for_cut(|| match machine.app.finish_cut(cut) {
                         Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
