@@ -24,6 +24,8 @@ pub const NO_STANDBY: f64 = 100.0;
 pub const STANDBY_ENDING: f64 = 50.0;
 /// No standby in range at some later time before the fence, so that another base will be needed.
 pub const STANDBY_LATER: f64 = 2.0 * BASE;
+/// No standby to leave to the successor, though the source is about to set.
+pub const NO_STANDBY_TO_LEAVE: f64 = 5.0 * BASE;
 /// A member that will soon be out of reach.
 pub const LEAVING: f64 = 200.0;
 /// Clients going unserved, for however short a time.

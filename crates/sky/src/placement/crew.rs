@@ -158,6 +158,11 @@ impl Planner<'_> {
         if covered_until < needed_until {
             standby += if covers_the_end { cost::STANDBY_ENDING / 2.0 } else { cost::STANDBY_ENDING };
         }
+        // The source can set so soon after its fence that the successor has no time to seed a standby.
+        let sets_soon = view.pass.is_some_and(|pass| pass.set < self.now + self.timing.replace);
+        if sets_soon && !pair.iter().any(|member| outlasts_source(member, view, handover).is_some()) {
+            standby += cost::NO_STANDBY_TO_LEAVE;
+        }
         a.price + b.price + commit + planes + standby
     }
 
@@ -199,7 +204,8 @@ impl Planner<'_> {
                 ((self.now / beat - offset).ceil() + offset) * beat
             }
         };
-        as_voter.min(as_standby).min(in_any_case) - self.timing.catch_up
+        let for_successor = outlasts_source(seat, view, handover).unwrap_or(f64::INFINITY);
+        as_voter.min(as_standby).min(for_successor).min(in_any_case) - self.timing.catch_up
     }
 
     /// The member in range that stays longest, preferring one that already has its base.
@@ -211,4 +217,10 @@ impl Planner<'_> {
             |&(host, window): &(HostId, Span)| (situation.members.contains(&host), self.until(window.end));
         in_range.max_by_key(rank).map(|(host, _)| host)
     }
+}
+
+/// When the source sets, if `member` is in range then and so can be the successor's standby.
+fn outlasts_source(member: &Candidate, view: &View, handover: Option<&Handover>) -> Option<f64> {
+    let (set, successor) = (view.pass?.set, handover?.to.host);
+    (member.host != successor && member.window?.contains(set)).then_some(set)
 }
