@@ -61,11 +61,17 @@ impl Source {
     pub fn new(ctx: &mut Context, member: &Member, fenced_from: Option<HostId>) -> Self {
         let term = member.consensus.term();
         ctx.notice(Notice::TookOver { term, fenced_from });
+        // The first term begins with an election too, while the other founders may still be starting.
+        let after_loss = fenced_from.is_none() && term > Term(1);
         Self {
             term,
             since: ctx.now,
             inherited: member.consensus.end().index - 1,
-            roster: Roster::default(),
+            roster: if after_loss {
+                Roster::after_election(ctx.now, &member.consensus)
+            } else {
+                Roster::default()
+            },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
             handover: Handover::default(),

@@ -9,6 +9,8 @@ use crate::{HOT, HostId, Index, MemberId, Shunned, Time};
 
 /// A follower that says nothing, or whose log does not grow, for this long is replaced.
 const LOST_AFTER: Duration = Duration::from_secs(1);
+/// After an election one voter has most likely gone, and clients may be waiting for its replacement.
+const ROLL_CALL: Duration = Duration::from_millis(300);
 /// A report counts as current for this long beyond the round trip.
 const FRESH: Duration = Duration::from_millis(150);
 /// A copy with this load cannot be relied on to keep up.
@@ -21,6 +23,7 @@ pub(super) const SAFE_BASES: usize = 2;
 pub(super) struct Follower {
     pub report: Option<Report>,
     heard_at: Time,
+    silent_at: Time,
     round_trip: Option<Duration>,
     pub matched: Index,
     streaming: bool,
@@ -41,6 +44,7 @@ impl Follower {
         Self {
             report: None,
             heard_at: now,
+            silent_at: now + LOST_AFTER,
             round_trip: None,
             matched: Index(0),
             streaming: false,
@@ -54,7 +58,7 @@ impl Follower {
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        now.since(self.heard_at) > LOST_AFTER
+        now > self.silent_at
     }
 
     pub fn is_dead(&self) -> bool {
@@ -95,6 +99,12 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    pub fn after_election(now: Time, consensus: &Consensus) -> Self {
+        let voters = consensus.crew().electors().filter(|&voter| voter != consensus.me);
+        let called = |voter| (voter, Follower { silent_at: now + ROLL_CALL, ..Follower::new(now) });
+        Self { followers: voters.map(called).collect(), ..Self::default() }
+    }
+
     pub fn get(&self, member: MemberId) -> Option<&Follower> {
         self.followers.get(&member)
     }
@@ -145,7 +155,7 @@ impl Roster {
         let since = |holds: bool, since: Option<Time>| holds.then(|| since.unwrap_or(now));
         follower.slow_since = since(report.load.is_some_and(|load| load >= TOO_SLOW), follower.slow_since);
         follower.unserved_since = since(report.unserved, follower.unserved_since);
-        (follower.report, follower.heard_at) = (Some(report), now);
+        (follower.report, follower.heard_at, follower.silent_at) = (Some(report), now, now + LOST_AFTER);
     }
 
     pub fn mark_dead(&mut self, member: MemberId) {
