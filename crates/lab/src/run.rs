@@ -86,7 +86,10 @@ fn warm_up(world: &World, attendants: &[Result<Attendants, Error>]) -> Result<Sk
             if world.period.was_stopped() {
                 return Err(Error::Interrupted);
             } else if gave_up || crash.is_some() || clock.now() > WARM_UP_PATIENCE {
-                let cause = crash.unwrap_or_else(|| "it does not answer; see events.jsonl and hosts/".into());
+                let cause = crash.as_deref().unwrap_or(match session.gauges.welcomed.load(Relaxed) {
+                    true => "its reference run has not started; this machine is too busy",
+                    false => "it does not answer; see events.jsonl and hosts/",
+                });
                 return Err(Error::failed(format_args!("start session {}", session.plan.name), cause));
             }
             thread::sleep(LOOK_EVERY);

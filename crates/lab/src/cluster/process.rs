@@ -134,8 +134,11 @@ impl HostProcess {
     pub fn last_words(&self) -> String {
         let output = std::fs::read_to_string(&self.launch.output).unwrap_or_default();
         let lines: Vec<_> = output.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
-        let words = lines[lines.len().saturating_sub(4)..].join(" / ");
-        format!("{} ends: {words}", self.launch.output.display())
+        // A panic's message is worth more than the end of its backtrace.
+        let panic = lines.iter().rposition(|line| line.contains("panicked at"));
+        let from = panic.unwrap_or(lines.len().saturating_sub(3));
+        let words = lines[from..lines.len().min(from + 3)].join(" / ");
+        format!("{} says: {words}", self.launch.output.display())
     }
 
     /// Returns false if the process ended first, or the deadline passed.
