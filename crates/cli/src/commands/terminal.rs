@@ -37,6 +37,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let site = args.site.map(|name| site_named(&cluster, &name)).transpose()?;
     let settings = Settings { listen: args.listen, site, bind: args.bind.map(|ip| (ip, 0).into()) };
     let terminal = Terminal::bind(cluster, settings).into_diagnostic()?;
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let address = terminal.address();
     println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
     terminal.serve()
