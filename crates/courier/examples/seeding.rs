@@ -114,10 +114,13 @@ fn leap(name: &str, directory: &Path, dirty_pages: usize, state: &[u8]) {
     let mut later = state.to_vec();
     later.chunks_mut(state.len() / dirty_pages / PAGE * PAGE).for_each(|stretch| stretch[0] ^= 1);
     hosts[0].run(session(0), Arc::new(later));
-    let mut copy = image(b"", state);
-    measure(name, &world, || {
-        hosts[1].courier.leap(session(0), HostId(0), &mut copy).map(|_| String::new()).unwrap()
-    });
+    // The second round finds the connection open, and memory for its cut that was in use a moment ago.
+    for mut copy in [image(b"", state), image(b"", state)] {
+        measure(name, &world, || {
+            hosts[1].courier.leap(session(0), HostId(0), &mut copy).unwrap();
+            String::new()
+        });
+    }
 }
 
 /// Every pair moves ten bases over the one link, with deadlines spread from half of `time` to all of it.

@@ -82,7 +82,7 @@ fn at(term: u64, index: u64) -> Position {
 /// An entry whose bytes differ with its position.
 fn entry(position: Position, len: usize) -> Entry {
     let data: Bytes = position.to_string().bytes().cycle().take(len).collect();
-    Entry { position, kind: if len % 7 == 0 { EntryKind::Crew } else { EntryKind::Turns }, data }
+    Entry { position, kind: if len.is_multiple_of(7) { EntryKind::Crew } else { EntryKind::Turns }, data }
 }
 
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
