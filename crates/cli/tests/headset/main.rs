@@ -96,7 +96,7 @@ fn the_library_blocks_until_there_is_room_and_reports_the_end() {
     options.settings.buffer_bytes = 4000;
     let session = Session::open(&file, cluster.token(0).parse().unwrap(), options).unwrap();
 
-    let last = (0..100).map(|_| session.send(vec![7; 1000]).unwrap()).last().unwrap();
+    let last = (0..100).map(|_| session.send(vec![7; 1000]).unwrap()).max().unwrap();
     while let Err(refused) = session.wait_until_saved(last) {
         assert!(refused.0.can_reopen(), "{refused}");
     }
