@@ -24,8 +24,16 @@ pub enum Detail {
     Handovers,
 }
 
-/// The first signal ends the load, and the second ends the process. The lab tidies up after either.
 pub fn run(lab: Lab, detail: Detail) -> miette::Result<Report> {
+    follow(lab, detail, Lab::run)
+}
+
+/// The first signal ends the load, and the second ends the process. The lab tidies up after either.
+pub fn follow<T>(
+    lab: Lab,
+    detail: Detail,
+    run: fn(Lab) -> Result<T, statite_lab::Error>,
+) -> miette::Result<T> {
     let (handle, stopper) = (lab.handle(), lab.handle());
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP]).into_diagnostic()?;
     thread::spawn(move || {
@@ -43,7 +51,7 @@ pub fn run(lab: Lab, detail: Detail) -> miette::Result<Report> {
             events.iter().for_each(|event| screen.show(event));
             screen.bar.finish_and_clear();
         });
-        Ok(lab.run()?)
+        Ok(run(lab)?)
     })
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use statite_protocol::{HostId, Notice, SessionId, Term};
+use statite_sky::SkyTime;
 
 use crate::clock::Clock;
 use crate::cluster::Watcher;
@@ -48,6 +49,16 @@ impl Hearsay {
         read(self.sessions.lock().entry(session).or_default())
     }
 
+    pub fn hear(&self, at: SkyTime, host: HostId, session: SessionId, notice: &Notice) {
+        self.story(session, |story| {
+            story.roles.note(host, notice);
+            story.seedings.note(at, host, notice);
+            if let Notice::TookOver { term, .. } = *notice {
+                story.took_over(term, host);
+            }
+        });
+    }
+
     pub fn roles(&self, session: SessionId) -> Roles {
         self.story(session, |story| story.roles.clone())
     }
@@ -71,13 +82,7 @@ impl Watcher for Hearsay {
     fn report(&self, host: HostId, report: Report) {
         match report {
             Report::Notice(id, notice) => {
-                self.story(id, |story| {
-                    story.roles.note(host, &notice);
-                    story.seedings.note(self.clock.now(), host, &notice);
-                    if let Notice::TookOver { term, .. } = notice {
-                        story.took_over(term, host);
-                    }
-                });
+                self.hear(self.clock.now(), host, id, &notice);
                 self.feed.publish(Event::Notice { host, id, notice });
             }
             Report::Sprung(id, session, notice) => {

@@ -1,7 +1,7 @@
 //! Starting a lab, and the handle by which other threads watch and steer it.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::Mutex;
 use statite_client::{Cluster, ClusterKey};
-use statite_emulator::TerminalId;
+use statite_emulator::{Terminal, TerminalId};
 use statite_protocol::SiteId;
 use statite_sky::Sky;
 
@@ -17,9 +17,10 @@ use crate::clock::Clock;
 use crate::cluster::{Blueprint, Testbed};
 use crate::error::{Doing, Error};
 use crate::feed::{Event, Feed, Stage, Stamped};
+use crate::fleet::{Fleet, Layout, Meeting, Milestone, Place};
 use crate::hearsay::Hearsay;
 use crate::load::Period;
-use crate::report::Report;
+use crate::report::{Evidence, Report, Share};
 use crate::scenario::{Fault, Kind, Scenario, SessionPlan};
 use crate::sink::Sink;
 use crate::world::World;
@@ -40,6 +41,8 @@ pub struct Options {
     /// Sockets on the ground for callers other than the lab: at a site, or with `None` on a wire
     /// that reaches every host. See [`Lab::spare_address`].
     pub spare_terminals: Vec<Option<SiteId>>,
+    /// The machines that share the run, if this is not the only one. See [`Lab::run_share`].
+    pub place: Option<Place>,
 }
 
 /// A scenario whose hosts are running. Dropping it ends them and removes their data.
@@ -60,54 +63,67 @@ pub struct Handle {
     pub clock: Clock,
     volatile: bool,
     feed: Arc<Feed>,
-    period: Arc<Period>,
+    fleet: Arc<Fleet>,
     injected: Sender<Fault>,
 }
 
 impl Options {
     pub fn new(name: impl Into<String>, out: impl Into<PathBuf>) -> Result<Self, Error> {
         let program = std::env::current_exe().doing("find this program's own file")?;
-        Ok(Self { name: name.into(), program, out: out.into(), record: false, spare_terminals: Vec::new() })
+        Ok(Self {
+            name: name.into(),
+            program,
+            out: out.into(),
+            record: false,
+            spare_terminals: Vec::new(),
+            place: None,
+        })
     }
 }
 
 impl Lab {
-    /// The lab's own operator comes first among the terminals, then the spare ones, then the clients.
-    const WIRE: TerminalId = TerminalId(0);
-
     /// Checks that the machine is large enough, and returns once every host is listening. The sky
     /// begins to move by itself soon after, so call [`run`](Self::run) promptly.
     pub fn start(scenario: Scenario, options: Options) -> Result<Self, Error> {
         scenario.validate().doing("use the scenario")?;
         let sky = Arc::new(scenario.sky.build().doing("build the sky")?);
         let plans = scenario.session_plans(&sky);
-        preflight::check(&scenario, &plans, sky.host_count())?;
+        let place = options.place.clone().unwrap_or_else(Place::alone);
+        let layout =
+            Layout::new(place.machines.len(), place.ground(&scenario)?, &sky, &plans, scenario.duration);
+        preflight::check(&scenario, &plans, &layout, place.this)?;
 
         let (out, writing) = (&options.out, format!("write to {}", options.out.display()));
         let records = options.record.then(|| out.join("record"));
         fs::create_dir_all(records.as_ref().unwrap_or(out)).doing(&writing)?;
         Report::remove_from(out);
-        let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(&plans, sky.host_count()));
-        let clock = Clock::starting_in(setup + scenario.warm_up);
+        let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(&plans, &layout, &place));
+        let meeting = match place.this {
+            0 => Meeting::call(place, &scenario, layout, setup + scenario.warm_up)?,
+            _ => Meeting::attend(place, &scenario)?,
+        };
+        let (clock, period) = (meeting.clock, Arc::new(Period::new()));
         let feed = Arc::new(Feed::new(clock, &out.join("events.jsonl")).doing(&writing)?);
         let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
+        let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
 
-        let clients = plans.iter().flat_map(|plan| (0..plan.load.clients).map(|_| Some(plan.site)));
         let testbed = Testbed::start(&Blueprint {
             scenario: &scenario,
             sky: sky.clone(),
             clock,
-            terminals: [None].into_iter().chain(options.spare_terminals.clone()).chain(clients).collect(),
+            fleet: fleet.clone(),
+            terminals: terminals(&fleet, &options, &plans),
             program: &options.program,
             output: &out.join("hosts"),
-            watcher: hearsay.clone(),
         })?;
-        let sink =
-            Sink::start((Ipv4Addr::LOCALHOST, 0).into(), clock, hearsay.clone()).doing("start the sink")?;
-        let bundle = statite_reference::bundle(&sink.url()).doing("bundle the reference app")?;
-        let operator = Mutex::new(testbed.operator(Self::WIRE)?);
+        let sink = Sink::start(fleet.place.listen_at(fleet.place.sink()), clock, hearsay.clone())
+            .doing("start the sink")?;
+        let bundle = statite_reference::bundle(&sink.url(fleet.place.sink().ip()))
+            .doing("bundle the reference app")?;
+        let operator = Mutex::new(testbed.operator(TerminalId(fleet.place.this as u32))?);
+        fleet.pass(Milestone::HostsListening, Duration::ZERO)?;
 
-        let (period, (inject, injected)) = (Arc::new(Period::new()), bounded(MOST_INJECTIONS_WAITING));
+        let (inject, injected) = bounded(MOST_INJECTIONS_WAITING);
         let handle = Handle {
             scenario: Arc::new(scenario.clone()),
             sky,
@@ -115,12 +131,23 @@ impl Lab {
             clock,
             volatile: testbed.volatile,
             feed: feed.clone(),
-            period: period.clone(),
+            fleet: fleet.clone(),
             injected: inject,
         };
         let sessions = Vec::new();
-        let world =
-            World { scenario, testbed, sink, operator, bundle, sessions, period, hearsay, feed, records };
+        let world = World {
+            scenario,
+            testbed,
+            sink,
+            operator,
+            bundle,
+            fleet,
+            sessions,
+            period,
+            hearsay,
+            feed,
+            records,
+        };
         Ok(Self { world, options, plans, handle, injected })
     }
 
@@ -135,27 +162,64 @@ impl Lab {
 
     /// The address to bind for the terminal at this index of [`Options::spare_terminals`].
     pub fn spare_address(&self, index: usize) -> SocketAddr {
-        self.world.testbed.emulator.addresses().bind_terminal(TerminalId(1 + index as u32))
+        self.world
+            .testbed
+            .emulator
+            .addresses()
+            .bind_terminal(TerminalId((self.world.fleet.place.machines.len() + index) as u32))
     }
 
     /// Creates the sessions, offers the load, fires the faults, and writes the report.
     pub fn run(mut self) -> Result<Report, Error> {
+        let evidence = self.gather_evidence()?;
+        let report = Report::new(&self.options.name, &self.world.scenario, &self.handle.sky, &evidence);
+        report.write(&evidence, &self.handle.sky, &self.options.out).doing(self.writing())?;
+        self.finish().map(|()| report)
+    }
+
+    /// Does this machine's part of a fleet's run, and saves what it found for [`Share::report`].
+    pub fn run_share(mut self) -> Result<Share, Error> {
+        let fleet = self.world.fleet.clone();
+        let share = Share {
+            evidence: self.gather_evidence().inspect_err(|error| fleet.stop(error))?,
+            name: self.options.name.clone(),
+            scenario: self.world.scenario.clone(),
+            run: fleet.run(),
+            machine: fleet.place.this,
+            machines: fleet.place.machines.len(),
+            last_heard_cpu_s: fleet.cpu_s_by_machine(),
+        };
+        share.save(&self.options.out)?;
+        self.finish().map(|()| share)
+    }
+
+    fn gather_evidence(&mut self) -> Result<Evidence, Error> {
+        let fleet = self.world.fleet.clone();
         self.world.feed.publish(Event::Stage { stage: Stage::CreatingSessions });
-        let mut terminals = (1 + self.options.spare_terminals.len() as u32..).map(TerminalId);
-        for plan in std::mem::take(&mut self.plans) {
+        let first_client = fleet.place.machines.len() + self.options.spare_terminals.len();
+        let mut terminals = (first_client as u32..).map(TerminalId);
+        for ((number, plan), &machine) in
+            (0..).zip(std::mem::take(&mut self.plans)).zip(&fleet.layout.sessions)
+        {
             if self.world.period.was_stopped() {
-                return Err(Error::Interrupted);
+                break;
             }
             let terminals = terminals.by_ref().take(plan.load.clients as usize).collect();
-            self.world.create(plan, terminals)?;
+            if machine == fleet.place.this {
+                self.world.create(number, plan, terminals)?;
+            }
         }
-        let evidence = run::run(&self.world, &self.injected)?;
-        let report = Report::new(&self.options.name, &self.world.scenario, &self.handle.sky, &evidence);
-        let writing = format!("write to {}", self.options.out.display());
-        report.write(&evidence, &self.handle.sky, &self.options.out).doing(&writing)?;
+        fleet.pass(Milestone::SessionsCreated, Duration::ZERO)?;
+        run::run(&self.world, &self.injected)
+    }
+
+    fn finish(&self) -> Result<(), Error> {
         self.world.feed.publish(Event::Stage { stage: Stage::Finished });
-        self.world.feed.close().doing(&writing)?;
-        Ok(report)
+        self.world.feed.close().doing(self.writing())
+    }
+
+    fn writing(&self) -> String {
+        format!("write to {}", self.options.out.display())
     }
 }
 
@@ -184,16 +248,30 @@ impl Handle {
 
     /// Ends the load early. The run is still checked and reported, and does not pass.
     pub fn stop(&self) {
-        self.period.stop(self.clock.now());
+        self.fleet.stop("it was told to stop");
     }
 }
 
+/// First a wire for each machine's operator, then the spare terminals, then every session's clients.
+fn terminals(fleet: &Fleet, options: &Options, plans: &[SessionPlan]) -> Vec<Terminal> {
+    let wires = (0..fleet.place.machines.len()).map(|machine| Terminal { site: None, machine });
+    let spares = options.spare_terminals.iter().map(|&site| Terminal { site, machine: 0 });
+    let clients = plans.iter().zip(&fleet.layout.sessions).flat_map(|(plan, &machine)| {
+        (0..plan.load.clients).map(move |_| Terminal { site: Some(plan.site), machine })
+    });
+    wires.chain(spares).chain(clients).collect()
+}
+
 /// A guess that errs on the long side. Most of it is for filling memory that was never used before.
-fn setup_time(plans: &[SessionPlan], hosts: u32) -> Duration {
+fn setup_time(plans: &[SessionPlan], layout: &Layout, place: &Place) -> Duration {
+    /// The busiest machine of a fleet may have several times the mean.
+    const UNEVENNESS: f64 = 4.0;
     const COPIES: f64 = 4.0;
     const SECONDS_PER_GIB: f64 = 3.0;
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(4 * plans.len()).clamp(1, 16);
     let gib = plans.iter().map(|plan| f64::from(plan.load.state_mib)).sum::<f64>() / 1024.0;
     let filling = COPIES * gib * SECONDS_PER_GIB / cores as f64;
-    Duration::from_secs_f64(0.5 + 0.005 * f64::from(hosts) + 0.02 * plans.len() as f64 + filling)
+    let alone = 0.005 * layout.hosts.len() as f64 + 0.02 * plans.len() as f64 + filling;
+    let host_machines = (place.machines.len() - layout.ground).max(1);
+    Duration::from_secs_f64(0.5 + alone * (UNEVENNESS / host_machines as f64).min(1.0))
 }

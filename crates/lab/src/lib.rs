@@ -11,6 +11,8 @@
 //! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
 //!
+//! On several machines each has a lab like this one, and the `fleet` keeps them in step.
+//!
 //! Others watch through the [`feed`] and steer through a [`Handle`]. This crate must not know a
 //! host's internals, and never takes a host's word as proof.
 
@@ -19,6 +21,7 @@ mod cluster;
 mod error;
 mod faults;
 pub mod feed;
+mod fleet;
 mod hearsay;
 mod lab;
 mod load;
@@ -37,5 +40,6 @@ pub use clock::Clock;
 pub use cluster::Usage;
 pub use error::Error;
 pub use faults::FaultRecord;
+pub use fleet::Place;
 pub use lab::{Handle, Lab, Options};
 pub use rig::Rig;

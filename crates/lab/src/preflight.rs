@@ -6,6 +6,7 @@ use std::path::Path;
 use nix::sys::statvfs::statvfs;
 
 use crate::error::{Doing, Error};
+use crate::fleet::Layout;
 use crate::scenario::{Scenario, SessionPlan};
 
 const MIB: u64 = 1 << 20;
@@ -22,23 +23,32 @@ struct Needs {
 }
 
 impl Needs {
-    fn of(scenario: &Scenario, sessions: &[SessionPlan], hosts: u32) -> Self {
-        let mut needs = Self { memory: u64::from(hosts) * IDLE_HOST_BYTES, logs: 0, bases: 0 };
+    /// Hosts are spread to even out their load, so a machine's part of it follows their number.
+    fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
+        let mut needs = Self { memory: layout.hosts.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
         for SessionPlan { load, .. } in sessions {
             let state = load.state_bytes();
-            // Beside each member's copy there is a base being cut, and the lab's never-moved reference.
-            needs.memory += (MEMBERS + 2) * state;
+            // Beside each member's copy there is a base being cut.
+            needs.memory += (MEMBERS + 1) * state;
             needs.bases += (MEMBERS + 1) * (state as f64 * load.incompressible) as u64;
             // A log is trimmed once it has outgrown the state.
             let offered = (load.bytes_per_second() * scenario.duration.as_secs_f64()) as u64;
             needs.logs += MEMBERS * offered.min(state.max(16 * MIB));
         }
-        needs
+        let part = |all: u64| all / layout.hosts.len() as u64 * layout.hosts_on(machine).count() as u64;
+        let references: u64 =
+            layout.sessions_on(machine, sessions).map(|(_, plan)| plan.load.state_bytes()).sum();
+        Self { memory: part(needs.memory) + references, logs: part(needs.logs), bases: part(needs.bases) }
     }
 }
 
-pub(crate) fn check(scenario: &Scenario, sessions: &[SessionPlan], hosts: u32) -> Result<(), Error> {
-    let needs = Needs::of(scenario, sessions, hosts);
+pub(crate) fn check(
+    scenario: &Scenario,
+    sessions: &[SessionPlan],
+    layout: &Layout,
+    machine: usize,
+) -> Result<(), Error> {
+    let needs = Needs::of(scenario, sessions, layout, machine);
     if let Some(available) = available_memory() {
         fits("memory".into(), needs.memory, available, "")?;
     }

@@ -14,6 +14,7 @@ use crate::cluster::usage;
 use crate::error::{Doing, Error};
 use crate::faults::Director;
 use crate::feed::{Event, Stage};
+use crate::fleet::Milestone;
 use crate::report::Evidence;
 use crate::scenario::Fault;
 use crate::world::{Session, World};
@@ -52,6 +53,11 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
         loaded
     })?;
 
+    if let Err(error) = world.fleet.pass(Milestone::Drained, Duration::ZERO)
+        && world.fleet.is_ground()
+    {
+        evidence.problems.push(error.to_string());
+    }
     world.testbed.stop_hosts();
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
     evidence.links = world.testbed.emulator.record();
@@ -95,7 +101,7 @@ fn warm_up(world: &World, attendants: &[Result<Attendants, Error>]) -> Result<Sk
             thread::sleep(LOOK_EVERY);
         }
     }
-    let start = clock.time_of(Instant::now() + world.scenario.warm_up);
+    let start = world.fleet.pass(Milestone::SessionsAnswering, world.scenario.warm_up)?;
     world.period.begin(start, world.scenario.duration);
     Ok(start)
 }
@@ -114,6 +120,7 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     for second in 1.. {
         let (now, figures) = (clock.now(), meter::read(world));
         series.push(figures.usage_at(now.as_secs_f64()));
+        world.fleet.used(figures.usage.cpu_s);
         world.feed.publish(Event::Second(figures));
         if now >= period.end() {
             break;

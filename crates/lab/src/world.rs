@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cluster::Testbed;
 use crate::error::{Doing, Error};
 use crate::feed::{Event, Feed};
+use crate::fleet::Fleet;
 use crate::hearsay::Hearsay;
 use crate::load::{Gauges, Journal, Period, Presence, app_settings};
 use crate::scenario::{Scenario, SessionPlan};
@@ -27,6 +28,8 @@ pub(crate) struct World {
     pub operator: Mutex<Operator>,
     /// The reference app.
     pub bundle: Bundle,
+    pub fleet: Arc<Fleet>,
+    /// Those whose clients are on this machine.
     pub sessions: Vec<Session>,
     pub period: Arc<Period>,
     pub hearsay: Arc<Hearsay>,
@@ -49,9 +52,14 @@ pub(crate) struct Session {
 }
 
 impl World {
-    /// Creates the next session, as an operator would.
-    pub fn create(&mut self, plan: SessionPlan, terminals: Vec<TerminalId>) -> Result<(), Error> {
-        let (number, load) = (self.sessions.len() as u32, &plan.load);
+    /// Creates a session, as an operator would.
+    pub fn create(
+        &mut self,
+        number: u32,
+        plan: SessionPlan,
+        terminals: Vec<TerminalId>,
+    ) -> Result<(), Error> {
+        let load = &plan.load;
         let seed = xxh3_64_with_seed(&number.to_le_bytes(), self.scenario.seed);
         let cores = (load.input_rate() * load.compute_us / 1e6) as f32;
         let new = NewSession {
@@ -64,12 +72,17 @@ impl World {
             self.operator.get_mut().create(&new).doing(format_args!("create session {}", plan.name))?;
 
         let (id, journal) = (charter.id(), Arc::<Journal>::default());
-        self.hearsay.story(id, |story| story.roles.founded(charter.founders));
+        self.fleet.created(number, id, charter.founders);
         self.sink.open_account(id, journal.clone());
         self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
         let (presence, gauges) = (AtomicCell::new(Presence::Here), Gauges::default());
         self.sessions.push(Session { number, id, plan, seed, terminals, presence, journal, gauges });
         Ok(())
+    }
+
+    /// `None` if its clients are on another machine.
+    pub fn session(&self, number: usize) -> Option<&Session> {
+        self.sessions.iter().find(|session| session.number as usize == number)
     }
 
     pub fn record_path(&self, session: &Session) -> Option<PathBuf> {

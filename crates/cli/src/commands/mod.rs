@@ -10,6 +10,7 @@ mod logs;
 mod new;
 mod plan;
 mod replay;
+mod report;
 mod run;
 mod scenario;
 mod session;
@@ -25,6 +26,7 @@ pub enum Command {
     Plan(plan::Args),
     Demo(demo::Args),
     Run(run::Args),
+    Report(report::Args),
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
@@ -47,6 +49,7 @@ impl Command {
             Self::Plan(args) => plan::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Run(args) => run::run(args),
+            Self::Report(args) => report::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),

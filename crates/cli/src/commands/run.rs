@@ -1,14 +1,16 @@
 //! `statite run`: a scenario on real processes, judged against the promises.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use statite_lab::{Lab, Options};
+use statite_lab::report::Share;
+use statite_lab::{Lab, Options, Place};
 
+use crate::COULD_NOT_RUN;
 use crate::progress::{self, Detail};
 use crate::scenario_args::ScenarioArgs;
 
-/// Run a scenario on this machine, check every promise, and write a report
+/// Run a scenario on one machine or many, check every promise, and write a report
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 0 if every check passed, 1 if one failed, and 2 if it could not run to its end.
@@ -16,7 +18,8 @@ use crate::scenario_args::ScenarioArgs;
 Examples:
   statite run scenarios/farm.toml --out out/farm
   statite run scenarios/faults.toml --out out/faults --seed 2
-  statite run scenarios/smoke.toml --out out/smoke --duration 30s --set load.state_mib=64 --record"
+  statite run scenarios/smoke.toml --out out/smoke --duration 30s --set load.state_mib=64 --record
+  statite run scenarios/fleet.toml --out out/fleet --machines ash,birch,cedar,elm --machine 2"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -31,14 +34,36 @@ pub struct Args {
     /// Print every handover
     #[arg(long, short)]
     verbose: bool,
+    /// Share the run between these machines, each HOST or HOST:PORT. Run the same command on all of
+    /// them, then merge their results with `statite report`. See docs/fleet.md
+    #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "machine")]
+    machines: Vec<String>,
+    /// This machine's place in the list, from zero
+    #[arg(long, value_name = "N", requires = "machines")]
+    machine: Option<usize>,
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
-    let options = Options { record: args.record, ..Options::new(name, &args.out)? };
+    let place = args.machine.map(|this| Place::new(&args.machines, this)).transpose()?;
+    let options = Options { record: args.record, place, ..Options::new(name, &args.out)? };
     let detail = if args.verbose { Detail::Handovers } else { Detail::Incidents };
-    let report = progress::run(Lab::start(scenario, options)?, detail)?;
+    let lab = Lab::start(scenario, options)?;
+    if args.machine.is_some() {
+        return Ok(conclude(&progress::follow(lab, detail, Lab::run_share)?, &args.out));
+    }
+    let report = progress::run(lab, detail)?;
     println!("\nThe report is in {}.\n{report}", args.out.display());
     Ok(progress::exit_code(&report))
+}
+
+fn conclude(share: &Share, out: &Path) -> ExitCode {
+    let complaints = share.complaints();
+    complaints.iter().for_each(|complaint| println!("BROKEN: {complaint}"));
+    println!("This machine's results are in {}. `statite report` judges the whole run.", out.display());
+    match share.evidence.stopped {
+        true => ExitCode::from(COULD_NOT_RUN),
+        false => ExitCode::from(u8::from(!complaints.is_empty())),
+    }
 }

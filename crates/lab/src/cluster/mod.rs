@@ -19,7 +19,7 @@ use statite_emulator::{self as emulator, Emulator, Lane, Quality, Terminal, Term
 use statite_host::HostConfig;
 use statite_host::config::Bind;
 use statite_net::{AddressBook, AddressRule};
-use statite_protocol::{HostId, SiteId};
+use statite_protocol::HostId;
 use statite_sky::Sky;
 
 use self::process::Launch;
@@ -28,6 +28,7 @@ use self::scratch::Scratch;
 pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::error::{Doing, Error};
+use crate::fleet::Fleet;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -48,13 +49,13 @@ pub(crate) struct Blueprint<'a> {
     pub scenario: &'a Scenario,
     pub sky: Arc<Sky>,
     pub clock: Clock,
-    /// The site of each terminal; `None` for an operator's wire.
-    pub terminals: Vec<Option<SiteId>>,
+    pub fleet: Arc<Fleet>,
+    /// Those of every machine.
+    pub terminals: Vec<Terminal>,
     /// The `statite` binary.
     pub program: &'a Path,
     /// The directory for what hosts print.
     pub output: &'a Path,
-    pub watcher: Arc<dyn Watcher>,
 }
 
 impl Testbed {
@@ -66,7 +67,7 @@ impl Testbed {
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
         let emulator = Emulator::start(sky.clone(), emulation(blueprint)).doing("start the link emulator")?;
-        let key = ClusterKey::generate();
+        let key = blueprint.fleet.key.clone();
         let book = address_book(&emulator, sky);
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
@@ -83,7 +84,7 @@ impl Testbed {
         let cluster_path = testbed.scratch.directory().join("cluster.toml");
         testbed.cluster.file.save(&cluster_path).doing("describe the cluster")?;
         fs::create_dir_all(blueprint.output).doing(format_args!("make {}", blueprint.output.display()))?;
-        for host in sky.hosts() {
+        for host in blueprint.fleet.hosts_here() {
             let process = testbed.prepare(host, &cluster_path, blueprint)?;
             process.start().doing(format_args!("start {}", blueprint.program.display()))?;
             testbed.hosts.insert(host, process);
@@ -124,7 +125,7 @@ impl Testbed {
             output,
             process_group: self.scratch.process_group(),
             volatile: self.volatile,
-            watcher: blueprint.watcher.clone(),
+            watcher: blueprint.fleet.clone(),
         };
         Ok(HostProcess::new(host, disk, traits.speed, launch))
     }
@@ -146,10 +147,16 @@ impl Drop for Testbed {
     }
 }
 
-fn emulation(Blueprint { scenario, clock, terminals, .. }: &Blueprint) -> emulator::Settings {
+fn emulation(Blueprint { scenario, clock, fleet, terminals, .. }: &Blueprint) -> emulator::Settings {
     let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
-    let terminals = terminals.iter().map(|&site| Terminal { site, machine: 0 }).collect();
-    let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals);
+    let trunks = || emulator::Fleet {
+        machines: fleet.place.machines.clone(),
+        this: fleet.place.this,
+        host_machines: fleet.layout.hosts.clone(),
+        datagram_bytes: scenario.fleet.datagram_bytes,
+        linger: millis(scenario.fleet.linger_ms),
+    };
+    let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());
     emulator::Settings {
         ground: quality(scenario.links.ground),
         laser: quality(scenario.links.laser),
@@ -157,6 +164,7 @@ fn emulation(Blueprint { scenario, clock, terminals, .. }: &Blueprint) -> emulat
         mtu: scenario.links.mtu,
         live_threads: scenario.lab.live_threads.unwrap_or(usual.live_threads),
         bulk_threads: scenario.lab.bulk_threads.unwrap_or(usual.bulk_threads),
+        fleet: (!fleet.place.is_alone()).then(trunks),
         ..usual
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crossbeam_channel::bounded;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, Notice, SessionId};
 
 use super::Director;
@@ -16,7 +17,7 @@ use crate::scenario::{Fault, Phase, Role, Target};
 /// How often a target that does not exist yet is looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Aim {
     /// The session whose roles were meant.
     pub session: Option<SessionId>,
@@ -24,7 +25,7 @@ pub(super) struct Aim {
     pub victim: Victim,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Victim {
     Hosts(BTreeSet<HostId>),
     /// The first client of the session with this number.
@@ -49,8 +50,13 @@ impl Drop for Hold<'_> {
 impl Director<'_> {
     /// Waits for the fault's phase and for its target to exist. `None` if the load ends first.
     pub(super) fn aim(&self, fault: &Fault, random: &mut impl Rng) -> Option<(Aim, Option<Hold<'_>>)> {
-        let sessions = &self.world.sessions;
-        let named = sessions.iter().find(|it| Some(&it.plan.name) == fault.session.as_ref()).map(|it| it.id);
+        let (sessions, plans) =
+            (self.world.fleet.roster(), self.world.scenario.session_plans(&self.world.testbed.cluster.sky));
+        let named = plans
+            .iter()
+            .zip(&sessions)
+            .find(|(plan, _)| Some(&plan.name) == fault.session.as_ref())
+            .map(|(_, &id)| id);
         loop {
             let (session, sprung, hold) = match fault.phase {
                 Some(phase) => {
@@ -58,7 +64,7 @@ impl Director<'_> {
                     (Some(sprung.session), Some(sprung), Some(hold))
                 }
                 None => {
-                    let drawn = sessions.choose(random).map(|session| session.id);
+                    let drawn = sessions.choose(random).copied();
                     let any = || self.world.hearsay.session_ids().first().copied();
                     (named.or(drawn).or_else(any), None, None)
                 }
@@ -124,11 +130,12 @@ impl Director<'_> {
             }
             Target::Role(Role::All) => sky.hosts().collect(),
             Target::Role(Role::Client) => {
-                return aim(Victim::Client(world.sessions.iter().position(|it| Some(it.id) == session)?));
+                return aim(Victim::Client(world.fleet.roster().iter().position(|&id| Some(id) == session)?));
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };
-        let up = |host: &HostId| world.testbed.hosts.get(host).is_some_and(|process| process.is_up());
+        // Whether a host on another machine is up is for that machine to find.
+        let up = |host: &HostId| world.testbed.hosts.get(host).is_none_or(|process| process.is_up());
         let hosts: BTreeSet<_> = hosts.into_iter().filter(up).collect();
         if hosts.is_empty() { None } else { aim(Victim::Hosts(hosts)) }
     }

@@ -3,29 +3,31 @@
 
 mod aim;
 mod excuse;
+mod outage;
 mod plan;
 mod strike;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, Scope};
 use std::time::Duration;
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, select};
 use parking_lot::Mutex;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use statite_protocol::HostId;
 use statite_sky::SkyTime;
 
-use self::aim::{Aim, Victim};
+use self::aim::{Aim, Hold, Victim};
 use self::excuse::Exposure;
 use self::plan::{Firing, Plan};
 use self::strike::Outcome;
 use crate::clock::Latch;
 use crate::feed::Event;
 use crate::scenario::{Aftermath, Fault, Kind};
-use crate::world::World;
+use crate::world::{Session, World};
 
 /// How much older an older disk is.
 const DISK_AGE: Duration = Duration::from_secs(3);
@@ -34,6 +36,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(50);
 /// What became of one firing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
+    pub number: usize,
     pub what: String,
     /// An operator's request, such as a drain, and not a fault.
     pub planned: bool,
@@ -41,10 +44,38 @@ pub struct FaultRecord {
     pub at_s: Option<f64>,
     pub healed_s: Option<f64>,
     pub hosts: Vec<HostId>,
+    /// The machine that fell silent, if it is an outage.
+    pub machine: Option<usize>,
     /// The sessions that it hit.
     pub sessions: Vec<u32>,
     /// Why it does not count as having fired.
     pub failure: Option<String>,
+}
+
+impl FaultRecord {
+    pub(crate) fn new(number: usize, what: String, planned: bool) -> Self {
+        let (hosts, sessions) = (Vec::new(), Vec::new());
+        Self {
+            number,
+            what,
+            planned,
+            at_s: None,
+            healed_s: None,
+            hosts,
+            machine: None,
+            sessions,
+            failure: None,
+        }
+    }
+}
+
+/// A fault that has been aimed. Every machine of a fleet carries out its own part of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Strike {
+    number: usize,
+    fault: Fault,
+    aim: Aim,
+    seed: u64,
 }
 
 pub(crate) struct Director<'a> {
@@ -53,6 +84,7 @@ pub(crate) struct Director<'a> {
     load: (SkyTime, SkyTime),
     /// Raised when the load ends. Whatever is in force is then healed.
     over: &'a Latch,
+    next_number: AtomicUsize,
     records: Mutex<Vec<FaultRecord>>,
 }
 
@@ -65,18 +97,32 @@ impl<'a> Director<'a> {
         injected: &Receiver<Fault>,
     ) -> Vec<FaultRecord> {
         let plan = Plan::of(&world.scenario);
-        let director = Self { world, load, over, records: Mutex::default() };
+        let next_number = AtomicUsize::new(world.scenario.fleet.outages.len());
+        let director = &Self { world, load, over, next_number, records: Mutex::default() };
         thread::scope(|scope| {
-            scope.spawn(|| director.fire_drawn(&plan.drawn));
-            scope.spawn(|| director.fire_timed(&plan.timed, scope));
-            while !director.over.is_raised() {
-                if let Ok(fault) = injected.recv_timeout(WATCH_EVERY) {
-                    let (director, after) = (&director, Duration::ZERO);
-                    scope.spawn(move || director.fire(&Firing { fault, after, seed: rand::random() }));
+            if world.fleet.is_first() {
+                scope.spawn(|| director.fire_drawn(&plan.drawn));
+                scope.spawn(|| director.fire_timed(&plan.timed, scope));
+            }
+            if world.fleet.is_ground() && !world.fleet.place.is_alone() {
+                scope.spawn(|| director.watch_machines());
+            }
+            while !over.is_raised() {
+                select! {
+                    recv(injected) -> fault => fault.into_iter().for_each(|fault| {
+                        let firing = Firing { fault, after: Duration::ZERO, seed: rand::random() };
+                        scope.spawn(move || director.fire(&firing));
+                    }),
+                    recv(world.fleet.strikes) -> strike => strike.into_iter().for_each(|strike| {
+                        scope.spawn(move || director.deal(&strike, None));
+                    }),
+                    default(WATCH_EVERY) => {}
                 }
             }
         });
-        director.records.into_inner()
+        let mut records = std::mem::take(&mut *director.records.lock());
+        records.sort_by_key(|record| record.number);
+        records
     }
 
     fn fire_drawn(&self, firings: &[Firing]) {
@@ -99,45 +145,58 @@ impl<'a> Director<'a> {
     }
 
     fn fire(&self, Firing { fault, seed, .. }: &Firing) {
-        let (what, planned) = (fault.to_string(), fault.kind.is_planned());
-        let (hosts, sessions) = (Vec::new(), Vec::new());
-        let mut record =
-            FaultRecord { what, planned, at_s: None, healed_s: None, hosts, sessions, failure: None };
-        let number = {
-            let mut records = self.records.lock();
-            records.push(record.clone());
-            records.len() - 1
+        let (number, mut random) = (self.next_number.fetch_add(1, Relaxed), SmallRng::seed_from_u64(*seed));
+        let aimed = match self.over.is_raised() {
+            true => Err("the load ended before its time came"),
+            false => self.aim(fault, &mut random).ok_or("its phase or its target never came"),
         };
-        record.failure =
-            self.carry_out(number, fault, &mut SmallRng::seed_from_u64(*seed), &mut record).err();
-        self.records.lock()[number] = record;
+        match aimed {
+            Ok((aim, hold)) => {
+                let strike = Strike { number, fault: fault.clone(), aim, seed: random.random() };
+                // An operator reaches every host from here.
+                if !fault.kind.is_planned() {
+                    self.world.fleet.strike(strike.clone());
+                }
+                self.deal(&strike, hold);
+            }
+            Err(why) => {
+                let record = FaultRecord::new(number, fault.to_string(), fault.kind.is_planned());
+                self.keep(FaultRecord { failure: Some(why.into()), ..record });
+            }
+        }
     }
 
-    fn carry_out(
-        &self,
-        number: usize,
-        fault: &Fault,
-        random: &mut SmallRng,
-        record: &mut FaultRecord,
-    ) -> Outcome {
+    fn deal(&self, strike: &Strike, hold: Option<Hold>) {
+        let mut record =
+            FaultRecord::new(strike.number, strike.fault.to_string(), strike.fault.kind.is_planned());
+        record.failure = self.carry_out(strike, hold, &mut record).err();
+        self.keep(record);
+    }
+
+    fn keep(&self, record: FaultRecord) {
+        self.records.lock().push(record);
+    }
+
+    fn carry_out(&self, strike: &Strike, hold: Option<Hold>, record: &mut FaultRecord) -> Outcome {
         let (clock, feed) = (self.world.testbed.clock, &self.world.feed);
-        if self.over.is_raised() {
-            return Err("the load ended before its time came".into());
-        }
-        let (aim, hold) = self.aim(fault, random).ok_or("its phase or its target never came")?;
+        let (&Strike { number, ref fault, ref aim, .. }, random) =
+            (strike, &mut SmallRng::seed_from_u64(strike.seed));
         if fault.kind == (Kind::Kill { disk: Aftermath::Older }) {
-            self.age_disks(&aim)?;
+            self.age_disks(aim)?;
         }
 
+        let found = self.has_victim(fault.kind, &aim.victim);
         let began = clock.now();
         let ends = fault.lasts.map_or(self.load.1, |lasts| self.load.1.min(began + lasts));
         let mut hit = BTreeSet::new();
         // Crews are read before the strike, since they change because of it.
-        self.expose(fault, &aim, (began, ends), &mut hit);
-        let blow = self.strike(number, fault.kind, &aim);
+        self.expose(fault, aim, (began, ends), &mut hit);
+        let blow = self.strike(number, fault.kind, aim);
         drop(hold);
         record.at_s = Some(began.as_secs_f64());
-        record.hosts = self.processes(&aim.victim).iter().map(|host| host.id).collect();
+        if let Victim::Hosts(hosts) = &aim.victim {
+            record.hosts = hosts.iter().copied().collect();
+        }
         let (what, hosts, sessions) =
             (record.what.clone(), record.hosts.clone(), hit.iter().copied().collect());
         feed.publish(Event::Fault { number, what, hosts, sessions });
@@ -145,14 +204,18 @@ impl<'a> Director<'a> {
         let followed = self.follow_through(&blow, random);
         while self.sleep_until(ends.min(clock.now() + WATCH_EVERY)) && clock.now() < ends {
             if excuse::is_catching(fault.kind) {
-                self.expose(fault, &aim, (clock.now(), ends), &mut hit);
+                self.expose(fault, aim, (clock.now(), ends), &mut hit);
             }
         }
         record.sessions = hit.into_iter().collect();
         record.healed_s = Some(clock.now().as_secs_f64());
         let healed = self.heal(&blow);
         feed.publish(Event::Healed { number });
-        followed.and(healed)
+        if found {
+            followed.and(healed)
+        } else {
+            Err("its victim was not up, or it had no effect there".into())
+        }
     }
 
     fn age_disks(&self, aim: &Aim) -> Outcome {
@@ -164,15 +227,26 @@ impl<'a> Director<'a> {
         self.over.sleep(DISK_AGE).then_some(()).ok_or_else(|| "the load ended first".into())
     }
 
+    /// How each of this machine's sessions stands now.
+    fn exposures(&self, now: SkyTime) -> Vec<Exposure> {
+        let exposure = |session: &Session| {
+            let windows = self.world.testbed.cluster.sky.in_range(session.plan.site, now);
+            let in_range = windows.iter().map(|window| window.host).collect();
+            Exposure {
+                session: session.number as usize,
+                roles: self.world.hearsay.roles(session.id),
+                in_range,
+            }
+        };
+        self.world.sessions.iter().map(exposure).collect()
+    }
+
     /// Puts the fault into the record of each session that it hits now, unless that is in `hit` already.
     fn expose(&self, fault: &Fault, aim: &Aim, (now, ends): (SkyTime, SkyTime), hit: &mut BTreeSet<u32>) {
-        let (world, kind) = (&self.world, fault.kind);
-        for (number, session) in world.sessions.iter().enumerate() {
-            let windows = world.testbed.cluster.sky.in_range(session.plan.site, now);
-            let in_range = windows.iter().map(|window| window.host).collect();
-            let exposure = Exposure { session: number, roles: world.hearsay.roles(session.id), in_range };
+        let kind = fault.kind;
+        for (session, exposure) in self.world.sessions.iter().zip(self.exposures(now)) {
             let Some(severity) = exposure.severity(kind, &aim.victim) else { continue };
-            if hit.insert(number as u32) {
+            if hit.insert(session.number) {
                 let lasts = excuse::acts_for(kind, severity, ends.saturating_sub(now));
                 let delays_packets = excuse::delays_packets(kind) && aim.victim != Victim::Sink;
                 let fault = statite_check::Fault { kind: fault.to_string(), lasts, severity, delays_packets };

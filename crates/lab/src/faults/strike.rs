@@ -44,6 +44,15 @@ impl Director<'_> {
         hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
     }
 
+    /// Whether this machine has anything to strike. Packets and the sink's requests pass through any.
+    pub(super) fn has_victim(&self, kind: Kind, victim: &Victim) -> bool {
+        match victim {
+            _ if kind.is_for_packets() || kind.is_planned() => true,
+            &Victim::Client(session) => self.world.session(session).is_some(),
+            _ => self.processes(victim).iter().any(|host| host.is_up()),
+        }
+    }
+
     pub(super) fn strike(&self, number: usize, kind: Kind, aim: &Aim) -> Blow {
         let (hosts, emulator) = (self.processes(&aim.victim), &self.world.testbed.emulator);
         let disks_felt = hosts.iter().map(|host| host.disk_felt()).sum();
@@ -59,8 +68,9 @@ impl Director<'_> {
                 _ => {}
             }
         }
-        if let Victim::Client(session) = aim.victim {
-            let session = &self.world.sessions[session];
+        if let Victim::Client(session) = aim.victim
+            && let Some(session) = self.world.session(session)
+        {
             match kind {
                 Kind::ClientDropout {} => session.presence.store(Presence::Gone),
                 Kind::ClientSilence {} => session.presence.store(Presence::Silent),
@@ -126,7 +136,7 @@ impl Director<'_> {
             blow.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(blow.number);
         match (blow.kind, &blow.aim.victim) {
             (Kind::ClientDropout {} | Kind::ClientSilence {}, &Victim::Client(session)) => {
-                self.world.sessions[session].presence.store(Presence::Here);
+                self.world.session(session).inspect(|session| session.presence.store(Presence::Here));
                 Ok(())
             }
             (Kind::Kill { .. } | Kind::PowerLoss {}, _) => {
@@ -145,14 +155,16 @@ impl Director<'_> {
 
     fn drain(&self, blow: &Blow, draining: bool) -> Outcome {
         let mut operator = self.world.operator.lock();
-        let mut up = blow.hosts.iter().filter(|host| host.is_up());
-        up.try_for_each(|host| operator.drain(host.id, draining)).map_err(|error| error.to_string())
+        let Victim::Hosts(hosts) = &blow.aim.victim else { return Ok(()) };
+        let mut up =
+            hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
+        up.try_for_each(|&host| operator.drain(host, draining)).map_err(|error| error.to_string())
     }
 
     fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
         let victims: BTreeSet<Party> = match &aim.victim {
             Victim::Hosts(hosts) => hosts.iter().copied().map(Party::Host).collect(),
-            &Victim::Client(session) => [Party::Terminal(self.world.sessions[session].terminals[0])].into(),
+            &Victim::Client(session) => [Party::Terminal(self.world.session(session)?.terminals[0])].into(),
             Victim::Sink => return None,
         };
         let harm = match kind {

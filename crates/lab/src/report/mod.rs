@@ -1,6 +1,7 @@
 //! From the evidence of a run to `report.json`, `handovers.csv` and a summary.
 
 mod expectations;
+mod share;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -10,10 +11,11 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use statite_check::{Distribution, Figures, Findings, Promise, Spread, Usage, Violation};
-use statite_emulator::{Drops, Lateness, Record};
+use statite_emulator::{Drops, Lateness, Record, TrunkRecord};
 use statite_protocol::SiteId;
 use statite_sky::Sky;
 
+pub use self::share::Share;
 use crate::faults::FaultRecord;
 use crate::scenario::Scenario;
 
@@ -108,6 +110,23 @@ pub struct LabHealth {
     pub load_start_s: f64,
     pub load_lateness_ms: Spread,
     pub emulator_lateness_ms: Spread,
+    /// The real network, if there are several machines.
+    pub network: Option<Network>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Network {
+    /// Over machines, each one's median to the others.
+    pub round_trip_ms: Spread,
+    pub datagrams: u64,
+    pub datagrams_lost: u64,
+}
+
+impl Network {
+    fn of(trunk: &TrunkRecord) -> Self {
+        let round_trip_ms = Spread::of(trunk.round_trips_ms.iter().copied());
+        Self { round_trip_ms, datagrams: trunk.datagrams_received, datagrams_lost: trunk.datagrams_lost }
+    }
 }
 
 fn ratio(over: f64, under: f64) -> Option<f64> {
@@ -161,7 +180,7 @@ impl Report {
 
     /// An earlier run's report must not be mistaken for that of one that could not finish.
     pub(crate) fn remove_from(directory: &Path) {
-        FILES.iter().for_each(|name| _ = fs::remove_file(directory.join(name)));
+        FILES.iter().chain([&Share::FILE]).for_each(|name| _ = fs::remove_file(directory.join(name)));
     }
 }
 
@@ -254,6 +273,7 @@ impl LabHealth {
             load_start_s: evidence.start_s,
             load_lateness_ms: evidence.load_lateness.spread_ms(),
             emulator_lateness_ms: spread(&evidence.links.live_lateness),
+            network: (evidence.machines > 1).then(|| Network::of(&evidence.links.trunk)),
         }
     }
 }

@@ -45,6 +45,17 @@ impl Display for Report {
             Figure(self.usage.memory_per_state),
             Figure(self.lab.cores)
         )?;
+        if let Some(network) = &self.lab.network {
+            writeln!(
+                f,
+                "{} machines, {} ms apart there and back; their network lost {} of {} datagrams; packets of up to {} bytes",
+                self.machines,
+                Figure(network.round_trip_ms.p50),
+                network.datagrams_lost,
+                network.datagrams + network.datagrams_lost,
+                self.link.mtu
+            )?;
+        }
         writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
         writeln!(f, "pause p95: {} ms", Figure(figures.pause_ms.p95))?;
         write!(f, "cost: {} us per input", Figure(self.cost_us_per_input))

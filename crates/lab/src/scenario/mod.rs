@@ -3,6 +3,7 @@
 //! The comments on these types are also the JSON schema's descriptions.
 
 mod fault;
+mod fleet;
 mod load;
 mod source;
 mod validate;
@@ -18,6 +19,7 @@ use statite_protocol::ClientSettings;
 use statite_sky::SkyConfig;
 
 pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
+pub use self::fleet::{FleetSettings, Outage};
 pub use self::load::{Load, SessionGroup, SessionPlan};
 pub use self::source::{Override, ScenarioError, Source};
 
@@ -49,6 +51,7 @@ pub struct Scenario {
     pub draw: Draw,
     pub expect: Expect,
     pub lab: LabSettings,
+    pub fleet: FleetSettings,
 }
 
 impl Default for Scenario {
@@ -69,6 +72,7 @@ impl Default for Scenario {
             draw: Draw::default(),
             expect: Expect::default(),
             lab: LabSettings::default(),
+            fleet: FleetSettings::default(),
         }
     }
 }

@@ -61,6 +61,9 @@ impl Scenario {
         }
         within("links.queue_ms", self.links.queue_ms, MILLIS)?;
         within("links.mtu", self.links.mtu, 1500..=59_000)?;
+        within("fleet.ground_machines", self.fleet.ground_machines.unwrap_or(1), 1..=1000)?;
+        within("fleet.datagram_bytes", self.fleet.datagram_bytes, 1200..=65_000)?;
+        within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;

@@ -5,7 +5,7 @@ mod http;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -55,8 +55,9 @@ impl Sink {
         Ok(Self { books, server })
     }
 
-    pub fn url(&self) -> String {
-        format!("http://{}", self.server.address)
+    /// Its URL, for hosts that know this machine as `ip`.
+    pub fn url(&self, ip: IpAddr) -> String {
+        format!("http://{}", SocketAddr::new(ip, self.server.address.port()))
     }
 
     pub fn open_account(&self, session: SessionId, journal: Arc<Journal>) {

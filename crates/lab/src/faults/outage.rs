@@ -1,0 +1,151 @@
+//! Faults on whole machines. The lab does not cause them: each machine of the ground notices for
+//! itself that another has fallen silent, and dates the fault from the last thing that it heard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use statite_check::Severity;
+use statite_sky::SkyTime;
+
+use super::aim::Victim;
+use super::excuse::Exposure;
+use super::{Director, FaultRecord, WATCH_EVERY};
+use crate::feed::Event;
+use crate::scenario::{Aftermath, Kind};
+
+/// After this much silence, crews are noted down before they can change because of it.
+const SUSPICIOUS: Duration = Duration::from_millis(200);
+/// This much is an outage. Anything shorter excuses nothing.
+const CERTAIN: Duration = Duration::from_secs(1);
+/// How long an outage will last is not known, so a session that must wait for it is excused for this much at a time.
+const INSTALMENT: Duration = Duration::from_secs(2);
+
+enum Watch {
+    Suspected {
+        since: SkyTime,
+        exposures: Vec<Exposure>,
+    },
+    Down(Down),
+    /// The scenario does not declare it, so the run has failed.
+    Unexpected,
+}
+
+struct Down {
+    machine: usize,
+    number: usize,
+    record: FaultRecord,
+    /// Until when each session that cannot do without the machine has been excused.
+    excused: BTreeMap<usize, SkyTime>,
+}
+
+impl Director<'_> {
+    /// The declared outages have the first numbers among the faults.
+    pub(super) fn watch_machines(&self) {
+        let (fleet, declared) = (&self.world.fleet, &self.world.scenario.fleet.outages);
+        let mut awaited: BTreeSet<usize> = (0..declared.len()).collect();
+        let mut watches = BTreeMap::new();
+        while self.over.sleep(WATCH_EVERY) {
+            for machine in fleet.layout.ground..fleet.place.machines.len() {
+                let watch = self.look_at(machine, watches.remove(&machine), &mut awaited);
+                watches.extend(watch.map(|watch| (machine, watch)));
+            }
+        }
+        for watch in watches.into_values() {
+            if let Watch::Down(down) = watch {
+                self.keep(down.record);
+            }
+        }
+        for number in awaited {
+            let failure = Some("no machine fell silent".into());
+            self.keep(FaultRecord {
+                failure,
+                ..FaultRecord::new(number, declared[number].what.clone(), false)
+            });
+        }
+    }
+
+    fn look_at(&self, machine: usize, watch: Option<Watch>, awaited: &mut BTreeSet<usize>) -> Option<Watch> {
+        let now = self.world.testbed.clock.now();
+        let silence = self.world.testbed.emulator.silence(machine).unwrap_or(now);
+        match watch {
+            Some(Watch::Down(down)) if silence < SUSPICIOUS => {
+                self.came_back(down, now);
+                None
+            }
+            _ if silence < SUSPICIOUS => None,
+            None => {
+                Some(Watch::Suspected { since: now.saturating_sub(silence), exposures: self.exposures(now) })
+            }
+            Some(Watch::Suspected { since, exposures }) if silence >= CERTAIN => {
+                Some(self.went_down(machine, since, &exposures, awaited))
+            }
+            Some(Watch::Down(mut down)) => {
+                self.excuse(&mut down, now, &self.exposures(now), Severity::Outage, false);
+                Some(Watch::Down(down))
+            }
+            unchanged => unchanged,
+        }
+    }
+
+    fn went_down(
+        &self,
+        machine: usize,
+        at: SkyTime,
+        exposures: &[Exposure],
+        awaited: &mut BTreeSet<usize>,
+    ) -> Watch {
+        let (world, declared) = (self.world, &self.world.scenario.fleet.outages);
+        let naming =
+            |named: Option<usize>| awaited.iter().copied().find(|&number| declared[number].machine == named);
+        let Some(number) = naming(Some(machine)).or(naming(None)) else {
+            let problem =
+                format!("machine {machine} fell silent, and `fleet.outages` declares no such fault");
+            world.hearsay.crashes.lock().push(problem);
+            return Watch::Unexpected;
+        };
+        awaited.remove(&number);
+        let record = FaultRecord {
+            at_s: Some(at.as_secs_f64()),
+            hosts: world.fleet.layout.hosts_on(machine).collect(),
+            machine: Some(machine),
+            ..FaultRecord::new(number, format!("{} machine={machine}", declared[number].what), false)
+        };
+        let mut down = Down { machine, number, record, excused: BTreeMap::new() };
+        self.excuse(&mut down, at, exposures, Severity::Single, false);
+        let FaultRecord { what, hosts, sessions, .. } = down.record.clone();
+        world.feed.publish(Event::Fault { number, what, hosts, sessions });
+        Watch::Down(down)
+    }
+
+    /// Its hosts wake into a world that has moved on, and the network may deliver what it had held.
+    fn came_back(&self, mut down: Down, now: SkyTime) {
+        self.excuse(&mut down, now, &self.exposures(now), Severity::Single, true);
+        self.world.feed.publish(Event::Healed { number: down.number });
+        self.keep(FaultRecord { healed_s: Some(now.as_secs_f64()), ..down.record });
+    }
+
+    /// Puts the outage into the record of each session to which it is at least this severe.
+    fn excuse(
+        &self,
+        down: &mut Down,
+        at: SkyTime,
+        exposures: &[Exposure],
+        least: Severity,
+        delays_packets: bool,
+    ) {
+        let victim = Victim::Hosts(self.world.fleet.layout.hosts_on(down.machine).collect());
+        for (session, exposure) in self.world.sessions.iter().zip(exposures) {
+            let severity = exposure.severity(Kind::Kill { disk: Aftermath::Kept }, &victim);
+            let Some(severity) = severity.filter(|&severity| severity >= least) else { continue };
+            let lasts = if severity == Severity::Single { Duration::ZERO } else { INSTALMENT };
+            let excused = down.excused.entry(exposure.session).or_default();
+            if *excused <= at {
+                *excused = at + lasts;
+                let fault =
+                    statite_check::Fault { kind: down.record.what.clone(), lasts, severity, delays_packets };
+                session.journal.add(at, statite_check::Event::Fault(fault));
+            }
+        }
+        down.record.sessions = down.excused.keys().map(|&session| session as u32).collect();
+    }
+}

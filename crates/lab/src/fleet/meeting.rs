@@ -1,0 +1,177 @@
+//! How the machines find each other, and agree on keys, layout and the start of the sky's schedule.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use statite_client::ClusterKey;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Layout;
+use super::line::{Line, Message};
+use crate::clock::Clock;
+use crate::error::{Doing, Error};
+use crate::scenario::Scenario;
+
+/// How far apart the machines may be started.
+const PATIENCE: Duration = Duration::from_secs(180);
+const HELLO_PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// The machines that share a run, and which of them this is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// Each uses this port and the next, for UDP and TCP.
+    pub(crate) machines: Vec<SocketAddr>,
+    pub(crate) this: usize,
+}
+
+impl Place {
+    pub const DEFAULT_PORT: u16 = 7420;
+
+    /// Each name is `HOST` or `HOST:PORT`.
+    pub fn new(names: &[String], this: usize) -> Result<Self, Error> {
+        let resolve = |name: &String| {
+            let full =
+                if name.contains(':') { name.clone() } else { format!("{name}:{}", Self::DEFAULT_PORT) };
+            let doing = format!("find machine {name}");
+            let usable = |address: &SocketAddr| address.is_ipv4() && address.port() < u16::MAX;
+            let address = full.to_socket_addrs().doing(&doing)?.find(usable);
+            address.ok_or_else(|| Error::failed(doing, "it needs an IPv4 address and a port below 65535"))
+        };
+        let count = names.len();
+        if count < 2 || this >= count {
+            let problem =
+                format!("this is machine {this} of {count}; list at least two, and count from zero");
+            return Err(Error::failed("share the run", problem));
+        }
+        Ok(Self { machines: names.iter().map(resolve).collect::<Result<_, _>>()?, this })
+    }
+
+    pub(crate) fn alone() -> Self {
+        Self { machines: vec![(Ipv4Addr::LOCALHOST, 0).into()], this: 0 }
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.machines.len() == 1
+    }
+
+    /// How many machines are the ground, if the scenario can be run on these at all.
+    pub(crate) fn ground(&self, scenario: &Scenario) -> Result<usize, Error> {
+        let machines = self.machines.len();
+        let ground = scenario.fleet.ground_machines.unwrap_or(machines.div_ceil(4));
+        let mut named = scenario.fleet.outages.iter().filter_map(|outage| outage.machine);
+        let problem = if self.is_alone() {
+            if scenario.fleet.outages.is_empty() {
+                return Ok(1);
+            }
+            "it declares outages of machines; give --machines, or `--set fleet.outages=[]`".into()
+        } else if ground >= machines {
+            format!("{ground} of {machines} machines would be the ground; lower `fleet.ground_machines`")
+        } else if let Some(machine) = named.find(|machine| !(ground..machines).contains(machine)) {
+            format!("an outage names machine {machine}; those with hosts are {ground} to {}", machines - 1)
+        } else if scenario.faults.iter().any(|fault| fault.phase.is_some()) {
+            "a fault with a `phase` needs all hosts on one machine; give it a time only".into()
+        } else {
+            return Ok(ground);
+        };
+        Err(Error::failed("run this scenario here", problem))
+    }
+
+    /// Where hosts reach this machine's sink. Alone, any free port will do.
+    pub(crate) fn sink(&self) -> SocketAddr {
+        let own = self.machines[self.this];
+        SocketAddr::new(own.ip(), if self.is_alone() { 0 } else { own.port() + 1 })
+    }
+
+    /// Every interface, unless all the machines are this one.
+    pub(crate) fn listen_at(&self, address: SocketAddr) -> SocketAddr {
+        let all_here = self.machines.iter().all(|machine| machine.ip().is_loopback());
+        if all_here { address } else { (Ipv4Addr::UNSPECIFIED, address.port()).into() }
+    }
+
+    fn fingerprint(&self, scenario: &Scenario) -> u64 {
+        // How each machine uses its own disks and cores is its own affair.
+        let scenario = Scenario { lab: <_>::default(), ..scenario.clone() };
+        xxh3_64(&serde_json::to_vec(&(scenario, self.machines.len())).unwrap_or_default())
+    }
+}
+
+/// What has been agreed.
+pub(crate) struct Meeting {
+    pub place: Place,
+    pub key: ClusterKey,
+    pub layout: Layout,
+    /// Each machine's is off from the first's by the time that one message took.
+    pub clock: Clock,
+    /// By the machine at the other end.
+    pub(super) lines: BTreeMap<usize, Line>,
+}
+
+impl Meeting {
+    /// On the first machine: waits for all the others.
+    pub fn call(
+        place: Place,
+        scenario: &Scenario,
+        layout: Layout,
+        epoch_in: Duration,
+    ) -> Result<Self, Error> {
+        let lines = if place.is_alone() { BTreeMap::new() } else { Self::gather(&place, scenario)? };
+        let (key, clock) = (ClusterKey::generate(), Clock::starting_in(epoch_in));
+        for (machine, line) in &lines {
+            let epoch_in = clock.epoch.saturating_duration_since(Instant::now());
+            let welcome = Message::Welcome { key: key.clone(), layout: layout.clone(), epoch_in };
+            line.send(&welcome).doing(format_args!("welcome machine {machine}"))?;
+        }
+        Ok(Self { place, key, layout, clock, lines })
+    }
+
+    fn gather(place: &Place, scenario: &Scenario) -> Result<BTreeMap<usize, Line>, Error> {
+        let address = place.listen_at(place.machines[0]);
+        let listener = TcpListener::bind(address).doing(format_args!("listen for machines on {address}"))?;
+        listener.set_nonblocking(true).doing("listen for machines")?;
+        let (mut lines, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
+        let (others, ours) = (1..place.machines.len(), place.fingerprint(scenario));
+        while lines.len() < others.len() {
+            if Instant::now() > deadline {
+                let missing: Vec<_> = others.filter(|machine| !lines.contains_key(machine)).collect();
+                return Err(Error::failed("gather the fleet", format!("machines {missing:?} never called")));
+            }
+            let Ok(mut line) = listener.accept().and_then(|(stream, _)| Line::new(stream)) else {
+                thread::sleep(LOOK_EVERY);
+                continue;
+            };
+            let Ok(Message::Hello { machine, fingerprint }) = line.receive(Some(HELLO_PATIENCE)) else {
+                continue;
+            };
+            if fingerprint != ours || !others.contains(&machine) || lines.insert(machine, line).is_some() {
+                let problem = format!(
+                    "machine {machine} has another scenario or list of machines, or two have that number; \
+                     run the same command on each, with its own --machine"
+                );
+                return Err(Error::failed("gather the fleet", problem));
+            }
+        }
+        Ok(lines)
+    }
+
+    /// On any other machine.
+    pub fn attend(place: Place, scenario: &Scenario) -> Result<Self, Error> {
+        let (first, deadline) = (place.machines[0], Instant::now() + PATIENCE);
+        let doing = format!("join the first machine, at {first}");
+        let stream = loop {
+            match TcpStream::connect_timeout(&first, HELLO_PATIENCE) {
+                Err(_) if Instant::now() < deadline => thread::sleep(5 * LOOK_EVERY),
+                outcome => break outcome.doing(&doing)?,
+            }
+        };
+        let mut line = Line::new(stream).doing(&doing)?;
+        line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
+            .doing(&doing)?;
+        let Message::Welcome { key, layout, epoch_in } = line.receive(Some(PATIENCE)).doing(&doing)? else {
+            return Err(Error::failed(doing, "it is not a lab of this version"));
+        };
+        Ok(Self { place, key, layout, clock: Clock::starting_in(epoch_in), lines: [(0, line)].into() })
+    }
+}

@@ -1,0 +1,274 @@
+//! One run on many machines.
+//!
+//! Each machine has a lab of its own, with its share of the hosts or of the clients ([`Layout`]).
+//! Packets go between their link emulators. All else goes through the first machine: milestones,
+//! what hosts say of themselves, and the faults, which it aims and the others carry out. None of
+//! that is on a session's data path, so a machine that dies takes only its hosts with it.
+//!
+//! A run on one machine is a fleet of one, which opens no connection and passes every milestone at once.
+
+mod layout;
+mod line;
+mod meeting;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use statite_client::ClusterKey;
+use statite_protocol::{HostId, MemberId, SessionId};
+use statite_sky::SkyTime;
+
+pub(crate) use self::layout::Layout;
+use self::line::{Line, Message, Outbox};
+pub(crate) use self::meeting::Meeting;
+pub use self::meeting::Place;
+use crate::clock::Clock;
+use crate::cluster::Watcher;
+use crate::error::{Doing, Error};
+use crate::faults::Strike;
+use crate::hearsay::Hearsay;
+use crate::load::Period;
+use crate::rig::wire::{Report, Trap};
+
+const MOST_STRIKES_WAITING: usize = 1024;
+/// Longer than any machine allows itself for reaching a milestone.
+const PATIENCE: Duration = Duration::from_secs(150);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// A point that no machine passes until all have reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Milestone {
+    HostsListening,
+    SessionsCreated,
+    SessionsAnswering,
+    /// Only the ground has to reach this one, since other machines may have died.
+    Drained,
+}
+
+pub(crate) struct Fleet {
+    pub place: Place,
+    pub layout: Layout,
+    pub key: ClusterKey,
+    /// The faults that the first machine has aimed.
+    pub strikes: Receiver<Strike>,
+    struck: Sender<Strike>,
+    clock: Clock,
+    hearsay: Arc<Hearsay>,
+    period: Arc<Period>,
+    outboxes: BTreeMap<usize, Outbox>,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    reached: BTreeMap<Milestone, BTreeSet<usize>>,
+    passed: BTreeMap<Milestone, SkyTime>,
+    /// Why the run cannot go on.
+    stopped: Option<String>,
+    roster: BTreeMap<u32, SessionId>,
+    cpu_s: BTreeMap<usize, f64>,
+}
+
+impl Fleet {
+    pub fn start(meeting: Meeting, hearsay: Arc<Hearsay>, period: Arc<Period>) -> Result<Arc<Self>, Error> {
+        let Meeting { place, key, layout, clock, lines } = meeting;
+        let doing = "talk to the other machines";
+        let outboxes = lines.iter().map(|(&machine, line)| Ok((machine, line.outbox().doing(doing)?)));
+        let (outboxes, (struck, strikes)) =
+            (outboxes.collect::<Result<_, Error>>()?, bounded(MOST_STRIKES_WAITING));
+        let (state, changed) = <_>::default();
+        let fleet = Arc::new(Self {
+            place,
+            layout,
+            key,
+            strikes,
+            struck,
+            clock,
+            hearsay,
+            period,
+            outboxes,
+            state,
+            changed,
+        });
+        for (machine, line) in lines {
+            let fleet = Arc::downgrade(&fleet);
+            thread::Builder::new()
+                .name("fleet-in".into())
+                .spawn(move || listen(&fleet, machine, line))
+                .doing(doing)?;
+        }
+        Ok(fleet)
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.place.this == 0
+    }
+
+    pub fn is_ground(&self) -> bool {
+        self.place.this < self.layout.ground
+    }
+
+    pub fn hosts_here(&self) -> impl Iterator<Item = HostId> {
+        self.layout.hosts_on(self.place.this)
+    }
+
+    /// Tells this run's results from any other's.
+    pub fn run(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.key.authority().to_string().as_bytes())
+    }
+
+    /// Returns the same time on every machine: `then` after the last one reached the milestone.
+    pub fn pass(&self, milestone: Milestone, then: Duration) -> Result<SkyTime, Error> {
+        self.tell(Message::Reached(milestone, then));
+        let (began, mut state) = (Instant::now(), self.state.lock());
+        loop {
+            if let Some(why) = &state.stopped {
+                return Err(Error::failed("go on", why));
+            } else if self.period.was_stopped() && milestone != Milestone::Drained {
+                return Err(Error::Interrupted);
+            } else if let Some(&at) = state.passed.get(&milestone) {
+                return Ok(at);
+            } else if began.elapsed() > PATIENCE {
+                return Err(Error::failed("go on", format!("some machine never reached {milestone:?}")));
+            }
+            self.changed.wait_for(&mut state, LOOK_EVERY);
+        }
+    }
+
+    pub fn created(&self, number: u32, id: SessionId, founders: [MemberId; 3]) {
+        self.tell(Message::Created { number, id, founders });
+    }
+
+    /// Every session of the run, in order, once all are created. Only the ground is told.
+    pub fn roster(&self) -> Vec<SessionId> {
+        self.state.lock().roster.values().copied().collect()
+    }
+
+    pub fn strike(&self, strike: Strike) {
+        self.tell(Message::Strike(strike));
+    }
+
+    /// Keeps the cost of a machine's hosts known even if that machine dies.
+    pub fn used(&self, cpu_s: f64) {
+        self.tell(Message::Used { cpu_s });
+    }
+
+    /// On the first machine, what each machine last said that its hosts had used.
+    pub fn cpu_s_by_machine(&self) -> BTreeMap<usize, f64> {
+        self.state.lock().cpu_s.clone()
+    }
+
+    /// Ends the run on every machine.
+    pub fn stop(&self, why: impl std::fmt::Display) {
+        self.period.stop(self.clock.now());
+        if !self.place.is_alone() {
+            self.tell(Message::Stop { why: format!("machine {}: {why}", self.place.this) });
+        }
+    }
+
+    fn tell(&self, message: Message) {
+        match self.outboxes.get(&0) {
+            Some(first) => first.send(&message),
+            None => self.route(0, message),
+        }
+    }
+
+    /// On the first machine: passes a message on to those whom it concerns, itself included.
+    fn route(&self, from: usize, message: Message) {
+        let everyone = self.place.machines.len();
+        let (audience, sender_too) = match message {
+            Message::Reached(milestone, then) => {
+                let needed = if milestone == Milestone::Drained { self.layout.ground } else { everyone };
+                let mut state = self.state.lock();
+                let reached = state.reached.entry(milestone).or_default();
+                if from < needed && reached.insert(from) && reached.len() == needed {
+                    drop(state);
+                    self.route(0, Message::Passed(milestone, self.clock.time_of(Instant::now() + then)));
+                }
+                return;
+            }
+            Message::Used { cpu_s } => return drop(self.state.lock().cpu_s.insert(from, cpu_s)),
+            Message::Passed(..) | Message::Stop { .. } => (everyone, true),
+            Message::Strike(_) => (everyone, false),
+            Message::Created { .. } => (self.layout.ground, true),
+            Message::Heard { .. } => (self.layout.ground, false),
+            Message::Hello { .. } | Message::Welcome { .. } => return,
+        };
+        let concerns = |machine: usize| machine < audience && (sender_too || machine != from);
+        self.outboxes.iter().filter(|&(&to, _)| concerns(to)).for_each(|(_, outbox)| outbox.send(&message));
+        if concerns(0) {
+            self.heed(message);
+        }
+    }
+
+    fn heed(&self, message: Message) {
+        match message {
+            Message::Passed(milestone, at) => drop(self.state.lock().passed.insert(milestone, at)),
+            Message::Created { number, id, founders } => {
+                self.hearsay.story(id, |story| story.roles.founded(founders));
+                self.state.lock().roster.insert(number, id);
+            }
+            Message::Heard { at, host, id, notice } => self.hearsay.hear(at, host, id, &notice),
+            Message::Strike(strike) => drop(self.struck.try_send(strike)),
+            Message::Stop { why } => {
+                self.state.lock().stopped.get_or_insert(why);
+                self.period.stop(self.clock.now());
+            }
+            Message::Hello { .. } | Message::Welcome { .. } | Message::Reached(..) | Message::Used { .. } => {
+            }
+        }
+        self.changed.notify_all();
+    }
+
+    /// A line has closed. Once load is offered, a machine with hosts may die; the ground never may.
+    fn lost(&self, machine: usize, error: &std::io::Error) {
+        let state = self.state.lock();
+        let done = state.reached.get(&Milestone::Drained).is_some_and(|done| done.contains(&machine));
+        let expendable =
+            machine >= self.layout.ground && state.passed.contains_key(&Milestone::SessionsAnswering);
+        let harmless = done || expendable || state.passed.contains_key(&Milestone::Drained);
+        drop(state);
+        let stop = Message::Stop { why: format!("machine {machine}: {error}") };
+        match () {
+            () if harmless => {}
+            () if self.is_first() => self.route(0, stop),
+            () => self.heed(stop),
+        }
+    }
+}
+
+fn listen(fleet: &Weak<Fleet>, machine: usize, mut line: Line) {
+    loop {
+        let received = line.receive(None);
+        let Some(fleet) = fleet.upgrade() else { return };
+        match received {
+            Ok(message) if fleet.is_first() => fleet.route(machine, message),
+            Ok(message) => fleet.heed(message),
+            Err(error) => return fleet.lost(machine, &error),
+        }
+    }
+}
+
+/// What this machine's hosts say is heard here as usual, and on the ground too.
+impl Watcher for Fleet {
+    fn report(&self, host: HostId, report: Report) {
+        if let Report::Notice(id, notice) = &report {
+            self.tell(Message::Heard { at: self.clock.now(), host, id: *id, notice: notice.clone() });
+        }
+        self.hearsay.report(host, report);
+    }
+
+    fn crashed(&self, host: HostId, how: String) {
+        self.hearsay.crashed(host, how);
+    }
+
+    fn traps(&self) -> Vec<Trap> {
+        self.hearsay.traps()
+    }
+}

@@ -1,0 +1,36 @@
+//! How a scenario is shared between machines. See `docs/fleet.md`.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// What matters only when a run is given a list of machines.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct FleetSettings {
+    /// How many machines, from the start of the list, run clients, checkers and sinks instead of
+    /// hosts. The default is a quarter of them, rounded up.
+    pub ground_machines: Option<usize>,
+    /// The most UDP payload that one machine sends another at once. Keep it under the real network's MTU.
+    pub datagram_bytes: usize,
+    /// How long a packet may wait for others to share its datagram. It counts towards the packet's delay.
+    pub linger_ms: f64,
+    /// Faults on whole machines, which someone else causes. Each must happen, and no other may.
+    pub outages: Vec<Outage>,
+}
+
+impl Default for FleetSettings {
+    fn default() -> Self {
+        Self { ground_machines: None, datagram_bytes: 59_000, linger_ms: 0.5, outages: Vec::new() }
+    }
+}
+
+/// A machine with hosts falls silent for a second or more while load is offered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    /// What will be done to it, such as "power cut", for the report.
+    pub what: String,
+    /// Its place in the list of machines. The default is whichever falls silent next.
+    #[serde(default)]
+    pub machine: Option<usize>,
+}
