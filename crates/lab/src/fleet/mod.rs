@@ -193,7 +193,10 @@ impl Fleet {
                 }
                 return;
             }
-            Message::Used { cpu_s } => return drop(self.state.lock().cpu_s.insert(from, cpu_s)),
+            Message::Used { cpu_s } => {
+                self.state.lock().cpu_s.insert(from, cpu_s);
+                return;
+            }
             Message::Passed(..) | Message::Stop { .. } => (everyone, true),
             Message::Strike(_) => (everyone, false),
             Message::Created { .. } => (self.layout.ground, true),
@@ -209,13 +212,13 @@ impl Fleet {
 
     fn heed(&self, message: Message) {
         match message {
-            Message::Passed(milestone, at) => drop(self.state.lock().passed.insert(milestone, at)),
+            Message::Passed(milestone, at) => _ = self.state.lock().passed.insert(milestone, at),
             Message::Created { number, id, founders } => {
                 self.hearsay.story(id, |story| story.roles.founded(founders));
                 self.state.lock().roster.insert(number, id);
             }
             Message::Heard { at, host, id, notice } => self.hearsay.hear(at, host, id, &notice),
-            Message::Strike(strike) => drop(self.struck.try_send(strike)),
+            Message::Strike(strike) => _ = self.struck.try_send(strike),
             Message::Stop { why } => {
                 self.state.lock().stopped.get_or_insert(why);
                 self.period.stop(self.clock.now());

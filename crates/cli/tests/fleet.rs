@@ -1,0 +1,87 @@
+//! A fleet of several "machines" on loopback, each a `statite run` of its own.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use serde_json::Value;
+
+const MACHINES: usize = 6;
+
+/// Ends the machine with the test, however that ends.
+struct Machine(Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn statite() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_statite"))
+}
+
+/// The addresses differ between tests, and between runs of the suite.
+fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let list: Vec<_> = (1..=MACHINES).map(|n| format!("127.{}.{low}.{n}:{port}", 248 + high % 7)).collect();
+    let mut command = statite();
+    command.args([
+        "run",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet.toml"),
+        "--machines",
+        &list.join(","),
+    ]);
+    command.args(["--machine", &machine.to_string(), "--out"]).arg(out.join(machine.to_string())).args(more);
+    Machine(command.stderr(Stdio::piped()).spawn().unwrap())
+}
+
+fn await_line(machine: &mut Machine, wanted: &str) {
+    let mut lines = BufReader::new(machine.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(
+        lines.any(|line| {
+            eprintln!("{line}");
+            line.contains(wanted)
+        }),
+        "it never said \"{wanted}\""
+    );
+}
+
+fn report(out: &Path, machines: impl Iterator<Item = usize>) -> (Option<i32>, Value) {
+    let directories = machines.map(|machine| out.join(machine.to_string()));
+    let status = statite().arg("report").args(directories).arg("--out").arg(out).status().unwrap();
+    (status.code(), serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap())
+}
+
+#[test]
+fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
+    let out = tempfile::tempdir().unwrap();
+    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7420, machine, out.path(), &[])).collect();
+    await_line(&mut machines[0], "offering load");
+    std::thread::sleep(Duration::from_secs(16));
+    drop(machines.remove(4));
+    for machine in &mut machines {
+        assert_eq!(machine.0.wait().unwrap().code(), Some(0));
+    }
+
+    let (code, whole) = report(out.path(), 0..MACHINES);
+    assert_eq!((code, &whole["violations"]), (Some(0), &Value::Array(vec![])));
+    assert_eq!((whole["machines"].as_u64(), whole["faults"]["injected"].as_u64()), (Some(6), Some(3)));
+    assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
+
+    for missing in [1, 3] {
+        assert_eq!(report(out.path(), (0..MACHINES).filter(|&machine| machine != missing)).0, Some(1));
+    }
+}
+
+#[test]
+fn machines_that_disagree_on_the_scenario_do_not_start() {
+    let out = tempfile::tempdir().unwrap();
+    let mut machines = [start(7430, 0, out.path(), &[]), start(7430, 1, out.path(), &["--seed", "2"])];
+    await_line(&mut machines[0], "another scenario");
+    for machine in &mut machines {
+        assert_eq!(machine.0.wait().unwrap().code(), Some(2));
+    }
+}
