@@ -14,6 +14,7 @@ use crate::address::{ALIASES, Claim, Endpoint};
 use crate::clock::{Clock, Nanos};
 use crate::link::Links;
 use crate::port::{self, Port};
+use crate::routes::Routes;
 use crate::rule::Rules;
 use crate::sampler::{self, Watches};
 use crate::trunk::{self, Trunks};
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub addresses: Addresses,
     pub clock: Clock,
     pub links: Links,
+    pub routes: Routes,
     pub rules: Rules,
     pub trunks: Option<Trunks>,
     pub record: Mutex<Record>,
@@ -62,6 +64,7 @@ impl Emulator {
             addresses: Addresses::new(&claim, relay_ports),
             clock: Clock::new(settings.epoch),
             links: Links::default(),
+            routes: Routes::default(),
             rules: Rules::default(),
             trunks: settings.fleet.clone().map(|fleet| Trunks::new(settings.seed, fleet)).transpose()?,
             record: Mutex::default(),
@@ -74,11 +77,15 @@ impl Emulator {
         for (lane, local) in Lane::ALL.into_iter().zip(local) {
             emulator.start_lane(lane, local)?;
         }
-        let shared = emulator.shared.clone();
-        emulator
-            .threads
-            .push(thread::Builder::new().name("relay-links".into()).spawn(move || sampler::run(&shared))?);
+        emulator.spawn("relay-links".into(), sampler::run)?;
+        emulator.spawn("relay-routes".into(), |shared| shared.routes.keep_fresh(shared))?;
         Ok(emulator)
+    }
+
+    fn spawn(&mut self, name: String, work: impl FnOnce(&Shared) + Send + 'static) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name).spawn(move || work(&shared))?);
+        Ok(())
     }
 
     fn start_lane(&mut self, lane: Lane, local: Vec<Port>) -> Result<(), Error> {
@@ -91,7 +98,7 @@ impl Emulator {
         for (index, local) in local.into_iter().enumerate() {
             let worker = Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
             let name = format!("relay-{lane:?}-{index}").to_lowercase();
-            self.threads.push(thread::Builder::new().name(name).spawn(move || worker.run())?);
+            self.spawn(name, |_| worker.run())?;
         }
         Ok(())
     }

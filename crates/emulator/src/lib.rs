@@ -24,6 +24,7 @@ mod link;
 mod path;
 mod port;
 mod record;
+mod routes;
 mod rule;
 mod sampler;
 mod schedule;

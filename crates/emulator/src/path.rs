@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use statite_sky::{HostId, SkyTime};
+use statite_sky::HostId;
 
 use crate::clock::{MILLISECOND, Nanos, nanos};
 use crate::emulator::Shared;
@@ -12,8 +12,8 @@ use crate::{LinkId, Party, Quality, TerminalId};
 
 /// How long a ground path is trusted, and so how far a window's edge may be off.
 const GROUND_LIFE: Nanos = 5 * MILLISECOND;
-/// Laser paths cost a search to find, and change slowly.
-const LASER_LIFE: Nanos = 100 * MILLISECOND;
+/// Laser paths change slowly, and come from a table that all threads share.
+const LASER_LIFE: Nanos = 50 * MILLISECOND;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Medium {
@@ -49,7 +49,7 @@ impl Paths {
         if at >= *expires {
             let between_hosts = matches!((from, to), (Party::Host(_), Party::Host(_)));
             *expires = at + if between_hosts { LASER_LIFE } else { GROUND_LIFE };
-            *path = find(from, to, shared.clock.sky_time(at), shared).map(Arc::new);
+            *path = find(from, to, at, shared).map(Arc::new);
         }
         path.clone()
     }
@@ -59,7 +59,7 @@ impl Paths {
     }
 }
 
-fn find(from: Party, to: Party, time: SkyTime, shared: &Shared) -> Option<Path> {
+fn find(from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Path> {
     let Shared { sky, settings, links, .. } = shared;
     let machine = shared.machine_of(to)?;
     let path = |medium, links, delay, Quality { jitter, loss }| {
@@ -69,13 +69,13 @@ fn find(from: Party, to: Party, time: SkyTime, shared: &Shared) -> Option<Path> 
         let Some(site) = settings.terminals.get(terminal.0 as usize)?.site else {
             return path(Medium::Wire, Vec::new(), Default::default(), Quality::default());
         };
-        let delay = sky.ground_delay(host, site, time)?;
+        let delay = sky.ground_delay(host, site, shared.clock.sky_time(at))?;
         let link = if up { LinkId::Up(site, host) } else { LinkId::Down(host, site) };
         path(Medium::Ground, vec![links.get(link, sky.ground_bits_per_second())], delay, settings.ground)
     };
     match (from, to) {
         (Party::Host(from), Party::Host(to)) => {
-            let route = sky.route(from, to, time)?;
+            let route = shared.routes.between(from, to, at, shared)?;
             let crossed =
                 route.links.iter().map(|it| links.get(LinkId::Laser(it.from, it.to), it.bits_per_second));
             path(Medium::Laser, crossed.collect(), route.delay, settings.laser)

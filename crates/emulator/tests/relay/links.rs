@@ -55,6 +55,21 @@ fn a_window_closes_on_a_flow_that_is_using_it() {
 }
 
 #[test]
+fn a_host_that_comes_within_reach_is_found_by_a_flow_that_was_trying() {
+    let mut sky = sky();
+    sky.passes[4].rise_s = sky.reach_before_s + 1.0;
+    let settings = settings();
+    let epoch = settings.epoch;
+    let emulator = start(&sky, settings);
+    let (a, b) = (Socket::live(&emulator, 0), Socket::live(&emulator, 4));
+    while b.rest().is_empty() {
+        assert!(epoch.elapsed() < ms(20_000), "it was never found");
+        a.send(4, [1]);
+    }
+    assert!(epoch.elapsed() >= ms(1_000));
+}
+
+#[test]
 fn jitter_keeps_order() {
     let mut settings = settings();
     settings.laser.jitter = ms(30);
