@@ -42,6 +42,8 @@ pub struct Recording {
     pub turns: Vec<(Event, u32)>,
     pub tape: Bytes,
     pub notes: Notes,
+    /// Two bytes of the digest after each turn, so that a divergence can name its turn.
+    pub marks: Vec<[u8; 2]>,
     /// Chained over every emission and state slice since the session began.
     pub digest: Digest,
 }
@@ -82,6 +84,12 @@ pub struct Bookmark {
     digest: Digest,
 }
 
+impl Bookmark {
+    fn mark(&self) -> [u8; 2] {
+        (self.digest.0 as u16).to_le_bytes()
+    }
+}
+
 pub struct Machine<A> {
     pub app: A,
     /// Must be replaced whenever the app's state is, and never otherwise.
@@ -104,6 +112,7 @@ impl<A: App> Machine<A> {
         let mut events = events.into_iter();
         let mut outcome = Outcome { position, turns: 0, steps: Vec::with_capacity(2 * events.len() + 2) };
         let (mut turns, mut tape) = (Vec::with_capacity(events.len()), Vec::new());
+        let mut marks = Vec::with_capacity(events.len());
         let (mut timers, mut emitted_bytes) = (0, 0);
 
         while notes.ending.is_none() && tape.len() + emitted_bytes < BATCH_BYTES {
@@ -126,10 +135,11 @@ impl<A: App> Machine<A> {
             }
             emitted_bytes += self.finish_turn(&event, &mut outcome);
             turns.push((event, (tape.len() - tape_start) as u32));
+            marks.push(self.bookmark.mark());
         }
 
         self.finish_entry(&notes, &mut outcome);
-        let recording = Recording { turns, tape: tape.into(), notes, digest: self.bookmark.digest };
+        let recording = Recording { turns, tape: tape.into(), notes, marks, digest: self.bookmark.digest };
         let next_timer = self.app.next_timer().map(|(_, wait)| wait);
         Ran { data: wire::encode(&recording), outcome, left_over: events.collect(), next_timer }
     }
@@ -152,9 +162,13 @@ impl<A: App> Machine<A> {
         for (number, (event, length)) in recording.turns.iter().enumerate() {
             let own =
                 tape.split_off(..*length as usize).ok_or_else(|| diverged("the tape is short".into()))?;
-            let turn = self.app.replay(event, own, &mut self.emitted);
-            turn.map_err(|trap| diverged(format!("turn {} of the entry: {trap}", number + 1)))?;
+            let turn = self.bookmark.turns + 1;
+            let differs = |how: &str| diverged(format!("turn {turn} ({}): {how}", describe(event)));
+            self.app.replay(event, own, &mut self.emitted).map_err(|trap| differs(&trap.0))?;
             self.finish_turn(event, &mut outcome);
+            if recording.marks.get(number) != Some(&self.bookmark.mark()) {
+                return Err(differs("its outputs, effects or sampled state are not the source's"));
+            }
         }
         self.finish_entry(&recording.notes, &mut outcome);
 
@@ -201,5 +215,15 @@ impl<A: App> Machine<A> {
         outcome.steps.extend(notes.ending.clone().map(Step::Ended));
         outcome.steps.iter().for_each(|step| self.bookmark.ledger.apply(step));
         self.bookmark.position = outcome.position;
+    }
+}
+
+fn describe(event: &Event) -> String {
+    match event {
+        Event::Start { .. } => "the start".into(),
+        Event::Joined { client } => format!("client {} joining", client.0),
+        Event::Input { client, payload } => format!("{} bytes from client {}", payload.len(), client.0),
+        Event::Timer { id } => format!("timer {id}"),
+        Event::Answer { effect, .. } => format!("the answer to effect {effect}"),
     }
 }

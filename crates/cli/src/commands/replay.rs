@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let agreed = format!("{engine}: {turns} turns agree with the log, from {from} to {through}");
         print(&match (&divergence, args.json) {
             (None, false) => format!("{agreed}; the state's digest is then {state}"),
-            (Some(first), false) => format!("{agreed}\nEntry {} differs in {}", first.position, first.why),
+            (Some(first), false) => format!("{agreed}\nThe first to differ is in entry {}: {}", first.position, first.why),
             (_, true) => json!({
                 "engine": engine, "from": from, "through": through, "turns": turns, "state": state.to_string(),
                 "differs": divergence.as_ref().map(|first| json!({ "entry": first.position, "how": first.why })),
