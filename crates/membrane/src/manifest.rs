@@ -44,7 +44,7 @@ pub struct Capabilities {
     /// A directory, relative to the manifest, whose files are bundled for the app to read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assets: Option<PathBuf>,
-    /// The one HTTP service that the app's effects reach, such as `http://10.0.0.7:8080/orders`.
+    /// The one HTTP or HTTPS service that the app's effects reach, such as `http://10.0.0.7:8080/orders`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub service: Option<String>,
 }
@@ -203,7 +203,9 @@ impl Manifest {
 
 /// An effect's path is appended to the address, so the address must end where a path can begin.
 fn is_service_address(address: &str) -> bool {
-    let Some(rest) = address.strip_prefix("http://") else { return false };
+    let Some(rest) = address.strip_prefix("http://").or(address.strip_prefix("https://")) else {
+        return false;
+    };
     let plain = rest.bytes().all(|byte| byte.is_ascii_graphic() && !b"?#@\\".contains(&byte));
     plain && !rest.is_empty() && !rest.starts_with('/') && !rest.ends_with('/')
 }

@@ -50,6 +50,10 @@ pub(super) struct Service {
 
 impl Service {
     pub fn new(session: SessionId, address: &str) -> Self {
+        Self::trusting(system_roots, session, address)
+    }
+
+    fn trusting(roots: impl FnOnce() -> RootCerts, session: SessionId, address: &str) -> Self {
         let mut config = Agent::config_builder()
             .http_status_as_error(false)
             // A redirect or a proxy would lead somewhere that the manifest does not grant.
@@ -59,10 +63,8 @@ impl Service {
             .timeout_connect(Some(CONNECT_TIME))
             .timeout_global(Some(ANSWER_TIME));
         if address.starts_with("https:") {
-            #[allow(deprecated, reason = "the post-quantum provider needs CMake to build")]
-            let cryptography = rustls::crypto::ring::default_provider().into();
-            let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography);
-            config = config.tls_config(tls.root_certs(system_roots()).build());
+            let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
+            config = config.tls_config(tls.root_certs(roots()).build());
         }
         let gate = Gate::closed();
         let agent = Agent::with_parts(config.build(), gate.connector(), DefaultResolver::default());
@@ -143,6 +145,11 @@ fn bounded_body(mut response: Response<Body>) -> Result<Option<Bytes>, ureq::Err
         Err(ureq::Error::BodyExceedsLimit(_)) => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+#[allow(deprecated, reason = "the post-quantum provider is a second, much larger C library")]
+fn cryptography() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
 }
 
 /// The machine's trusted authorities, or those that `SSL_CERT_FILE` names.

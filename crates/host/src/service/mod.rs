@@ -4,6 +4,7 @@
 mod gate;
 mod http;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -24,11 +25,19 @@ struct Line {
     bundle: [u8; 32],
     /// Holds `None` if the manifest grants no service.
     service: OnceLock<Option<Service>>,
+    /// Only the first of a run of failures is logged.
+    failing: AtomicBool,
 }
 
 impl Caller {
     pub fn new(context: &Arc<Context>, session: SessionId, bundle: [u8; 32]) -> Self {
-        let line = Line { context: context.clone(), session, bundle, service: OnceLock::new() };
+        let line = Line {
+            context: context.clone(),
+            session,
+            bundle,
+            service: OnceLock::new(),
+            failing: false.into(),
+        };
         Self { line: line.into(), worker: Worker::new("service", &context.spawner) }
     }
 
@@ -37,8 +46,12 @@ impl Caller {
         let line = self.line.clone();
         self.worker.run(move || {
             let Line { context, session, .. } = &*line;
-            let answer = line.call(term, &call, not_after).unwrap_or_else(|why| {
-                tracing::warn!(%session, %term, why, "a call to the app's service will be made again");
+            let outcome = line.call(term, &call, not_after);
+            let was_failing = line.failing.swap(outcome.is_err(), Ordering::Relaxed);
+            let answer = outcome.unwrap_or_else(|why| {
+                if !was_failing {
+                    tracing::warn!(%session, %term, why, "calling the app's service until it answers");
+                }
                 context.metrics.failed_calls.inc();
                 ServiceAnswer::Failed
             });

@@ -109,3 +109,28 @@ fn only_a_404_means_that_the_service_keeps_no_position() {
     assert!(call(&service, &Call::Position).is_err());
     assert_eq!(call(&service, &Call::Position).unwrap(), ServiceAnswer::Position(None));
 }
+
+#[test]
+fn over_https_only_a_trusted_service_is_called() {
+    let [ours, theirs] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let key = rustls::pki_types::PrivatePkcs8KeyDer::from(ours.signing_key.serialize_der());
+    let config = rustls::ServerConfig::builder_with_provider(cryptography().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config =
+        std::sync::Arc::new(config.with_single_cert(vec![ours.cert.der().clone()], key.into()).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("https://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut stream =
+                rustls::StreamOwned::new(rustls::ServerConnection::new(config.clone()).unwrap(), socket);
+            let _ = stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+
+    let trusting =
+        |der: &[u8]| Service::trusting(|| [Certificate::from_der(der).to_owned()].into(), SESSION, &address);
+    assert!(call(&trusting(theirs.cert.der()), &effect("/")).is_err());
+    assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
+}
