@@ -1,5 +1,6 @@
 //! Asks the sky where sessions should be. Working out a timetable is too slow for the live thread.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use statite_client::operator::{Candidate, Happening};
@@ -13,25 +14,40 @@ pub(crate) struct Planner {
     context: Arc<Context>,
     sky: Arc<Sky>,
     worker: Worker,
+    /// The hosts that each session last avoided or insisted on.
+    wishes: HashMap<SessionId, (Vec<HostId>, Option<HostId>)>,
 }
 
 impl Planner {
     pub fn new(context: &Arc<Context>, sky: Arc<Sky>) -> Self {
-        Self { context: context.clone(), sky, worker: Worker::new("planner", &context.spawner) }
+        Self {
+            context: context.clone(),
+            sky,
+            wishes: HashMap::new(),
+            worker: Worker::new("planner", &context.spawner),
+        }
     }
 
     pub fn plan(&mut self, session: SessionId, situation: Situation) {
         let (context, sky) = (self.context.clone(), self.sky.clone());
+        let wishes = (situation.avoid.clone(), situation.pinned);
+        let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
         self.worker.run(move || {
             let now = context.clock.sky_time();
             let advice = sky.advise(&situation, now);
-            if let Some(next) = advice.next.filter(|next| Some(next.to) != situation.successor) {
+            if let Some(next) =
+                advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
+            {
                 let candidates = candidates(&sky, &situation, now + next.after);
                 let weighed = Happening::Weighed { chosen: next.to, candidates };
                 context.feed.push(context.clock.steady_wall(), session, weighed);
             }
             context.mailbox.input(Input::Advice { session, advice });
         });
+    }
+
+    pub fn forget(&mut self, session: SessionId) {
+        self.wishes.remove(&session);
     }
 }
 

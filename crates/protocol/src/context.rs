@@ -35,7 +35,7 @@ impl Host {
     }
 
     pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
-        Context { now, session, host: self, wake: Time::NEVER }
+        Context { now, session, host: self, wake: Time::NEVER, lease: Time::NEVER }
     }
 
     pub fn random(&mut self) -> u64 {
@@ -64,6 +64,8 @@ pub(crate) struct Context<'a> {
     pub host: &'a mut Host,
     /// The earliest time at which the session has asked to be polled again.
     pub wake: Time,
+    /// The end of the lease under which replies are being made, if they need one.
+    pub lease: Time,
 }
 
 impl Context<'_> {
@@ -84,7 +86,7 @@ impl Context<'_> {
     }
 
     pub fn reply(&mut self, client: ClientId, message: HostMessage) {
-        self.act(Action::Reply { session: self.session, client, message });
+        self.act(Action::Reply { session: self.session, client, message, not_after: self.lease });
     }
 
     /// Returns the ticket that will say when the write is on disk.

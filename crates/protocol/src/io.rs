@@ -64,11 +64,12 @@ pub enum Action {
         to: HostId,
         message: PeerMessage,
     },
-    /// Must leave now or never, and never be retransmitted: it is covered by the current lease.
+    /// Must not leave after `not_after`, when the lease that covers it ends, nor ever be retransmitted.
     Reply {
         session: SessionId,
         client: ClientId,
         message: HostMessage,
+        not_after: Time,
     },
     /// The sync may wait `patience` for other writes to share it. An empty batch hurries earlier ones.
     Write {

@@ -1,6 +1,6 @@
 //! Carrying out the node's actions, in the order given.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use statite_client::operator::Happening;
 use statite_net::{Lane, Peer};
@@ -14,19 +14,17 @@ use crate::HostError;
 use crate::copy::{Blueprint, Job, LiveCopy, Seed};
 use crate::service::Caller;
 
-/// A reply is covered by the lease as it stood at the poll. One that a freeze or a long wait for
-/// the processor has held up for longer than this is dropped, and the protocol sends it again.
-const FRESH_FOR: Duration = Duration::from_millis(10);
-
 /// A lost packet holds up only those sessions that share its lane.
 const LANES: u8 = 16;
 
 impl Live {
-    pub(super) fn act(&mut self, polled: Time, actions: &mut Vec<Action>) -> Result<(), HostError> {
+    pub(super) fn act(&mut self, actions: &mut Vec<Action>) -> Result<(), HostError> {
         for action in actions.drain(..) {
             match action {
                 Action::Send { to, message } => self.send(to, &message),
-                Action::Reply { session, client, message } => self.reply(polled, session, client, &message),
+                Action::Reply { session, client, message, not_after } => {
+                    self.reply(session, client, &message, not_after)
+                }
                 Action::Write { patience, ticket, writes } => {
                     self.context.log.submit(ticket, writes, patience)?
                 }
@@ -43,6 +41,7 @@ impl Live {
                 Action::Forget { session } => {
                     self.copies.remove(&session);
                     self.callers.remove(&session);
+                    self.planner.forget(session);
                     self.shelf.forget(session);
                 }
                 Action::Call { session, term, call, not_after } => match self.callers.get_mut(&session) {
@@ -77,9 +76,10 @@ impl Live {
         }
     }
 
-    fn reply(&mut self, polled: Time, session: SessionId, client: ClientId, message: &HostMessage) {
-        let fresh = self.context.clock.now().since(polled) <= FRESH_FOR;
-        let to = self.clients.get(&(session, client)).filter(|_| fresh);
+    /// The process may have been frozen since the poll, so the lease is checked again.
+    fn reply(&mut self, session: SessionId, client: ClientId, message: &HostMessage, not_after: Time) {
+        let in_time = self.context.clock.now() < not_after;
+        let to = self.clients.get(&(session, client)).filter(|_| in_time);
         if to.is_none_or(|&to| self.endpoint.send_datagram(Peer::Client(to), &wire::encode(message)).is_err())
         {
             self.context.metrics.unsent.inc();
@@ -127,14 +127,21 @@ impl Live {
             self.greet_at = Some(Instant::now());
         }
         let context = &self.context;
-        match notice {
-            Notice::Diverged { .. } | Notice::CopyFailed(_) | Notice::Sealed => {
-                tracing::warn!(%session, ?notice)
-            }
-            _ => tracing::info!(%session, ?notice),
-        }
+        log(session, &notice);
         context.metrics.count(&notice);
         context.environment.observe(session, &notice);
         context.feed.push(context.clock.steady_wall(), session, Happening::Notice(notice));
+    }
+}
+
+/// The message is the notice's name, so that a log can be searched by it.
+fn log(session: SessionId, notice: &Notice) {
+    let whole = format!("{notice:?}");
+    let (name, detail) = whole.split_at(whole.find([' ', '(']).unwrap_or(whole.len()));
+    let detail = detail.trim_start();
+    match notice {
+        Notice::Diverged { .. } => tracing::error!(%session, %detail, "{name}"),
+        Notice::CopyFailed(_) | Notice::Sealed => tracing::warn!(%session, %detail, "{name}"),
+        _ => tracing::info!(%session, %detail, "{name}"),
     }
 }

@@ -50,7 +50,7 @@ enum Errand {
     Fetch {
         donor: HostId,
         transfer: Arc<OnceLock<Transfer>>,
-        delivery: Receiver<Fetched>,
+        delivery: Option<Receiver<Fetched>>,
     },
 }
 
@@ -72,14 +72,15 @@ impl Shelf {
     }
 
     pub fn fetch(&mut self, session: SessionId, donor: HostId, within: Duration) {
-        if let Some(Errand::Fetch { donor: present, transfer, .. }) = errand(&self.sessions, session)
+        if let Some(Errand::Fetch { donor: present, transfer, .. }) = errand(&mut self.sessions, session)
             && *present == donor
         {
             let transfer = transfer.clone();
             return self.keeper.run(move || transfer.get().into_iter().for_each(|it| it.hurry(within)));
         }
         let (transfer, (deliver, delivery)) = (Arc::<OnceLock<_>>::default(), bounded(1));
-        let failure = self.begin(session, Errand::Fetch { donor, transfer: transfer.clone(), delivery });
+        let failure = self
+            .begin(session, Errand::Fetch { donor, transfer: transfer.clone(), delivery: Some(delivery) });
         let context = self.context.clone();
         let done = move |outcome: Result<Fetched, _>| {
             let fetched =
@@ -103,12 +104,13 @@ impl Shelf {
 
     /// Has the base that is being fetched delivered in memory too, for building a copy from.
     pub fn watch_fetch(&mut self, session: SessionId) -> Receiver<Fetched> {
-        let Some(Errand::Fetch { transfer, delivery, .. }) = errand(&self.sessions, session) else {
+        let Some(Errand::Fetch { transfer, delivery, .. }) = errand(&mut self.sessions, session) else {
             return bounded(0).1;
         };
         let transfer = transfer.clone();
         self.keeper.run(move || transfer.get().into_iter().for_each(Transfer::keep));
-        delivery.clone()
+        // Were a handle kept here, the live thread could be the one to free the base.
+        delivery.take().unwrap_or_else(|| bounded(0).1)
     }
 
     pub fn save(&mut self, session: SessionId, cutter: Cutter) {
@@ -179,6 +181,6 @@ impl Shelf {
     }
 }
 
-fn errand(sessions: &HashMap<SessionId, Holdings>, session: SessionId) -> Option<&Errand> {
-    sessions.get(&session)?.errand.as_ref().map(|(_, errand)| errand)
+fn errand(sessions: &mut HashMap<SessionId, Holdings>, session: SessionId) -> Option<&mut Errand> {
+    sessions.get_mut(&session)?.errand.as_mut().map(|(_, errand)| errand)
 }

@@ -106,9 +106,8 @@ impl Live {
             }
 
             // Leases are judged by this reading, so it is taken last.
-            let now = clock.now();
-            self.node.poll(now, &mut actions);
-            self.act(now, &mut actions)?;
+            self.node.poll(clock.now(), &mut actions);
+            self.act(&mut actions)?;
             self.greet_crews(began);
             self.endpoint.flush();
             self.context.metrics.round_seconds.observe(began.elapsed().as_secs_f64());

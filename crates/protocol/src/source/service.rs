@@ -168,6 +168,7 @@ impl Service {
             self.serving_since = None;
             return;
         };
+        ctx.lease = lease;
         let term = consensus.term();
         let refounded = consensus.crew().refounded;
         let trusted = ledger.vouched >= refounded;

@@ -39,7 +39,7 @@ impl World {
         }
         match action {
             Action::Send { to, message } => self.send(id, to, message)?,
-            Action::Reply { session, client, message } => self.reply(id, session, client, message)?,
+            Action::Reply { session, client, message, .. } => self.reply(id, session, client, message)?,
             Action::Write { ticket, writes, patience } => {
                 self.write(id, ticket, writes)?;
                 if patience.is_zero() {
