@@ -3,6 +3,7 @@
 mod common;
 
 use common::{Fleet, eventually, still_sky};
+use statite_host::config::{CatchUp, Engine};
 use statite_protocol::{HostId, MoveCause, Notice};
 use statite_sky::{SkyConfig, Train};
 
@@ -89,5 +90,40 @@ fn a_draining_host_stops_once_no_crew_needs_it() {
     stopped.join().unwrap().unwrap();
     assert!(fleet.has_noticed(|notice| matches!(notice, Notice::Fencing { why: MoveCause::Draining, .. })));
     assert!(!fleet.operator.source_of(technician.id).unwrap().1.crew.hosts().contains(&first));
+    technician.finish();
+}
+
+#[test]
+fn a_projection_that_is_far_behind_leaps_to_the_right_state() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.protocol.catch_up = CatchUp::Pages);
+    let laggard = HostId(fleet.configs.iter().find(|config| config.engine == Engine::Pulley).unwrap().id);
+    let mut technician = fleet.open_session_with(|settings| settings.compute_us = 1.0);
+    fleet.settled();
+
+    drop(fleet.take(laggard));
+    technician.work_until("there is a backlog", |me| me.outputs.len() > 3000);
+    fleet.watcher.notices.lock().clear();
+    fleet.boot(laggard);
+    technician
+        .work_until("it leaps", |_| fleet.has_noticed(|notice| matches!(notice, Notice::Leaping { .. })));
+
+    fleet.settled();
+    fleet.operator.move_session(technician.id, Some(laggard)).unwrap();
+    technician.served_by(|host| host == laggard);
+    assert!(!fleet.has_noticed(|notice| matches!(notice, Notice::CopyFailed(_))));
+    technician.finish();
+}
+
+#[test]
+fn a_source_that_slows_down_is_left() {
+    let mut fleet = Fleet::start_with(still_sky(4), |config| config.engine = Engine::Cranelift);
+    let mut technician = fleet.open_session();
+    fleet.settled();
+    let first = fleet.operator.source_of(technician.id).unwrap().0;
+    technician.served_by(|host| host == first);
+
+    fleet.watcher.speeds.lock().push((first, 0.002));
+    technician.served_by(|host| host != first);
+    assert!(fleet.has_noticed(|notice| matches!(notice, Notice::Fencing { why: MoveCause::TooSlow, .. })));
     technician.finish();
 }

@@ -21,7 +21,7 @@ pub struct Technician {
     pub session: Arc<Session>,
     /// Every host that has served the session, in order.
     pub hosts: Vec<HostId>,
-    outputs: Vec<Bytes>,
+    pub outputs: Vec<Bytes>,
     tired: Arc<AtomicBool>,
     sender: JoinHandle<()>,
     reference: Reference,

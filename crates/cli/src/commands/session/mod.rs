@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
 use statite_client::Operator;
 use statite_client::operator::{Reader, Sighting, Topic, handovers};
@@ -17,6 +17,7 @@ use statite_host::archive::{Archive, Saved};
 use statite_protocol::HostId;
 
 use crate::operator_args::{OperatorArgs, host_id};
+use crate::output;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const CLOSING_TIME: Duration = Duration::from_secs(10);
@@ -57,18 +58,20 @@ enum Action {
         handovers: usize,
     },
     /// Move a session now, by an ordinary planned handover
-    #[command(after_help = "Exits with 1 if it has not arrived when the wait is over. The move then goes on.
+    #[command(
+        after_help = "Exits with 1 if it has not arrived when the wait is over. The source tries for 30 s.
 
 Examples:
   statite session move turbine-7
-  statite session move turbine-7 --to 4 --wait 10s")]
+  statite session move turbine-7 --to 4 --wait 10s"
+    )]
     Move {
         session: String,
         /// A host in range of the session's site [default: the best one]
         #[arg(long, value_parser = host_id, value_name = "HOST")]
         to: Option<HostId>,
         /// How long to wait for it to arrive
-        #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, value_name = "TIME")]
+        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
         wait: Duration,
     },
     /// Copy a session's newest base and the log after it, for `statite replay`
@@ -129,7 +132,13 @@ fn hand_over(
     to: Option<HostId>,
     wait: Duration,
 ) -> Result<ExitCode> {
-    let id = find(operator, name)?.id();
+    let session = find(operator, name)?;
+    let (id, cluster) = (session.id(), operator.cluster());
+    let overhead = cluster.sky.in_range(session.status().site, cluster.sky_time(Instant::now()));
+    if let Some(to) = to.filter(|&to| overhead.iter().all(|window| window.host != to)) {
+        let others = output::list(overhead.iter().map(|window| window.host));
+        bail!("{to} is not in range of the session's site; these are: {others}");
+    }
     let from = operator.move_session(id, to).into_diagnostic()?;
     let has_arrived = |source: &HostId| to.map_or(*source != from, |to| *source == to);
     let arrived = within(wait, || operator.source_of(id).ok().map(|(source, _)| source).filter(has_arrived));

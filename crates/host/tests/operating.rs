@@ -1,0 +1,134 @@
+//! What an operator can rely on, apart from sessions being right.
+
+mod common;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use common::{Fleet, eventually, still_sky};
+use statite_client::operator::{Call, OperatorError};
+use statite_host::archive::Archive;
+use statite_host::config::Engine;
+use statite_host::{Host, HostConfig, HostError, RealEnvironment};
+use statite_protocol::{Entry, EntryKind, Event, HostId, Position, Recording, wire};
+
+fn get(fleet: &Fleet, host: HostId, path: &str) -> String {
+    let (mut stream, mut answer) =
+        (TcpStream::connect(fleet.host(host).metrics_address().unwrap()).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: here\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+fn metric(text: &str, name: &str) -> f64 {
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.and_then(|value| value.parse().ok()).unwrap_or_else(|| panic!("no {name} in {text}"))
+}
+
+#[test]
+fn metrics_and_health_follow_what_a_host_does() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.engine = Engine::Cranelift);
+    let mut technician = fleet.open_session();
+    let source = fleet.settled().source().unwrap();
+    technician.served_by(|host| host == source);
+    let follower = HostId((source.0 + 1) % 3);
+
+    let [leading, following] = [source, follower].map(|host| get(&fleet, host, "/metrics"));
+    assert!(metric(&leading, "statite_turns_run_total") >= 200.0);
+    assert_eq!(metric(&leading, r#"statite_sessions{role="source"}"#), 1.0);
+    assert_eq!(metric(&following, r#"statite_sessions{role="source"}"#), 0.0);
+
+    let documented = include_str!("../../../docs/operating.md");
+    for name in leading.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
+        assert!(documented.contains(name), "{name} is not documented");
+    }
+
+    assert!(get(&fleet, follower, "/health").starts_with("HTTP/1.1 200"));
+    fleet.operator.drain(follower, true).unwrap();
+    let health = get(&fleet, follower, "/health");
+    assert!(health.starts_with("HTTP/1.1 503") && health.ends_with("draining\n"), "{health}");
+    technician.finish();
+}
+
+#[test]
+fn a_host_refuses_another_hosts_credential_or_disk() {
+    let fleet = Fleet::start(still_sky(3));
+    let start = |config: &HostConfig| Host::start(config, Arc::new(RealEnvironment)).err().unwrap();
+    assert!(matches!(
+        start(&HostConfig { id: 1, ..fleet.configs[0].clone() }),
+        HostError::NotThisHost { .. }
+    ));
+    assert!(matches!(start(&fleet.configs[0]), HostError::Lock { .. }));
+}
+
+#[test]
+fn a_host_keeps_no_bundle_that_it_could_not_run() {
+    let mut fleet = Fleet::start(still_sky(3));
+    let manifest = statite_reference::bundle("http://127.0.0.1:1").unwrap().manifest().clone();
+    let broken = statite_membrane::Bundle::new(&manifest, b"not a module", &<_>::default()).unwrap();
+    for bytes in [broken.bytes().clone(), "not a bundle".into()] {
+        let answer = fleet.operator.call(HostId(0), &Call::PutBundle(bytes));
+        assert!(matches!(answer, Err(OperatorError::Refused { .. })), "{answer:?}");
+    }
+    assert!(fleet.operator.call(HostId(0), &Call::GetBundle(broken.hash())).is_err());
+}
+
+#[test]
+fn a_saved_base_and_log_replay_alike_on_every_engine() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.protocol.least_log_mib = 0);
+    let mut technician =
+        fleet.open_session_with(|settings| (settings.state_mib, settings.compute_us) = (1, 1.0));
+    let archive = Archive::at(&fleet.directory.path().join("saved"));
+    technician.work_until("a base and some log after it are saved", |_| {
+        let session = fleet.operator.survey().unwrap().find("job").unwrap();
+        let saved = archive.save(&mut fleet.operator, &session);
+        saved
+            .is_ok_and(|saved| saved.base != Position::GENESIS && saved.through.beyond(saved.base.index) > 20)
+    });
+
+    let runs = Engine::ALL.map(|engine| archive.replay(engine).unwrap());
+    for run in &runs {
+        assert!(run.divergence.is_none() && run.turns > 0, "{run:?}");
+        assert_eq!((run.through, run.state), (runs[0].through, runs[0].state));
+    }
+}
+
+#[test]
+fn a_replay_names_the_turn_that_was_tampered_with() {
+    let mut fleet = Fleet::start(still_sky(3));
+    let mut technician = fleet.open_session();
+    technician.served_by(|_| true);
+    let directory = fleet.directory.path().join("saved");
+    let archive = Archive::at(&directory);
+    eventually("a long enough log is saved", || {
+        let session = fleet.operator.survey().unwrap().find("job").unwrap();
+        archive.save(&mut fleet.operator, &session).ok()?;
+        (archive.replay(Engine::Cranelift).unwrap().turns > 150).then_some(())
+    });
+
+    // The log's first part, with one input changed.
+    let log = fs::read(directory.join("turns.log")).unwrap();
+    let (length, rest) = log.split_first_chunk().unwrap();
+    let mut entries: Vec<Entry> = wire::decode(&rest[..u64::from_le_bytes(*length) as usize]).unwrap();
+    let (mut turns, mut tampered) = (0, None);
+    for entry in entries.iter_mut().filter(|entry| entry.kind == EntryKind::Turns && !entry.data.is_empty()) {
+        let mut recording: Recording = wire::decode(&entry.data).unwrap();
+        for (event, _) in &mut recording.turns {
+            turns += 1;
+            if let (Event::Input { payload, .. }, None, 100..) = (event, tampered, turns) {
+                *payload = vec![0xee; payload.len()].into();
+                tampered = Some((entry.position, turns));
+            }
+        }
+        entry.data = wire::encode(&recording);
+    }
+    let part = wire::encode(&entries);
+    fs::write(directory.join("turns.log"), [&(part.len() as u64).to_le_bytes(), &part[..]].concat()).unwrap();
+
+    let (divergence, (position, turn)) =
+        (archive.replay(Engine::Winch).unwrap().divergence.unwrap(), tampered.unwrap());
+    assert_eq!(divergence.position, position);
+    assert!(divergence.why.starts_with(&format!("turn {turn} ")), "{divergence}");
+}
