@@ -22,7 +22,7 @@ in `67fd5e0`. Processor time includes the loop's own sleep.
 | The same, padded to 4 KiB | 0.32, 0.73 | 182 | 0.67, 2.07 | 15,600, 1.71 |
 | The same as bold, `O_DSYNC` for `fdatasync` | 0.35, 0.77 | 194 | 0.79, 1.97 | 13,700, 1.84 |
 
-`raft-engine` is not far behind, and would have been less code. It lost on a third more processor time per sync,
+`raft-engine` is not far behind, and would have been less code. It lost on half as much again in processor time per sync,
 on nearly twice the median with twelve hosts, and on policy that we need to own: what a failed sync does, and when
 a sync starts. The last three rows are the same within noise. I took the bold one, because padding to the
 device's sector wastes least, and a separate `sync` keeps the `Disk` trait honest about power loss.

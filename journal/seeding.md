@@ -38,7 +38,7 @@ like a queue. Only the quickest of three probes counts. I tuned it against a flu
 | Grow by 2% of itself and 0.5% of the link each round (`684d950`) | 5 | 91% | 5.8 ms |
 | Creep, and speed up after 20 calm rounds | 2 | 69% | 18.0 ms |
 | Creep, and speed up once past the share that it backed off *to*, plus a ninth | 2 | 79% | 14.6 ms |
-| Return quickly to near the share that it backed off *from*, creep, and speed up only beyond it | 2 | 96% | 2.8 ms |
+| Return quickly to near the share that it backed off *from*, creep, and speed up only beyond it (in a scratch copy of the model) | 2 | 96% | 2.8 ms |
 
 The middle two failed alike: after a deep cut they were already accelerating when they reached the link's capacity, and
 overshot into another deep cut. The last is CUBIC's shape, found again the slow way. With sixteen senders it still reached
