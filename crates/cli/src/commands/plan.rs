@@ -21,9 +21,9 @@ const FRAMING_BYTES: f64 = 32.0;
 /// 0 if the sky leaves room for every promise, and 1 if not.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  statite plan scenarios/wind-farms.toml --out plan
-  statite plan scenarios/wind-farms.toml --duration 1h --set 'sky.shells[0].sats=40'
-  statite plan scenarios/wind-farms.toml --set hosts.limits.memory_mib=16000")]
+  statite plan scenarios/fleet.toml --out plan
+  statite plan scenarios/fleet.toml --duration 1h --set 'sky.shells[0].sats=40'
+  statite plan scenarios/fleet.toml --set hosts.limits.memory_mib=16000")]
 pub struct Args {
     #[command(flatten)]
     scenario: ScenarioArgs,
