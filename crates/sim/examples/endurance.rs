@@ -11,6 +11,8 @@ use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
+/// The oracle's memory of recent history takes about this many handovers to fill.
+const WARM_UP: u64 = 1_000;
 const STRETCHES: u64 = 10;
 const ALLOWED_GROWTH: f64 = 1.1;
 
@@ -18,8 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let total: u64 = std::env::args().nth(1).map_or(Ok(100_000), |count| count.parse())?;
     let length = (total / STRETCHES).max(1);
     let mut world = World::new(Plan::endurance(1), Trace::off());
-    // Terms and indices take a byte or two more as they rise, most of it in the first handovers.
-    let mut before = world.run_until_handover(length / 10 + 1)?;
+
+    let mut before = world.run_until_handover(WARM_UP)?;
     let mut rows = Vec::new();
     println!(
         "| Handovers | Mean heap, bytes | Mean disks, bytes | Link bytes each | Events each |\n|---|---|---|---|---|"
