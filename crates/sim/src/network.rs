@@ -60,6 +60,8 @@ pub enum Meddling {
     Echo,
     /// One packet in five is held, or doubled, for up to five seconds of its own.
     Straggle,
+    /// Packets are kept, and each is delivered at some time in the second after the rule ends.
+    Linger,
 }
 
 /// What a message between hosts is about. Harming one topic alone opens races that harming all
@@ -201,6 +203,7 @@ impl Network {
                 Meddling::Reorder => arrival += self.dice.span(Duration::ZERO, ms(30)),
                 Meddling::Hold => arrival = arrival.max(rule.until),
                 Meddling::Echo => double = Some(arrival.max(rule.until)),
+                Meddling::Linger => arrival = self.dice.span(rule.until, rule.until + ms(1_000)).max(arrival),
                 Meddling::Straggle => {
                     let late = arrival + self.dice.span(Duration::ZERO, ms(5_000));
                     match self.dice.below(10) {

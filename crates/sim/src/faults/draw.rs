@@ -25,6 +25,9 @@ pub enum Harm {
     PowerLoss,
     /// A power loss, after which the disk is not what it was.
     Wreck(Damage),
+    /// Every disk is backed up, and put back a moment later. What was emitted in between is still on
+    /// its way, so the recovery finds no witness to it at first.
+    Rewind,
     Freeze,
     SlowDisk,
     FullDisk,
@@ -120,7 +123,7 @@ impl Harm {
             Self::Kill => "faults: kill",
             Self::PowerLoss => "faults: power loss",
             Self::Wreck(Damage::Emptied) => "faults: empty disk",
-            Self::Wreck(Damage::Old) => "faults: old disk",
+            Self::Wreck(Damage::Old | Damage::Recent) | Self::Rewind => "faults: old disk",
             Self::Wreck(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
             Self::Freeze => "faults: freeze",
             Self::SlowDisk | Self::FullDisk => "faults: slow or full disk",
@@ -216,6 +219,16 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
         // Recovery is the least travelled path, so start it and let the other faults fall on it.
         let aim = dice.pick(&[TwoVoters, Crew, EveryHost]);
         faults[0] = Fault { harm: Harm::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };
+    }
+    if plan.weather == Weather::Disaster && dice.percent(30) {
+        faults.truncate(dice.below(faults.len()));
+        faults.push(Fault {
+            session: 0,
+            harm: Harm::Rewind,
+            aim: EveryHost,
+            trap: None,
+            lasts: dice.span(ms(10), ms(300)),
+        });
     }
     faults
 }

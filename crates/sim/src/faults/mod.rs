@@ -10,7 +10,7 @@ use statite_protocol::{HostId, Notice, SessionId};
 use self::draw::{Aim, Harm, Phase, Reach, Way};
 pub use self::draw::{Fault, draw};
 use crate::dice::ms;
-use crate::host::HostEvent;
+use crate::host::{Damage, HostEvent};
 use crate::network::{End, Ends, Meddling, Rule};
 use crate::plan::Weather;
 use crate::report::Checked;
@@ -107,6 +107,10 @@ impl World {
         if matches!(fault.harm, Harm::ClientAway | Harm::ClientFrozen | Harm::ClientRestart) {
             return self.strike_client(fault, until);
         }
+        if fault.harm == Harm::Rewind {
+            self.rewind(fault, until);
+            return Ok(());
+        }
         let (victims, voters) = self.take_aim(fault, herald);
         let numbers: Vec<_> = victims.iter().map(|host| host.0).collect();
         tell!(
@@ -134,6 +138,15 @@ impl World {
             return Ok(());
         }
         victims.into_iter().try_for_each(|host| self.strike_host(host, fault, until))
+    }
+
+    fn rewind(&mut self, fault: Fault, until: Duration) {
+        tell!(self, Story, "FAULT Rewind: nothing emitted arrives for {:.3?}", fault.lasts);
+        self.hosts.iter_mut().for_each(|host| host.disk.back_up());
+        let (to, meddling) =
+            (Ends::ALL.without(Ends::HOSTS), self.dice.pick(&[Meddling::Linger, Meddling::Cut]));
+        self.network.impose(Rule { from: Ends::HOSTS, to, meddling, only: None, until });
+        self.schedule(fault.lasts, Fault { harm: Harm::Wreck(Damage::Recent), ..fault });
     }
 
     fn meddle(&mut self, outward: Rule, way: Way) {
@@ -221,7 +234,11 @@ impl World {
                 self.operate(id, Request::Drain(true))?;
                 self.agenda.at(until, Event::Fault(FaultEvent::Undrain(id)));
             }
-            Harm::Packets(..) | Harm::ClientAway | Harm::ClientFrozen | Harm::ClientRestart => {}
+            Harm::Rewind
+            | Harm::Packets(..)
+            | Harm::ClientAway
+            | Harm::ClientFrozen
+            | Harm::ClientRestart => {}
         }
         Ok(())
     }

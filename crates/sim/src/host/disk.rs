@@ -103,6 +103,8 @@ pub enum Damage {
     Emptied,
     /// Put back to a backup.
     Old,
+    /// Put back to the latest backup.
+    Recent,
     /// The logs are read only as far as a corrupt record, while the bases are current.
     LogsCutShort,
     /// The bases are there, and fail their checksums.
@@ -152,6 +154,7 @@ impl Disk {
         match damage {
             Damage::Emptied => self.durable = Contents::default(),
             Damage::Old => self.durable = backup,
+            Damage::Recent => self.durable = self.backups.last().cloned().unwrap_or_default(),
             Damage::LogsCutShort => self.durable.records = backup.records,
             Damage::BasesRotten => self.durable.bases.values_mut().for_each(Bytes::clear),
         }
