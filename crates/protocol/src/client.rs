@@ -87,6 +87,7 @@ pub struct Client {
     fresh: bool,
     term: Term,
     heard_of: Term,
+    recovery: Term,
     source: Option<HostId>,
     crew: Vec<HostId>,
     in_range: Vec<HostId>,
@@ -125,6 +126,7 @@ impl Client {
             fresh: start == Start::Fresh,
             term: Term(0),
             heard_of: Term(0),
+            recovery: Term(0),
             source: None,
             crew: Vec::new(),
             in_range: Vec::new(),
@@ -188,9 +190,17 @@ impl Client {
             return;
         }
         match message {
-            HostMessage::Emit(emit) if emit.term >= self.term => self.on_emit(now, from, emit),
+            HostMessage::Emit(emit) if emit.term >= self.term.max(self.recovery) => {
+                self.on_emit(now, from, emit)
+            }
             HostMessage::Emit(_) => {}
-            HostMessage::Crew { term, hosts } => {
+            HostMessage::Crew { term, hosts, recovery } => {
+                // A client that is being served has no use for a crew that came back from old disks.
+                if recovery > self.recovery && self.is_searching(now) {
+                    (self.recovery, self.hello_at) = (recovery, now);
+                    // Outputs that wait behind a hole may be of a history that was lost.
+                    self.inbound = Inbound::after(self.inbound.through());
+                }
                 if term > self.heard_of || (term >= self.term && self.source == Some(from)) {
                     if hosts.iter().any(|host| !self.crew.contains(host)) {
                         self.hello_at = now;
@@ -207,7 +217,9 @@ impl Client {
             {
                 self.hear(now, refusal.reason);
             }
-            HostMessage::Refused { term, refusal } if term >= self.term => self.refuse(refusal),
+            HostMessage::Refused { term, refusal } if term >= self.term.max(self.recovery) => {
+                self.refuse(refusal)
+            }
             HostMessage::Refused { .. } => {}
         }
     }
@@ -261,6 +273,10 @@ impl Client {
 
     fn offered(&self) -> Seq {
         self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    fn is_searching(&self, now: Time) -> bool {
+        self.source.is_none() || now.since(self.served_at) >= SEARCH_AFTER
     }
 
     fn final_refusal(&self) -> Option<&Refusal> {
@@ -335,13 +351,13 @@ impl Client {
 
     fn say_hello(&mut self, now: Time, unserved: Duration, out: &mut Vec<(HostId, ClientMessage)>) {
         self.hello_at = now + HELLO_INTERVAL;
-        let searching = self.source.is_none() || unserved >= SEARCH_AFTER;
+        let searching = self.is_searching(now);
         let hello = Hello {
             term: self.term,
             acknowledged: self.acknowledged,
             outputs: self.inbound.through(),
             digest: self.digest,
-            heard_of: self.heard_of,
+            recovery: self.recovery,
             unserved: unserved >= COMPLAIN_AFTER && !self.congested,
         };
         let concerned = |host: &&HostId| searching || self.source == Some(**host) || self.crew.contains(host);

@@ -183,7 +183,7 @@ pub enum Call {
         number: Seq,
         effect: Effect,
     },
-    /// Ask the service how far it has got with this session.
+    /// Have the service refuse earlier terms from now on, and ask how far it has got with this session.
     Position,
 }
 

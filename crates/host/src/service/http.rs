@@ -78,7 +78,7 @@ impl Service {
                 let (status, body) = self.post(term, *number, effect)?;
                 Ok(ServiceAnswer::Effect { number: *number, status: status.as_u16(), body })
             }
-            Call::Position => self.position().map(ServiceAnswer::Position),
+            Call::Position => self.position(term).map(ServiceAnswer::Position),
         }
     }
 
@@ -106,7 +106,7 @@ impl Service {
         }
     }
 
-    fn position(&self) -> Result<Option<ServicePosition>, Unanswered> {
+    fn position(&self, term: Term) -> Result<Option<ServicePosition>, Unanswered> {
         #[derive(Deserialize)]
         struct Stated {
             effects: Seq,
@@ -116,6 +116,7 @@ impl Service {
 
         let response = (self.agent.get(format!("{}/.statite/position", self.address)))
             .header("Statite-Session", self.session.to_string())
+            .header("Statite-Term", term.0)
             .call()?;
         match response.status() {
             StatusCode::OK => {}

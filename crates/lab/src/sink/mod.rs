@@ -102,6 +102,7 @@ impl Books {
             return Response::new(503, "the lab has no such session");
         };
         if request.path == "/.statite/position" {
+            account.term = account.term.max(term.unwrap_or_default());
             let Account { applied, digest, term, .. } = account;
             return Response::new(
                 200,

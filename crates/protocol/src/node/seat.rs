@@ -84,10 +84,11 @@ impl Seat {
             ClientMessage::Hello(hello) => {
                 self.member.on_hello(ctx.now, client, hello);
                 let consensus = &self.member.consensus;
-                ctx.reply(
-                    client,
-                    HostMessage::Crew { term: consensus.term(), hosts: consensus.crew().hosts() },
-                );
+                let (term, crew) = (consensus.term(), consensus.crew());
+                // A recovery that has not committed may be forgotten, and the next take a lower term.
+                let recovery =
+                    if consensus.committed() >= crew.since.index { crew.refounded } else { Term(0) };
+                ctx.reply(client, HostMessage::Crew { term, hosts: crew.hosts(), recovery });
             }
             ClientMessage::Inputs(inputs) => {
                 let consensus = &self.member.consensus;

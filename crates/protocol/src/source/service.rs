@@ -174,11 +174,8 @@ impl Service {
         let trusted = ledger.vouched >= refounded;
 
         if !trusted && ledger.ending.is_none() {
-            self.effects.ask_position(ctx, term, lease);
-            // Only a hello written after the recovery shows all that its client saw before.
             let hellos = visitors.iter().map(|(&client, visitor)| (client, visitor.hello));
-            let seen =
-                self.weigh_witnesses(ctx, ledger, hellos.filter(|(_, hello)| hello.heard_of >= refounded));
+            let seen = self.weigh_witnesses(ctx, ledger, (term, lease), refounded, hellos);
             return consensus.exceed(seen);
         }
         self.serving_since.get_or_insert(ctx.now);
@@ -186,7 +183,9 @@ impl Service {
             self.effects.issue(ctx, term, lease, &ledger.effects);
         }
 
-        for (&client, visitor) in visitors.iter_mut().filter(|(_, visitor)| visitor.hello.term <= term) {
+        for (&client, visitor) in
+            visitors.iter_mut().filter(|(_, v)| v.hello.term <= term && is_final(&v.hello, refounded))
+        {
             let account = ledger.clients.get(&client);
             if !std::mem::replace(&mut visitor.answered, true)
                 && let Err(reason) = self.admit(client, &visitor.hello, ledger, trusted)
@@ -240,23 +239,28 @@ impl Service {
         Ok(())
     }
 
-    /// Judges a recovered log by what clients and the service have seen. Returns the latest term
-    /// that any of them knows.
+    /// Judges a recovered log by what clients and the service have seen. Returns a term that
+    /// this source's must exceed, if all of them are to listen to it.
     fn weigh_witnesses(
         &mut self,
         ctx: &mut Context,
         ledger: &Ledger,
+        (own_term, lease): (Term, Time),
+        refounded: Term,
         hellos: impl Iterator<Item = (ClientId, Hello)>,
     ) -> Term {
         let Trust::Doubted { vouched_at } = &mut self.trust else { return Term(0) };
         let service = self.effects.position.flatten();
         let mut holds_all =
             service.is_none_or(|seen| ledger.effects.accounts_for(seen.effects, Some(seen.digest)));
-        let (mut term, mut heard) = (service.map_or(Term(0), |seen| seen.term), 0);
+        let (mut term, mut heard) = (service.map_or(Term(0), |seen| seen.term - 1), 0);
         for (client, hello) in hellos {
             let account = ledger.clients.get(&client);
             holds_all &= holds_all_seen(account.unwrap_or(&Account::default()), &hello);
-            term = term.max(hello.term);
+            term = term.max(hello.term).max(hello.recovery - 1);
+            if !is_final(&hello, refounded) {
+                continue;
+            }
             heard += usize::from(account.is_some());
             // A newcomer has seen nothing, and so can vouch for nothing.
             if account.is_some() || ledger.clients.is_empty() {
@@ -269,6 +273,10 @@ impl Service {
             self.trust = Trust::Disproved;
         } else if agreed && self.effects.position.is_some() {
             self.trust = Trust::Confirmed;
+        } else if agreed {
+            // Asking shuts earlier terms out of the service too. It comes last, so that a crew which the
+            // clients would have disproved cannot cut off the real one.
+            self.effects.ask_position(ctx, own_term, lease);
         }
         term
     }
@@ -294,6 +302,12 @@ impl Service {
         };
         unrun.into_iter().map(number).collect()
     }
+}
+
+/// An output from before a recovery may still be on its way, though the log has lost it. So a hello
+/// shows all that its client will have seen only once the client has shut earlier terms out.
+fn is_final(hello: &Hello, refounded: Term) -> bool {
+    hello.term.max(hello.recovery) >= refounded
 }
 
 fn holds_all_seen(account: &Account, hello: &Hello) -> bool {

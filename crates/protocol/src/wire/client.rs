@@ -26,8 +26,9 @@ pub struct Hello {
     pub outputs: Seq,
     /// Chained over outputs `1..=outputs`; `None` if the client did not keep it.
     pub digest: Option<Digest>,
-    /// The latest term that any member has named. It shows that this hello is no older than that.
-    pub heard_of: Term,
+    /// The latest recovery that a member has named. The client takes nothing more from earlier
+    /// terms, so this hello shows all that it will ever have seen of them.
+    pub recovery: Term,
     /// The source of `term` has stopped serving this client.
     pub unserved: bool,
 }
@@ -57,6 +58,8 @@ pub enum HostMessage {
     Crew {
         term: Term,
         hosts: Vec<HostId>,
+        /// The term in which the session was last recovered from disks; zero if it never was.
+        recovery: Term,
     },
     Refused {
         term: Term,
