@@ -242,7 +242,7 @@ impl World {
                     "client {index} had {} acknowledged, and now {through}",
                     terminal.acknowledged
                 );
-                oracle.acknowledged(terminal.id, through)?;
+                oracle.acknowledged(terminal.id, terminal.term, through)?;
                 terminal
                     .saved
                     .inputs
@@ -264,7 +264,7 @@ impl World {
                     "client {index} got output {number} after {}",
                     terminal.delivered
                 );
-                oracle.delivered(terminal.id, number, &payload)?;
+                oracle.delivered(terminal.id, terminal.term, number, &payload)?;
                 (terminal.delivered, terminal.digest) = (number, terminal.digest.chain(&payload));
                 self.fingerprint = self.fingerprint.chain(&payload);
             }

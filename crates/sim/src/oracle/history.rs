@@ -94,6 +94,18 @@ impl History {
         self.clients.get(&client).map_or(Seq(0), |streams| streams.outputs.last())
     }
 
+    /// Returns the index of the entry that made the output.
+    pub fn check_output(&self, client: ClientId, number: Seq, payload: &Bytes) -> Checked<Index> {
+        let outputs = self.clients.get(&client).map(|streams| &streams.outputs);
+        let agrees =
+            |all: &&Stream<Bytes>| number <= all.last() && all.get(number).is_none_or(|ours| ours == payload);
+        match outputs.filter(agrees) {
+            Some(outputs) => Ok(outputs.index_of(number)),
+            None => Promise::OneValuePerNumber
+                .broken(format!("output {number} of {client:?} differs from history's")),
+        }
+    }
+
     pub fn extend(&mut self, entry: &Entry) -> Checked {
         let index = entry.position.index;
         let outcome =

@@ -32,7 +32,15 @@ pub struct Oracle {
     sink_seen: Index,
     /// Clients that saw something which a recovery then left out. They must never be served again.
     bereft: BTreeSet<ClientId>,
-    pub rollbacks: u64,
+    abandoned: Vec<Abandoned>,
+}
+
+/// A history whose end was lost with its disks.
+struct Abandoned {
+    history: History,
+    /// The last entry that was kept.
+    fork: Index,
+    replaced_in: Term,
 }
 
 impl Oracle {
@@ -46,8 +54,12 @@ impl Oracle {
             seen: BTreeMap::new(),
             sink_seen: Index(0),
             bereft: BTreeSet::new(),
-            rollbacks: 0,
+            abandoned: Vec::new(),
         }
+    }
+
+    pub fn rollbacks(&self) -> u64 {
+        self.abandoned.len() as u64
     }
 
     pub fn effects(&self) -> Seq {
@@ -89,7 +101,9 @@ impl Oracle {
         self.justify(host, log, |history| {
             history.inputs(client) >= emit.acknowledged && history.outputs(client) >= last
         })?;
-        (0..).zip(&emit.outputs).try_for_each(|(i, payload)| self.compare(client, emit.first + i, payload))
+        (0..)
+            .zip(&emit.outputs)
+            .try_for_each(|(i, payload)| self.history.check_output(client, emit.first + i, payload).map(drop))
     }
 
     pub fn called(&mut self, host: HostId, log: Position, term: Term, call: &Call) -> Checked {
@@ -105,23 +119,25 @@ impl Oracle {
         self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
     }
 
-    /// A client's application is told that its inputs are saved this far.
-    pub fn acknowledged(&mut self, client: ClientId, through: Seq) -> Checked {
-        let index = self.history.clients.get(&client).map(|streams| streams.inputs.index_of(through));
-        self.saw(client, index)?;
-        ensure!(
-            self.history.inputs(client) >= through,
-            AcknowledgedMeansKept,
-            "{client:?}'s input {through} is not in history"
-        );
-        Ok(())
+    /// A client that follows `term` tells its application that its inputs are saved this far.
+    pub fn acknowledged(&mut self, client: ClientId, term: Term, through: Seq) -> Checked {
+        let inputs = self.history_of(term).clients.get(&client).map(|streams| &streams.inputs);
+        let Some(inputs) = inputs.filter(|inputs| inputs.last() >= through) else {
+            return Promise::AcknowledgedMeansKept
+                .broken(format!("{client:?}'s input {through} is not in history"));
+        };
+        self.saw(client, term, inputs.index_of(through))
     }
 
-    /// A client's application is given an output.
-    pub fn delivered(&mut self, client: ClientId, number: Seq, payload: &Bytes) -> Checked {
-        let index = self.history.clients.get(&client).map(|streams| streams.outputs.index_of(number));
-        self.saw(client, index)?;
-        self.compare(client, number, payload)
+    /// A client that follows `term` gives its application an output.
+    pub fn delivered(&mut self, client: ClientId, term: Term, number: Seq, payload: &Bytes) -> Checked {
+        let index = self.history_of(term).check_output(client, number, payload)?;
+        self.saw(client, term, index)
+    }
+
+    /// Packets of an abandoned history may arrive long after it was abandoned.
+    fn history_of(&self, term: Term) -> &History {
+        self.abandoned.iter().find(|old| term < old.replaced_in).map_or(&self.history, |old| &old.history)
     }
 
     /// A client's application went back to what it had saved.
@@ -132,22 +148,19 @@ impl Oracle {
         }
     }
 
-    fn saw(&mut self, client: ClientId, index: Option<Index>) -> Checked {
+    fn saw(&mut self, client: ClientId, term: Term, index: Index) -> Checked {
+        let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
+        let is_current = later.peek().is_none();
         ensure!(
-            !self.bereft.contains(&client),
+            !is_current || !self.bereft.contains(&client),
             HonestRefusal,
             "{client:?} is served from older state than it saw"
         );
+        if later.any(|old| index > old.fork) {
+            self.bereft.insert(client);
+        }
         let seen = self.seen.entry(client).or_default();
-        *seen = index.unwrap_or_default().max(*seen);
-        Ok(())
-    }
-
-    fn compare(&self, client: ClientId, number: Seq, payload: &Bytes) -> Checked {
-        let outputs = self.history.clients.get(&client).map(|streams| &streams.outputs);
-        let agrees = outputs
-            .is_some_and(|all| number <= all.last() && all.get(number).is_none_or(|ours| ours == payload));
-        ensure!(agrees, OneValuePerNumber, "output {number} of {client:?} differs from history's");
+        *seen = index.max(*seen);
         Ok(())
     }
 
@@ -167,12 +180,12 @@ impl Oracle {
             return Ok(());
         }
         ensure!(self.may_lose, AcknowledgedMeansKept, "host {} emits from a log that lacks {end}", host.0);
-        self.roll_back(fork)
+        self.roll_back(fork, term)
     }
 
     /// What nobody received may be lost with its disks. So may what only an absent client received,
     /// since a recovery cannot wait for every client; but then that client must be refused.
-    fn roll_back(&mut self, fork: Position) -> Checked {
+    fn roll_back(&mut self, fork: Position, term: Term) -> Checked {
         ensure!(
             self.sink_seen <= fork.index,
             HonestRefusal,
@@ -180,8 +193,8 @@ impl Oracle {
         );
         self.bereft
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
-        self.rollbacks += 1;
-        self.history = History::new();
+        let history = std::mem::replace(&mut self.history, History::new());
+        self.abandoned.push(Abandoned { history, fork: fork.index, replaced_in: term });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry))
     }

@@ -132,7 +132,7 @@ impl World {
         self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
         self.tally.add(
             "recoveries that lost an unseen tail",
-            self.sessions.iter().map(|s| s.oracle.rollbacks).sum(),
+            self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),
         );
         let Self { plan: Plan { seed, weather, .. }, fingerprint, tally, .. } = self;
         Report { seed, weather, elapsed: self.agenda.now(), fingerprint, tally, violation }
