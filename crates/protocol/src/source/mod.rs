@@ -5,6 +5,7 @@ mod effects;
 mod gate;
 mod handover;
 mod placement;
+mod queue;
 mod reshape;
 mod roster;
 mod service;

@@ -3,11 +3,12 @@
 //!
 //! Running never waits for the log. Emitting always does, and needs the lease as well.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::effects::Effects;
 use super::gate::Gate;
+use super::queue::Queue;
 use crate::context::Context;
 use crate::member::{Consensus, Member, Projection};
 use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
@@ -44,7 +45,7 @@ enum Trust {
 pub(super) struct Service {
     pub copy: CopyId,
     gates: BTreeMap<ClientId, Gate>,
-    queue: VecDeque<Event>,
+    queue: Queue,
     effects: Effects,
     trust: Trust,
     running: bool,
@@ -95,10 +96,8 @@ impl Service {
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
-        // Answers go ahead of waiting inputs, or an overloaded app would never hear from outside.
         if let Some(event) = self.effects.on_answer(now, answer) {
-            let inputs = self.queue.iter().position(|queued| matches!(queued, Event::Input { .. }));
-            self.queue.insert(inputs.unwrap_or(self.queue.len()), event);
+            self.queue.push_back(event);
         }
     }
 
@@ -290,17 +289,11 @@ impl Service {
     }
 
     pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
-        let mut unrun = BTreeMap::<_, Vec<_>>::new();
-        for event in self.queue {
-            if let Event::Input { client, payload } = event {
-                unrun.entry(client).or_default().push(payload);
-            }
-        }
         let number = |(client, payloads): (ClientId, Vec<_>)| {
             let first = self.gates[&client].received_through().next() - payloads.len() as u64;
             (client, Inputs { first, payloads, outputs: Received::default(), confirmed: Seq(0) })
         };
-        unrun.into_iter().map(number).collect()
+        self.queue.into_inputs().map(number).collect()
     }
 }
 

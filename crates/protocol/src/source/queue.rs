@@ -1,0 +1,63 @@
+//! Events that wait for their turn. Clients take turns, so one with a backlog cannot starve another,
+//! and events that are not inputs go before all of them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::{ClientId, Event};
+
+/// The gates bound each client's share, and only one effect is answered at a time.
+#[derive(Default)]
+pub(super) struct Queue {
+    urgent: VecDeque<Event>,
+    inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
+    last_served: ClientId,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.urgent.len() + self.inputs.values().map(VecDeque::len).sum::<usize>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn push_back(&mut self, event: Event) {
+        match event {
+            Event::Input { client, payload } => self.inputs.entry(client).or_default().push_back(payload),
+            event => self.urgent.push_back(event),
+        }
+    }
+
+    /// Puts back an event that was taken and not run.
+    pub fn push_front(&mut self, event: Event) {
+        match event {
+            Event::Input { client, payload } => self.inputs.entry(client).or_default().push_front(payload),
+            event => self.urgent.push_front(event),
+        }
+    }
+
+    pub fn pop_front(&mut self) -> Option<Event> {
+        self.urgent.pop_front().or_else(|| {
+            let waiting = self.inputs.iter_mut().filter(|(_, payloads)| !payloads.is_empty());
+            let (&client, payloads) = waiting.min_by_key(|(client, _)| **client <= self.last_served)?;
+            self.last_served = client;
+            Some(Event::Input { client, payload: payloads.pop_front()? })
+        })
+    }
+
+    pub fn into_inputs(self) -> impl Iterator<Item = (ClientId, Vec<Bytes>)> {
+        let waiting = self.inputs.into_iter().filter(|(_, payloads)| !payloads.is_empty());
+        waiting.map(|(client, payloads)| (client, payloads.into()))
+    }
+}
+
+impl FromIterator<Event> for Queue {
+    fn from_iter<I: IntoIterator<Item = Event>>(events: I) -> Self {
+        let mut queue = Self::default();
+        events.into_iter().for_each(|event| queue.push_back(event));
+        queue
+    }
+}
