@@ -40,6 +40,11 @@ impl Driver {
         self.ground.endpoint.wait_beside(readable, writable, until);
     }
 
+    /// False if the last wait found nothing to receive.
+    pub fn may_have_arrivals(&self) -> bool {
+        self.ground.endpoint.may_have_arrivals()
+    }
+
     pub fn receive(&mut self) {
         self.receive_tapped(|_, _, _| ());
     }

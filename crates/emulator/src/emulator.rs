@@ -98,7 +98,8 @@ impl Emulator {
         for (index, local) in local.into_iter().enumerate() {
             let worker = Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
             let name = format!("relay-{lane:?}-{index}").to_lowercase();
-            self.spawn(name, |_| worker.run())?;
+            let core = self.shared.settings.live_cores.get(index).copied().filter(|_| lane == Lane::Live);
+            self.spawn(name, move |_| worker.run(core))?;
         }
         Ok(())
     }

@@ -26,6 +26,8 @@ pub struct Settings {
     /// The largest packet that links carry, its 28 bytes of IP and UDP headers included.
     pub mtu: usize,
     pub live_threads: usize,
+    /// Cores that nothing else runs on. A live thread that has one polls there instead of sleeping.
+    pub live_cores: Vec<usize>,
     pub bulk_threads: usize,
     /// `None` when everything runs on this machine.
     pub fleet: Option<Fleet>,
@@ -82,6 +84,7 @@ impl Settings {
             queue: Duration::from_millis(20),
             mtu: 1500,
             live_threads: (cores / 2).clamp(1, 6),
+            live_cores: Vec::new(),
             bulk_threads: (cores / 4).clamp(1, 4),
             fleet: None,
         }

@@ -10,6 +10,7 @@ use quinn_udp::RecvMeta;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 use crate::Lane;
 use crate::address::Endpoint;
@@ -90,7 +91,9 @@ impl Worker {
         }
     }
 
-    pub fn run(mut self) {
+    /// Given a core of its own, it never sleeps: it is on time, and no sender pays for waking it.
+    pub fn run(mut self, core: Option<usize>) {
+        let polls = core.is_some_and(|core| move_to(core).is_ok());
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
         let mut inbox = Inbox::new();
@@ -104,7 +107,7 @@ impl Worker {
                 next_chores = now + CHORES;
                 self.do_chores(now);
             }
-            if !more {
+            if !more && !polls {
                 self.wait();
             }
         }
@@ -307,4 +310,10 @@ impl Step {
             Step::Flush { .. } => 0,
         }
     }
+}
+
+fn move_to(core: usize) -> rustix::io::Result<()> {
+    let mut only = CpuSet::new();
+    only.set(core);
+    sched_setaffinity(None, &only)
 }

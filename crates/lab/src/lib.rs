@@ -18,6 +18,7 @@
 
 mod clock;
 mod cluster;
+mod cores;
 mod error;
 mod faults;
 pub mod feed;

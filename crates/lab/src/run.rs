@@ -17,24 +17,25 @@ use crate::feed::{Event, Stage};
 use crate::fleet::Milestone;
 use crate::report::Evidence;
 use crate::scenario::Fault;
-use crate::world::{Session, World};
+use crate::world::World;
 use crate::{load, meter};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long past the time allowed for setting up a session may take to answer.
 const WARM_UP_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The two threads of one session.
+/// The threads that attend to the sessions.
+#[derive(Default)]
 struct Attendants<'scope> {
-    offering: ScopedJoinHandle<'scope, Result<Distribution, Error>>,
-    checking: ScopedJoinHandle<'scope, Result<Findings, Error>>,
+    offering: Vec<ScopedJoinHandle<'scope, Result<Distribution, Error>>>,
+    checking: Vec<ScopedJoinHandle<'scope, Result<Findings, Error>>>,
 }
 
 pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence, Error> {
     let (over, mut evidence) = (Latch::default(), Evidence::default());
     thread::scope(|scope| {
-        let attendants: Vec<_> = world.sessions.iter().map(|session| attend(scope, world, session)).collect();
-        let loaded = warm_up(world, &attendants).map(|start| {
+        let mut attendants = Attendants::default();
+        let loaded = attendants.start(scope, world).and_then(|()| warm_up(world, &attendants)).map(|start| {
             let period = (start, world.period.end());
             let over = &over;
             let director = scope.spawn(move || Director::run(world, period, over, injected));
@@ -46,8 +47,10 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
             Ok(()) => world.feed.publish(Event::Stage { stage: Stage::Draining }),
             Err(_) => world.period.stop(SkyTime::ZERO),
         }
-        for Attendants { offering, checking } in attendants.into_iter().collect::<Result<Vec<_>, _>>()? {
+        for offering in attendants.offering {
             evidence.load_lateness.merge(&joined(offering)?);
+        }
+        for checking in attendants.checking {
             evidence.findings.merge(joined(checking)?);
         }
         loaded
@@ -65,16 +68,22 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     Ok(evidence)
 }
 
-fn attend<'scope>(
-    scope: &'scope Scope<'scope, '_>,
-    world: &'scope World,
-    session: &'scope Session,
-) -> Result<Attendants<'scope>, Error> {
-    let named = |work: &str| thread::Builder::new().name(format!("{work}-{}", session.number));
-    let doing = "start a session's threads";
-    let offering = named("load").spawn_scoped(scope, || load::offer(world, session)).doing(doing)?;
-    let checking = named("check").spawn_scoped(scope, || load::check(world, session)).doing(doing)?;
-    Ok(Attendants { offering, checking })
+impl<'scope> Attendants<'scope> {
+    /// A checker ends only when its session's load does, so the load's threads start first.
+    fn start(&mut self, scope: &'scope Scope<'scope, '_>, world: &'scope World) -> Result<(), Error> {
+        let (named, doing) = (|name| thread::Builder::new().name(name), "start the sessions' threads");
+        for (index, sessions) in load::share_out(world).into_iter().enumerate() {
+            let core = world.testbed.cores.load.get(index).copied();
+            let offer = move || load::offer(world, &sessions, core);
+            self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);
+        }
+        for session in &world.sessions {
+            let check = || load::check(world, session);
+            self.checking
+                .push(named(format!("check-{}", session.number)).spawn_scoped(scope, check).doing(doing)?);
+        }
+        Ok(())
+    }
 }
 
 fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
@@ -82,12 +91,12 @@ fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
 }
 
 /// Waits until every session answers, and fixes when the load starts.
-fn warm_up(world: &World, attendants: &[Result<Attendants, Error>]) -> Result<SkyTime, Error> {
+fn warm_up(world: &World, attendants: &Attendants) -> Result<SkyTime, Error> {
     let clock = world.testbed.clock;
-    for (session, attendants) in world.sessions.iter().zip(attendants) {
+    for (session, checking) in world.sessions.iter().zip(&attendants.checking) {
         while !(session.gauges.welcomed.load(Relaxed) && session.gauges.checking.load(Relaxed)) {
-            let gave_up =
-                attendants.as_ref().map_or(true, |it| it.offering.is_finished() || it.checking.is_finished());
+            // A checker also ends when its session's clients give up.
+            let gave_up = checking.is_finished();
             let crash = world.hearsay.crashes.lock().first().cloned();
             if world.period.was_stopped() {
                 return Err(Error::Interrupted);
@@ -106,7 +115,7 @@ fn warm_up(world: &World, attendants: &[Result<Attendants, Error>]) -> Result<Sk
     Ok(start)
 }
 
-/// The sessions' own threads do the offering. This one reads the meters until the load ends.
+/// Other threads do the offering. This one reads the meters until the load ends.
 fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     let (clock, period) = (world.testbed.clock, &world.period);
     let sleep_until = |time: SkyTime| {

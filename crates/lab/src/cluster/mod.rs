@@ -27,6 +27,7 @@ pub(crate) use self::process::{HostProcess, Watcher};
 use self::scratch::Scratch;
 pub use self::usage::Usage;
 use crate::clock::Clock;
+use crate::cores::Cores;
 use crate::error::{Doing, Error};
 use crate::fleet::Fleet;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
@@ -42,6 +43,7 @@ pub(crate) struct Testbed {
     pub hosts: BTreeMap<HostId, Arc<HostProcess>>,
     /// Whether hosts keep unsynced writes where a power loss can drop them.
     pub volatile: bool,
+    pub cores: Cores,
     scratch: Scratch,
 }
 
@@ -66,7 +68,9 @@ impl Testbed {
         let _ = getrlimit(Resource::RLIMIT_NOFILE)
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
-        let emulator = Emulator::start(sky.clone(), emulation(blueprint)).doing("start the link emulator")?;
+        let cores = Cores::reserve(scenario, sky);
+        let emulator =
+            Emulator::start(sky.clone(), emulation(blueprint, &cores)).doing("start the link emulator")?;
         let key = blueprint.fleet.key.clone();
         let book = address_book(&emulator, sky);
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
@@ -78,6 +82,7 @@ impl Testbed {
             emulator,
             hosts: BTreeMap::new(),
             volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
+            cores,
             scratch: Scratch::new(&scenario.lab)?,
         };
 
@@ -147,7 +152,10 @@ impl Drop for Testbed {
     }
 }
 
-fn emulation(Blueprint { scenario, clock, fleet, terminals, .. }: &Blueprint) -> emulator::Settings {
+fn emulation(
+    Blueprint { scenario, clock, fleet, terminals, .. }: &Blueprint,
+    cores: &Cores,
+) -> emulator::Settings {
     let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
     let trunks = || emulator::Fleet {
         machines: fleet.place.machines.clone(),
@@ -162,7 +170,11 @@ fn emulation(Blueprint { scenario, clock, fleet, terminals, .. }: &Blueprint) ->
         laser: quality(scenario.links.laser),
         queue: millis(scenario.links.queue_ms),
         mtu: scenario.links.mtu,
-        live_threads: scenario.lab.live_threads.unwrap_or(usual.live_threads),
+        live_threads: match cores.relay.len() {
+            0 => scenario.lab.live_threads.unwrap_or(usual.live_threads),
+            reserved => reserved,
+        },
+        live_cores: cores.relay.clone(),
         bulk_threads: scenario.lab.bulk_threads.unwrap_or(usual.bulk_threads),
         fleet: (!fleet.place.is_alone()).then(trunks),
         ..usual

@@ -1,12 +1,12 @@
-//! The thread that drives one session's clients: it opens them, offers the load on schedule
-//! whatever the session does, and at the end asks for a digest of the whole state.
+//! One session's clients: they open it, offer the load on schedule whatever the session does, and
+//! at the end ask for a digest of the whole state.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_check::{Distribution, Event};
-use statite_client::wait_any;
+use statite_client::Driver;
 use statite_protocol::ClientId;
 use statite_reference::FINAL_INPUT;
 use statite_sky::SkyTime;
@@ -22,60 +22,94 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Hashing a whole state keeps every copy busy. By this long after the load, other sessions are done too.
 const AUDIT_AFTER: Duration = Duration::from_millis(600);
 
-struct Headsets<'a> {
+pub(super) struct Headsets<'a> {
     world: &'a World,
     session: &'a Session,
     clients: Vec<Client<'a>>,
     notes: Notes,
-    /// The library sends nothing new before this, so there is no point in waking for an input.
+    /// The library sends nothing new before this, so there is no point in a turn for an input.
     batch_ends: Instant,
-    lateness: Distribution,
+    /// When an input or one of the library's timers is next due.
+    due: Option<Instant>,
+    last_turn: Instant,
     audited: bool,
+    finished: bool,
 }
 
-/// Returns how late the thread woke for its inputs, which is the lab's own share of their latency.
-pub(crate) fn offer(world: &World, session: &Session) -> Result<Distribution, Error> {
-    // The default would let every sleep run 50 µs over.
-    let _ = nix::sys::prctl::set_timerslack(1);
-    let clients =
-        (0..session.plan.load.clients).map(|id| Client::new(world, session, ClientId(id))).collect();
-    let (notes, batch_ends, lateness) = (Notes::new(), Instant::now(), Distribution::default());
-    let mut headsets = Headsets { world, session, clients, notes, batch_ends, lateness, audited: false };
-    let outcome = headsets.run();
-    headsets.close();
-    outcome.map(|()| headsets.lateness)
-}
-
-impl Headsets<'_> {
-    fn run(&mut self) -> Result<(), Error> {
-        let (clock, period, gauges) = (self.world.testbed.clock, &self.world.period, &self.session.gauges);
-        self.clients.iter_mut().try_for_each(Client::open)?;
-        loop {
-            let start = period.start().filter(|&start| Instant::now() >= clock.instant(start));
-            self.clients.iter_mut().for_each(|client| client.receive(start.is_some(), &mut self.notes));
-            let now = clock.now();
-            let offered = match start {
-                Some(start) => self.offer_load(start, now)?,
-                None => {
-                    gauges.welcomed.store(self.clients.iter().all(Client::is_welcomed), Relaxed);
-                    false
-                }
-            };
-            self.clients.iter_mut().flat_map(|client| &mut client.driver).for_each(|driver| driver.flush());
-            if offered {
-                self.batch_ends = Instant::now() + millis(self.world.scenario.clients.batch_ms);
-            }
-            if !self.notes.is_empty() {
-                self.session.journal.append(&mut self.notes);
-            }
-
-            let hopeless =
-                self.clients.iter().all(|client| client.refused_for_good) || period.is_past_hope(now);
-            if hopeless || (self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served()) {
-                return Ok(());
-            }
-            self.wait();
+impl<'a> Headsets<'a> {
+    pub fn new(world: &'a World, session: &'a Session) -> Self {
+        let now = Instant::now();
+        Self {
+            world,
+            session,
+            clients: (0..session.plan.load.clients)
+                .map(|id| Client::new(world, session, ClientId(id)))
+                .collect(),
+            notes: Notes::new(),
+            batch_ends: now,
+            due: None,
+            last_turn: now,
+            audited: false,
+            finished: false,
         }
+    }
+
+    pub fn open(&mut self) -> Result<(), Error> {
+        self.clients.iter_mut().try_for_each(Client::open)
+    }
+
+    pub fn drivers(&mut self) -> impl Iterator<Item = &mut Driver> {
+        self.clients.iter_mut().flat_map(|client| &mut client.driver)
+    }
+
+    /// When a turn is needed even if nothing arrives.
+    pub fn next_turn(&self) -> Instant {
+        self.due.into_iter().fold(self.last_turn + LOOK_EVERY, Instant::min)
+    }
+
+    pub fn has_work(&self) -> bool {
+        let mut drivers = self.clients.iter().flat_map(|client| &client.driver);
+        drivers.any(Driver::may_have_arrivals) || self.next_turn() <= Instant::now()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.finished
+    }
+
+    /// Reads what has arrived and sends what is due.
+    pub fn take_turn(&mut self, lateness: &mut Distribution) -> Result<(), Error> {
+        let (clock, period, gauges) = (self.world.testbed.clock, &self.world.period, &self.session.gauges);
+        let began = Instant::now();
+        let start = period.start().filter(|&start| began >= clock.instant(start));
+        if let Some(late) = self.due.and_then(|due| began.checked_duration_since(due))
+            && start.is_some_and(|start| (start..period.end()).contains(&clock.time_of(began - late)))
+        {
+            lateness.add(late);
+        }
+
+        self.clients.iter_mut().for_each(|client| client.receive(start.is_some(), &mut self.notes));
+        let now = clock.now();
+        let offered = match start {
+            Some(start) => self.offer_load(start, now)?,
+            None => {
+                gauges.welcomed.store(self.clients.iter().all(Client::is_welcomed), Relaxed);
+                false
+            }
+        };
+        self.drivers().for_each(Driver::flush);
+        if !self.notes.is_empty() {
+            self.session.journal.append(&mut self.notes);
+        }
+
+        self.last_turn = Instant::now();
+        if offered {
+            self.batch_ends = self.last_turn + millis(self.world.scenario.clients.batch_ms);
+        }
+        self.due = self.next_due().map(|due| due.max(self.last_turn));
+        let hopeless = self.clients.iter().all(|client| client.refused_for_good) || period.is_past_hope(now);
+        self.finished =
+            hopeless || (self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served());
+        Ok(())
     }
 
     /// Returns whether anything was offered.
@@ -103,25 +137,16 @@ impl Headsets<'_> {
         Ok(offered)
     }
 
-    fn wait(&mut self) {
+    fn next_due(&self) -> Option<Instant> {
         let (clock, period) = (self.world.testbed.clock, &self.world.period);
         let ready = self.clients.iter().filter(|client| !client.is_pushed_back());
-        let due = period.start().and_then(|start| ready.map(|client| client.next_due(start)).min());
-        let due = due.filter(|&due| due < period.end()).map(|due| clock.instant(due).max(self.batch_ends));
-        let asleep = Instant::now();
-        let until = due.into_iter().fold(asleep + LOOK_EVERY, Instant::min);
-        wait_any(
-            &mut self.clients.iter_mut().flat_map(|client| &mut client.driver).collect::<Vec<_>>(),
-            Some(until),
-        );
-        if let Some(late) =
-            due.filter(|&due| due >= asleep).and_then(|due| Instant::now().checked_duration_since(due))
-        {
-            self.lateness.add(late);
-        }
+        let input = period.start().and_then(|start| ready.map(|client| client.next_due(start)).min());
+        let input =
+            input.filter(|&due| due < period.end()).map(|due| clock.instant(due).max(self.batch_ends));
+        self.clients.iter().flat_map(|client| &client.driver).map(Driver::deadline).chain(input).min()
     }
 
-    fn close(&mut self) {
+    pub fn close(&mut self) {
         let (period, now) = (&self.world.period, self.world.testbed.clock.now());
         if let Some(start) = period.start() {
             self.clients.iter_mut().for_each(|client| client.give_up(start, period.end()));

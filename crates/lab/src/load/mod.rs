@@ -6,6 +6,7 @@ mod client;
 mod headsets;
 mod oracle;
 mod schedule;
+mod shift;
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -16,8 +17,8 @@ use statite_check::Event;
 use statite_sky::SkyTime;
 
 pub(crate) use self::checker::{Gauges, check};
-pub(crate) use self::headsets::offer;
 pub(crate) use self::oracle::app_settings;
+pub(crate) use self::shift::{offer, share_out};
 
 /// About a minute of the reference load.
 const JOURNAL_LIMIT: usize = 1 << 20;

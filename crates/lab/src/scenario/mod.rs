@@ -202,6 +202,11 @@ pub struct LabSettings {
     pub live_threads: Option<usize>,
     /// The link emulator's threads for bases.
     pub bulk_threads: Option<usize>,
+    /// The threads that drive clients.
+    pub load_threads: Option<usize>,
+    /// Whether live and load threads each take a core for themselves and poll, which keeps better
+    /// time. By default they do where there are 16 cores or more and `expect.timing` is on.
+    pub poll: Option<bool>,
 }
 
 /// A number of milliseconds that has been checked to be finite and not negative.

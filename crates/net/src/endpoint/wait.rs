@@ -29,6 +29,11 @@ impl Endpoint {
         sleep(&mut [self], others, until);
     }
 
+    /// False if the last wait found nothing to receive.
+    pub fn may_have_arrivals(&self) -> bool {
+        !self.known_empty
+    }
+
     /// When `receive` and `flush` must next be called even if no packet comes.
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
@@ -48,7 +53,11 @@ fn sleep(endpoints: &mut [&mut Endpoint], others: [Option<PollFd<'_>>; 2], until
     // With one socket, `receive` finds out as cheaply as a poll would whether anything is there.
     let must_poll = endpoints.len() > 1 || timeout.is_none_or(|timeout| !timeout.is_zero());
     if !(must_poll && endpoints.iter().all(|endpoint| endpoint.waker.lie_down())) {
-        return endpoints.iter().for_each(|endpoint| endpoint.waker.get_up(false));
+        for endpoint in endpoints {
+            endpoint.known_empty = false;
+            endpoint.waker.get_up(false);
+        }
+        return;
     }
     let mut fds: Vec<_> = (endpoints.iter())
         .flat_map(|endpoint| [endpoint.socket.as_fd(), endpoint.waker.bell()])

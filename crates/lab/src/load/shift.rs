@@ -1,0 +1,56 @@
+//! A load thread: it serves several sessions' clients, each when it has something to do.
+
+use std::time::Instant;
+
+use statite_check::Distribution;
+use statite_client::wait_any;
+
+use super::headsets::Headsets;
+use crate::cores;
+use crate::error::Error;
+use crate::world::{Session, World};
+
+/// Shares the sessions out so that each thread has about as many inputs to offer.
+pub(crate) fn share_out(world: &World) -> Vec<Vec<&Session>> {
+    let rate = |sessions: &[&Session]| sessions.iter().map(|it| it.plan.load.input_rate()).sum::<f64>();
+    let mut sessions: Vec<_> = world.sessions.iter().collect();
+    sessions.sort_by(|a, b| rate(&[b]).total_cmp(&rate(&[a])));
+    let threads = world.testbed.cores.load_threads(&world.scenario, rate(&sessions));
+    let mut shares = vec![Vec::new(); threads.min(sessions.len())];
+    for session in sessions {
+        let lightest = shares.iter_mut().min_by(|a, b| rate(a).total_cmp(&rate(b)));
+        lightest.expect("there is a thread if there is a session").push(session);
+    }
+    shares
+}
+
+/// Returns how late the thread was for its clients' timers, which is the lab's own share of latency.
+/// Given a core of its own, it polls instead of sleeping.
+pub(crate) fn offer(
+    world: &World,
+    sessions: &[&Session],
+    core: Option<usize>,
+) -> Result<Distribution, Error> {
+    // The default would let every sleep run 50 µs over.
+    let _ = nix::sys::prctl::set_timerslack(1);
+    let polls = core.is_some_and(|core| cores::keep_to(&[core]).is_ok());
+    let mut all: Vec<_> = sessions.iter().map(|session| Headsets::new(world, session)).collect();
+    let outcome = serve(&mut all, polls);
+    all.iter_mut().for_each(Headsets::close);
+    outcome
+}
+
+/// Leaves in `all` those that an error cut short.
+fn serve(all: &mut Vec<Headsets>, polls: bool) -> Result<Distribution, Error> {
+    let mut lateness = Distribution::default();
+    all.iter_mut().try_for_each(Headsets::open)?;
+    while let Some(next) = all.iter().map(Headsets::next_turn).min() {
+        let mut drivers: Vec<_> = all.iter_mut().flat_map(Headsets::drivers).collect();
+        wait_any(&mut drivers, Some(if polls { Instant::now() } else { next }));
+        for headsets in all.iter_mut().filter(|headsets| headsets.has_work()) {
+            headsets.take_turn(&mut lateness)?;
+        }
+        all.extract_if(.., |headsets| headsets.is_finished()).for_each(|mut headsets| headsets.close());
+    }
+    Ok(lateness)
+}
