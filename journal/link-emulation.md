@@ -76,6 +76,10 @@ since a burst that queued at the first link is already smooth at the second. So 
 the one before, and all its light time is added at the end. The only error is that a flow meets cross traffic a few
 milliseconds early.
 
+A run on a machine with a load average near 100 showed a flaw: a few packets were dropped from "full" queues on idle links. A
+thread had read the clock, been descheduled, and then compared its old time with a link that other threads had moved on. The
+clock is now read after the link.
+
 ## Several machines
 
 Relays exchange trunk datagrams that hold many packets, because real networks between virtual machines limit packets

@@ -58,10 +58,18 @@ impl Link {
     /// Admits bytes that reached the link `at`, unless they would wait longer than `queue`.
     ///
     /// Only the wait that remains `now` is charged. A thread that was descheduled finds the link's
-    /// time moved on by other threads, and that is the relay's lateness, not a queue.
-    pub fn cross(&self, lane: Lane, bytes: u64, at: Nanos, now: Nanos, queue: Nanos) -> Option<Crossing> {
+    /// time moved on by other threads, and that is the relay's lateness, not a queue. For the same
+    /// reason the clock is read after the link.
+    pub fn cross(
+        &self,
+        lane: Lane,
+        bytes: u64,
+        at: Nanos,
+        now: impl Fn() -> Nanos,
+        queue: Nanos,
+    ) -> Option<Crossing> {
         let sending = bytes * SECOND / self.share.load(Relaxed);
-        let wait = |busy_until: Nanos| busy_until.saturating_sub(now);
+        let wait = |busy_until: Nanos| busy_until.saturating_sub(now());
         let leaves = |busy_until: Nanos| busy_until.max(at) + sending;
         let ahead = (self.busy_until)
             .fetch_update(Relaxed, Relaxed, |until| (wait(until) <= queue).then(|| leaves(until)))
@@ -77,8 +85,8 @@ impl Link {
         Bytes { live, bulk }
     }
 
-    pub fn backlog(&self, now: Nanos) -> Nanos {
-        self.busy_until.load(Relaxed).saturating_sub(now)
+    pub fn backlog(&self, now: impl Fn() -> Nanos) -> Nanos {
+        self.busy_until.load(Relaxed).saturating_sub(now())
     }
 
     pub fn longest_wait(&self) -> Nanos {
@@ -136,7 +144,7 @@ mod tests {
     }
 
     fn took(link: &Link, lane: Lane, at: Nanos) -> Option<Nanos> {
-        link.cross(lane, 1000, at, at, 2 * MS).map(|crossing| crossing.took)
+        link.cross(lane, 1000, at, || at, 2 * MS).map(|crossing| crossing.took)
     }
 
     #[test]
@@ -154,7 +162,7 @@ mod tests {
     fn a_late_thread_is_not_charged_for_what_crossed_meanwhile() {
         let link = link();
         took(&link, Lane::Bulk, 8 * MS);
-        assert_eq!(link.cross(Lane::Live, 1000, 0, 10 * MS, 2 * MS).unwrap().took, MS);
+        assert_eq!(link.cross(Lane::Live, 1000, 0, || 10 * MS, 2 * MS).unwrap().took, MS);
     }
 
     #[test]

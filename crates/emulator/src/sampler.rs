@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::clock::{Clock, MILLISECOND, Nanos, SECOND};
 use crate::emulator::Shared;
 use crate::link::Link;
 use crate::trunk::{Load, Trunks};
@@ -36,7 +36,7 @@ pub(crate) fn run(shared: &Shared) {
         let links = shared.links.all();
         let mut watches = shared.watches.lock();
         if let Some(trunks) = &shared.trunks {
-            trunks.beacon(&loads(&links, &mut watches, last, now), &shared.clock);
+            trunks.beacon(&loads(&links, &mut watches, now - last, &shared.clock), &shared.clock);
             share(&links, trunks, now);
         }
         // Seconds are closed on the sky's schedule, so that they are the same seconds on every machine.
@@ -49,12 +49,12 @@ pub(crate) fn run(shared: &Shared) {
     }
 }
 
-fn loads(links: &[Arc<Link>], watches: &mut Watches, last: Nanos, now: Nanos) -> Vec<Load> {
+fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clock) -> Vec<Load> {
     let load = |link: &Arc<Link>| {
         let carried = link.carried().total();
         let before = std::mem::replace(&mut watches.entry(link.id).or_default().at_last_period, carried);
-        let bytes_per_second = ((carried - before) as f64 * SECOND as f64 / (now - last) as f64) as u64;
-        let load = Load { link: link.id, bytes_per_second, backlog: link.backlog(now) };
+        let bytes_per_second = ((carried - before) as f64 * SECOND as f64 / elapsed as f64) as u64;
+        let load = Load { link: link.id, bytes_per_second, backlog: link.backlog(|| clock.now()) };
         (bytes_per_second * NOTICEABLE >= link.bytes_per_second).then_some(load)
     };
     links.iter().filter_map(load).collect()

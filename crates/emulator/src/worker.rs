@@ -165,7 +165,7 @@ impl Worker {
         while let Some((at, step)) = self.schedule.take_due(now) {
             self.bytes_in_flight -= step.weight();
             match step {
-                Step::Cross(journey) => self.cross(journey, at, now),
+                Step::Cross(journey) => self.cross(journey, at),
                 Step::Deliver(train) => self.deliver(&train, at),
                 Step::Flush { machine, datagram } => {
                     if let Some(trunks) = &self.shared.trunks {
@@ -220,10 +220,10 @@ impl Worker {
         (!fate.lost).then_some(fate)
     }
 
-    fn cross(&mut self, mut journey: Journey, at: Nanos, now: Nanos) {
+    fn cross(&mut self, mut journey: Journey, at: Nanos) {
         let Some(link) = journey.path.links.get(journey.crossed) else { return self.set_out(journey) };
         let queue = nanos(self.shared.settings.queue);
-        match link.cross(self.lane, journey.train.wire_bytes(), at, now, queue) {
+        match link.cross(self.lane, journey.train.wire_bytes(), at, || self.shared.clock.now(), queue) {
             Some(crossing) => {
                 journey.crossed += 1;
                 journey.cleared += crossing.took;
