@@ -76,9 +76,10 @@ since a burst that queued at the first link is already smooth at the second. So 
 the one before, and all its light time is added at the end. The only error is that a flow meets cross traffic a few
 milliseconds early.
 
-A run on a machine with a load average near 100 showed a flaw: a few packets were dropped from "full" queues on idle links. A
-thread had read the clock, been descheduled, and then compared its old time with a link that other threads had moved on. The
-clock is now read after the link.
+A fleet on one overloaded machine, with one lab frozen for 6 s, showed a flaw. Just after the thaw two sessions stalled for over a
+second and lost their quorum, though neither had a member on that machine. I suspected the protocol, until the record showed
+waits of 6.2 s on idle links. A thread had read the clock, been stopped, and then compared its old time with a link that other threads had
+moved on; it then told the other machines of that "queue". The clock is now read after the link.
 
 ## Several machines
 
