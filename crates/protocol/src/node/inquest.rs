@@ -157,11 +157,11 @@ impl Inquest {
         self.crew.electors().find(|member| member.host() == me)?;
 
         // Every host, not a majority: any one disk may be old, and only another's can show it.
-        let mut logs = BTreeMap::from([(me, (evidence(own), own.has_base))]);
+        let mut logs = BTreeMap::from([(me, (Some(own.log.end()), own.has_base))]);
         let mut fresh = BTreeMap::new();
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
             let (log, has_base, spare) = match self.answer(host)? {
-                Holding::Remnant { log, has_base, spare, .. } => (*log, *has_base, *spare),
+                Holding::Remnant { log, has_base, spare, .. } => (Some(*log), *has_base, *spare),
                 Holding::Nothing { spare } => (None, false, *spare),
                 Holding::Seat { .. } | Holding::Retired(_) => return None,
             };
@@ -195,10 +195,4 @@ impl Inquest {
         };
         crew.is_well_formed().then_some(Finding::Refound(crew))
     }
-}
-
-/// The end of a log, if that log is evidence of anything. One that was only just begun, at a
-/// position that a leader named, holds nothing.
-pub(super) fn evidence(own: &Own) -> Option<Position> {
-    (own.has_base || own.log.last > own.log.start.index).then(|| own.log.end())
 }

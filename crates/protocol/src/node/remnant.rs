@@ -4,7 +4,7 @@
 //! is reused when the host is invited back, counted when the whole crew is recovered, and deleted
 //! only on a source's word.
 
-use super::inquest::{Finding, Inquest, Own, evidence};
+use super::inquest::{Finding, Inquest, Own};
 use crate::context::Context;
 use crate::member::{Papers, Verdict};
 use crate::wire::{Holding, Reason, Role, SessionStatus};
@@ -46,11 +46,10 @@ impl Remnant {
     }
 
     pub fn holding(&self, spare: MemberId) -> Holding {
-        let own = Own { log: &self.log, has_base: self.base().is_some() };
         Holding::Remnant {
             crew: self.inquest.crew().clone(),
-            log: evidence(&own),
-            has_base: own.has_base,
+            log: self.log.end(),
+            has_base: self.base().is_some(),
             spare,
         }
     }

@@ -182,7 +182,7 @@ pub enum Holding {
     /// Data under an identity that will never vote again. `spare` is a new one, for a recovery.
     Remnant {
         crew: Crew,
-        log: Option<Position>,
+        log: Position,
         has_base: bool,
         spare: MemberId,
     },
