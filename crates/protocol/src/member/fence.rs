@@ -66,9 +66,14 @@ impl Consensus {
             && self.can_fence_with(source)
     }
 
+    /// Whether every entry is on this host's disk. Other writes need not hold up a fence.
+    pub fn is_log_synced(&self) -> bool {
+        self.raft.raft_log.persisted == self.end().index.0
+    }
+
     /// Campaigns, counts the enclosed vote, and leads.
     pub fn take_fence(&mut self, ctx: &mut Context, source: MemberId, fence: &Fence) {
-        assert!(self.fence_is_current(source, fence) && self.is_synced());
+        assert!(self.fence_is_current(source, fence) && self.is_log_synced());
         // Everything up to the fence is on two disks in the term that wrote it, so it is committed.
         // Waiting to learn that from Raft would make the pause three hops instead of one.
         self.raft.raft_log.commit_to(fence.at.index.0);

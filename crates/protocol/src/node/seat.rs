@@ -271,7 +271,7 @@ impl Seat {
         {
             self.early.clear();
         }
-        if let Some((from, fence)) = self.arrived.take_if(|_| consensus.is_synced()) {
+        if let Some((from, fence)) = self.arrived.take_if(|_| consensus.is_log_synced()) {
             consensus.take_fence(ctx, from, &fence);
             self.follow_raft(ctx, Some(from.host()));
         }
