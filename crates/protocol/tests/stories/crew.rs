@@ -108,23 +108,41 @@ fn the_log_is_trimmed_only_below_a_base_on_two_disks() {
     assert!(!stage.hosts[3].disk.bases.is_empty());
 }
 
-/// Host 2 is cut off and replaced in a hurry. When it is back, it holds one of only two bases.
-#[test]
-fn a_member_retires_only_once_two_others_hold_a_base() {
+/// Host 1 dies and host 3, which cannot get a base, takes its place.
+fn with_bases_on_hosts_0_and_2_only() -> Stage {
     let mut stage = Stage::serving();
     stage.hosts[3].courier_stalled = true;
     stage.hosts[4].courier_stalled = true;
     stage.kill(1);
     stage.wanted = vec![0, 2, 3];
     stage.run_until("host 1 is replaced", |stage| stage.voters(0) == Some(vec![0, 2, 3]));
+    stage
+}
+
+/// Host 2 loses its disk, so host 1 comes back with one of only two bases.
+#[test]
+fn a_member_retires_only_once_two_others_hold_a_base() {
+    let mut stage = with_bases_on_hosts_0_and_2_only();
+    stage.restart_with(2, Default::default());
+    stage.hosts[2].courier_stalled = true;
+    stage.run(3000);
+    stage.start(1);
+    stage.run(5000);
+    assert!(!stage.hosts[1].disk.is_retired());
+    stage.hosts[3].courier_stalled = false;
+    stage.run_until("host 1 has retired", |stage| stage.hosts[1].disk.is_retired());
+}
+
+/// Hasty replacements once left three voters with logs and no base, and a recovery asks nobody else.
+#[test]
+fn a_lost_voter_is_not_replaced_while_it_holds_one_of_two_bases() {
+    let mut stage = with_bases_on_hosts_0_and_2_only();
     stage.isolate(2);
     stage.wanted = vec![0, 3, 4];
-    stage.run_until("host 2 is replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
-    stage.heal();
     stage.run(5000);
-    assert!(!stage.hosts[2].disk.is_retired());
-    stage.hosts[3].courier_stalled = false;
-    stage.run_until("host 2 has retired", |stage| stage.hosts[2].disk.is_retired());
+    assert_eq!(stage.voters(0), Some(vec![0, 2, 3]));
+    stage.hosts[4].courier_stalled = false;
+    stage.run_until("host 2 is replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
 }
 
 /// Log numbering that restarts after trimming (Golem issue 962).
