@@ -70,7 +70,9 @@ impl Reshaper {
             return member.consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..crew });
         }
 
-        let settling = now < self.settled_at && placement.haste(ctx).is_none();
+        let settling = now < self.settled_at
+            && placement.haste(ctx).is_none()
+            && placement.is_in_range(ctx.host.id, now);
         if settling && !roster.iter().any(|(_, follower)| follower.is_lost(now)) {
             return;
         }
