@@ -37,7 +37,7 @@ Threads for copies, services, planning and bases start with their first job. A h
 had 12.6 MiB resident, of which 1.4 MiB was its own and the rest the shared binary. It was not scheduled
 once in 5 s, and it listened 46 ms after being launched on the same busy machine.
 
-## Wrong guesses
+## Wrong guesses, and two traps seen in time
 
 - **A reply may leave for 10 ms after the poll that made it.** That kept the lease out of the host, but
   a slow round would have dropped good replies and made the next round slower. Each reply now carries the

@@ -4,7 +4,8 @@ mod metrics;
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use statite_protocol::wire::HostStatus;
@@ -29,31 +30,30 @@ pub(crate) struct Vitals {
 /// Serves until it is dropped.
 pub(crate) struct Monitor {
     pub address: SocketAddr,
-    context: Option<Arc<Arc<Context>>>,
+    stopped: Arc<AtomicBool>,
 }
 
 impl Monitor {
     pub fn start(address: SocketAddr, context: &Arc<Context>) -> io::Result<Self> {
         let listener = TcpListener::bind(address)?;
-        let (address, held) = (listener.local_addr()?, Arc::new(context.clone()));
-        let watched = Arc::downgrade(&held);
-        context.spawner.spawn("monitor", move || listen(&listener, &watched));
-        Ok(Self { address, context: Some(held) })
+        let monitor = Self { address: listener.local_addr()?, stopped: Arc::default() };
+        let (served, stopped) = (context.clone(), monitor.stopped.clone());
+        context.spawner.spawn("monitor", move || listen(&listener, &served, &stopped));
+        Ok(monitor)
     }
 }
 
 impl Drop for Monitor {
     fn drop(&mut self) {
-        self.context = None;
-        // Wakes the thread, which then finds that it has nothing to serve.
+        self.stopped.store(true, Ordering::SeqCst);
+        // Nothing else wakes a thread that is waiting for a connection.
         let _ = TcpStream::connect_timeout(&self.address, PATIENCE);
     }
 }
 
-fn listen(listener: &TcpListener, context: &Weak<Arc<Context>>) {
-    for stream in listener.incoming() {
-        let Some(context) = context.upgrade() else { return };
-        if let Err(error) = stream.and_then(|stream| serve(&stream, &context)) {
+fn listen(listener: &TcpListener, context: &Context, stopped: &AtomicBool) {
+    for stream in listener.incoming().take_while(|_| !stopped.load(Ordering::SeqCst)) {
+        if let Err(error) = stream.and_then(|stream| serve(&stream, context)) {
             tracing::debug!(%error, "a request for metrics failed");
         }
     }
