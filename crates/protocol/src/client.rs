@@ -369,7 +369,9 @@ impl Client {
 
     fn send_inputs(&mut self, now: Time, source: HostId, out: &mut Vec<(HostId, ClientMessage)>) {
         let fresh = now >= self.send_at && !self.congested;
-        let input = |number: Seq| self.unacknowledged.get(number.beyond(self.acknowledged.next()) as usize);
+        let input = |number: Seq| {
+            self.unacknowledged.get(number.beyond(self.acknowledged.next()) as usize).map(Bytes::as_ref)
+        };
         loop {
             let (first, payloads) =
                 match self.outbound.next_run(now, self.settings.datagram_bytes, fresh, input) {

@@ -9,14 +9,32 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Digest, Effect, Emission, Seq, Term};
+use crate::{Backlog, ClientId, Effect, Position, Seq, Term};
 
 /// A client with this much unconfirmed output gets no more inputs run.
 const BACKLOG_BRAKE: usize = 4 << 20;
 /// A client with this much is dropped, since timers and other clients can go on producing it.
 const BACKLOG_LIMIT: usize = 32 << 20;
-/// Charged for each item beside its bytes, so that empty outputs are bounded too.
-const ITEM_OVERHEAD: usize = 32;
+
+/// What one entry did to the ledger.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    pub position: Position,
+    pub turns: u32,
+    pub(crate) steps: Vec<Step>,
+    /// The bytes of every output, end to end.
+    pub(crate) outputs: Vec<u8>,
+}
+
+impl Outcome {
+    /// Each step, with its bytes if it is an output.
+    pub fn steps(&self) -> impl Iterator<Item = (&Step, &[u8])> {
+        self.steps.iter().scan(&self.outputs[..], |rest, step| {
+            let length = if let Step::Output { length, .. } = step { *length } else { 0 };
+            Some((step, rest.split_off(..length as usize)?))
+        })
+    }
+}
 
 /// One change to the ledger.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,10 +43,11 @@ pub enum Step {
     Joined(ClientId),
     Took(ClientId),
     Confirmed(ClientId, Seq),
-    Emitted(Emission),
+    Output { to: Option<ClientId>, length: u32 },
+    Effect(Box<Effect>),
     Answered,
     Vouched(Term),
-    Ended(Ending),
+    Ended(Box<Ending>),
 }
 
 /// Why a session is over for good.
@@ -44,7 +63,9 @@ pub enum Ending {
 pub struct Ledger {
     pub started: bool,
     pub clients: BTreeMap<ClientId, Account>,
-    pub effects: Backlog<Effect>,
+    /// The bodies of the effects that await an answer, and their paths.
+    pub effects: Backlog,
+    effect_paths: VecDeque<String>,
     /// The latest recovery that a client and the sink have confirmed to be complete.
     pub vouched: Term,
     pub ending: Option<Ending>,
@@ -54,21 +75,21 @@ pub struct Ledger {
 pub struct Account {
     /// The last input that has been run.
     pub inputs: Seq,
-    pub outputs: Backlog<Bytes>,
+    pub outputs: Backlog,
     /// The client left too much unconfirmed, and its outputs were discarded.
     pub dropped: bool,
 }
 
 impl Account {
     pub(crate) fn is_braked(&self) -> bool {
-        self.outputs.bytes > BACKLOG_BRAKE
+        self.outputs.weight() > BACKLOG_BRAKE
     }
 
-    fn push(&mut self, payload: &Bytes) {
+    fn push(&mut self, payload: &[u8]) {
         if !self.dropped {
-            self.outputs.push(payload.clone());
+            self.outputs.push(payload);
         }
-        if self.outputs.bytes > BACKLOG_LIMIT {
+        if self.outputs.weight() > BACKLOG_LIMIT {
             self.dropped = true;
             self.outputs.settle(self.outputs.last());
         }
@@ -76,7 +97,18 @@ impl Account {
 }
 
 impl Ledger {
-    pub fn apply(&mut self, step: &Step) {
+    pub fn apply(&mut self, outcome: &Outcome) {
+        outcome.steps().for_each(|(step, output)| self.step(step, output));
+    }
+
+    /// The unanswered effect with this number.
+    pub fn effect(&self, number: Seq) -> Option<Effect> {
+        let body = Bytes::copy_from_slice(self.effects.get(number)?);
+        let path = self.effect_paths.get(number.beyond(self.effects.settled().next()) as usize)?;
+        Some(Effect { path: path.clone(), body })
+    }
+
+    fn step(&mut self, step: &Step, output: &[u8]) {
         match step {
             Step::Started => self.started = true,
             Step::Joined(client) => _ = self.clients.entry(*client).or_default(),
@@ -85,84 +117,24 @@ impl Ledger {
                 account.inputs = account.inputs.next();
             }
             Step::Confirmed(client, through) => {
-                if let Some(account) = self.clients.get_mut(client) {
-                    account.outputs.settle(*through);
-                }
+                self.clients.entry(*client).and_modify(|account| account.outputs.settle(*through));
             }
-            Step::Emitted(Emission::Output { to: Some(client), payload }) => {
-                if let Some(account) = self.clients.get_mut(client) {
-                    account.push(payload);
-                }
+            Step::Output { to: Some(client), .. } => {
+                self.clients.entry(*client).and_modify(|account| account.push(output));
             }
-            Step::Emitted(Emission::Output { to: None, payload }) => {
-                self.clients.values_mut().for_each(|account| account.push(payload));
+            Step::Output { to: None, .. } => {
+                self.clients.values_mut().for_each(|account| account.push(output))
             }
-            Step::Emitted(Emission::Effect(effect)) => self.effects.push(effect.clone()),
-            Step::Answered => self.effects.settle(self.effects.settled.next()),
+            Step::Effect(effect) => {
+                self.effects.push(&effect.body);
+                self.effect_paths.push_back(effect.path.clone());
+            }
+            Step::Answered => {
+                self.effects.settle(self.effects.settled().next());
+                self.effect_paths.pop_front();
+            }
             Step::Vouched(term) => self.vouched = *term,
-            Step::Ended(ending) => self.ending = Some(ending.clone()),
-        }
-    }
-}
-
-impl AsRef<[u8]> for Effect {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
-}
-
-/// A numbered stream, of which only the part that its receiver has not settled is kept.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Backlog<T> {
-    settled: Seq,
-    /// Chained over items `1..=settled`.
-    digest: Digest,
-    items: VecDeque<T>,
-    bytes: usize,
-}
-
-impl<T> Default for Backlog<T> {
-    fn default() -> Self {
-        Self { settled: Seq(0), digest: Digest::default(), items: VecDeque::new(), bytes: 0 }
-    }
-}
-
-impl<T: AsRef<[u8]>> Backlog<T> {
-    pub fn settled(&self) -> Seq {
-        self.settled
-    }
-
-    pub fn last(&self) -> Seq {
-        self.settled + self.items.len() as u64
-    }
-
-    pub fn get(&self, number: Seq) -> Option<&T> {
-        self.items.get(usize::try_from(number.0.checked_sub(self.settled.next().0)?).ok()?)
-    }
-
-    /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
-    ///
-    /// A count below what the receiver has itself settled since is old news, and passes.
-    pub(crate) fn accounts_for(&self, count: Seq, digest: Option<Digest>) -> bool {
-        let ours = || {
-            let unsettled = self.items.iter().take(count.beyond(self.settled) as usize);
-            unsettled.fold(self.digest, |digest, item| digest.chain(item.as_ref()))
-        };
-        count < self.settled || (count <= self.last() && digest.is_none_or(|theirs| theirs == ours()))
-    }
-
-    fn push(&mut self, item: T) {
-        self.bytes = self.bytes.saturating_add(item.as_ref().len() + ITEM_OVERHEAD);
-        self.items.push_back(item);
-    }
-
-    fn settle(&mut self, through: Seq) {
-        while self.settled < through
-            && let Some(item) = self.items.pop_front()
-        {
-            self.settled = self.settled.next();
-            self.digest = self.digest.chain(item.as_ref());
-            self.bytes = self.bytes.saturating_sub(item.as_ref().len() + ITEM_OVERHEAD);
+            Step::Ended(ending) => self.ending = Some(Ending::clone(ending)),
         }
     }
 }

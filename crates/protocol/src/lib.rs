@@ -2,6 +2,7 @@
 //! very same state machines: `handle` feeds them, `poll` drains them, and time is an argument.
 
 mod app;
+mod backlog;
 mod client;
 mod context;
 mod crew;
@@ -20,6 +21,7 @@ pub mod wire;
 pub use statite_sky::{HostId, SiteId};
 
 pub use app::*;
+pub use backlog::Backlog;
 pub use client::*;
 pub use crew::*;
 pub use disk::*;

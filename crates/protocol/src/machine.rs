@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    App, ClientId, Digest, Emission, Ending, Entry, EntryKind, Event, Ledger, Position, Seq, Step, Term, wire,
+    App, ClientId, Digest, Emission, Ending, Entry, EntryKind, Event, Ledger, Outcome, Position, Seq, Step,
+    Term, wire,
 };
 
 /// One slice of the app's state is digested after each this many turns.
@@ -46,14 +47,6 @@ pub struct Recording {
     pub marks: Vec<[u8; 2]>,
     /// Chained over every emission and state slice since the session began.
     pub digest: Digest,
-}
-
-/// What one entry did to the ledger.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Outcome {
-    pub position: Position,
-    pub turns: u32,
-    pub steps: Vec<Step>,
 }
 
 /// A batch that has been run.
@@ -110,7 +103,8 @@ impl<A: App> Machine<A> {
     pub fn run(&mut self, batch: Batch) -> Ran {
         let Batch { position, events, mut notes } = batch;
         let mut events = events.into_iter();
-        let mut outcome = Outcome { position, turns: 0, steps: Vec::with_capacity(2 * events.len() + 2) };
+        let mut outcome = Outcome { position, ..Outcome::default() };
+        outcome.steps.reserve(2 * events.len() + 2);
         let (mut turns, mut tape) = (Vec::with_capacity(events.len()), Vec::new());
         let mut marks = Vec::with_capacity(events.len());
         let (mut timers, mut emitted_bytes) = (0, 0);
@@ -150,7 +144,7 @@ impl<A: App> Machine<A> {
         if entry.position.index != self.bookmark.position.index.next() {
             return Err(diverged(format!("the entry does not follow {}", self.bookmark.position)));
         }
-        let mut outcome = Outcome { position: entry.position, turns: 0, steps: Vec::new() };
+        let mut outcome = Outcome { position: entry.position, ..Outcome::default() };
         if entry.kind == EntryKind::Crew || entry.data.is_empty() {
             self.bookmark.position = entry.position;
             return Ok(outcome);
@@ -200,7 +194,13 @@ impl<A: App> Machine<A> {
             };
             *digest = addressed.chain(payload);
             bytes += payload.len();
-            outcome.steps.push(Step::Emitted(emission));
+            outcome.steps.push(match emission {
+                Emission::Output { to, payload } => {
+                    outcome.outputs.extend_from_slice(&payload);
+                    Step::Output { to, length: payload.len() as u32 }
+                }
+                Emission::Effect(effect) => Step::Effect(Box::new(effect)),
+            });
         }
         *turns += 1;
         if *turns % TURNS_PER_SLICE == 0 {
@@ -212,8 +212,8 @@ impl<A: App> Machine<A> {
     fn finish_entry(&mut self, notes: &Notes, outcome: &mut Outcome) {
         outcome.steps.extend(notes.confirmed.iter().map(|&(client, seq)| Step::Confirmed(client, seq)));
         outcome.steps.extend(notes.vouched.map(Step::Vouched));
-        outcome.steps.extend(notes.ending.clone().map(Step::Ended));
-        outcome.steps.iter().for_each(|step| self.bookmark.ledger.apply(step));
+        outcome.steps.extend(notes.ending.clone().map(Box::new).map(Step::Ended));
+        self.bookmark.ledger.apply(outcome);
         self.bookmark.position = outcome.position;
     }
 }

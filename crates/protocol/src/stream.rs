@@ -173,7 +173,7 @@ impl Outbound {
         now: Time,
         max_bytes: usize,
         fresh: bool,
-        item: impl Fn(Seq) -> Option<&'a Bytes>,
+        item: impl Fn(Seq) -> Option<&'a [u8]>,
     ) -> Option<(Seq, Vec<Bytes>)> {
         if now >= self.deadline() {
             // The last item too, so that the receiver learns of every hole between them.
@@ -185,7 +185,7 @@ impl Outbound {
             let number = first + run.len() as u64;
             let is_new = number == self.next_unsent();
             let wanted = if is_new { fresh && self.has_room() } else { self.lost.contains(&number) };
-            let Some(payload) = item(number).filter(|_| wanted) else { break };
+            let Some(payload) = wanted.then(|| item(number)).flatten() else { break };
             let bytes = payload.len() + ITEM_OVERHEAD;
             if !run.is_empty() && run_bytes + bytes > max_bytes {
                 break;
@@ -198,7 +198,7 @@ impl Outbound {
                 self.flights[number.beyond(self.through.next()) as usize] =
                     Flight { sent: now, bytes, repeated: true };
             }
-            run.push(payload.clone());
+            run.push(Bytes::copy_from_slice(payload));
             run_bytes += bytes;
         }
         (!run.is_empty()).then_some((first, run))

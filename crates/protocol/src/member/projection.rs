@@ -115,7 +115,7 @@ impl Projection {
     /// The ledger after everything that the copy has run, committed or not.
     pub fn newest_ledger(&self) -> Ledger {
         let mut ledger = self.released.clone();
-        self.unreleased.iter().flat_map(|outcome| &outcome.steps).for_each(|step| ledger.apply(step));
+        self.unreleased.iter().for_each(|outcome| ledger.apply(outcome));
         ledger
     }
 
@@ -165,7 +165,7 @@ impl Projection {
             if outline.judge(outcome.position) != Verdict::Holds {
                 return false;
             }
-            outcome.steps.iter().for_each(|step| self.released.apply(step));
+            self.released.apply(&outcome);
             self.released_at = outcome.position;
         }
         if self.phase == Phase::Running && outline.judge(self.done) == Verdict::Holds {

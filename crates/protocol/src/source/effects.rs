@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::{Action, Backlog, Call, Effect, Event, Seq, ServiceAnswer, ServicePosition, Term, Time};
+use crate::{Action, Call, Event, Ledger, Seq, ServiceAnswer, ServicePosition, Term, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -23,24 +23,25 @@ impl Effects {
     }
 
     /// `committed` holds only effects whose entries are committed.
-    pub fn issue(&mut self, ctx: &mut Context, term: Term, lease: Time, committed: &Backlog<Effect>) {
+    pub fn issue(&mut self, ctx: &mut Context, term: Term, lease: Time, committed: &Ledger) {
         let number = self.answered.next();
-        if let Some(effect) = committed.get(number) {
-            self.call(ctx, term, lease, || Call::Effect { number, effect: effect.clone() });
+        if number <= committed.effects.last()
+            && ctx.is_due(self.call_at)
+            && let Some(effect) = committed.effect(number)
+        {
+            self.call(ctx, term, lease, Call::Effect { number, effect });
         }
     }
 
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
-        if self.position.is_none() {
-            self.call(ctx, term, lease, || Call::Position);
+        if self.position.is_none() && ctx.is_due(self.call_at) {
+            self.call(ctx, term, lease, Call::Position);
         }
     }
 
-    fn call(&mut self, ctx: &mut Context, term: Term, not_after: Time, call: impl FnOnce() -> Call) {
-        if ctx.is_due(self.call_at) {
-            self.call_at = Time::NEVER;
-            ctx.act(Action::Call { session: ctx.session, term, call: call(), not_after });
-        }
+    fn call(&mut self, ctx: &mut Context, term: Term, not_after: Time, call: Call) {
+        self.call_at = Time::NEVER;
+        ctx.act(Action::Call { session: ctx.session, term, call, not_after });
     }
 
     /// Returns the event to log, if this is the answer that was awaited.

@@ -179,7 +179,7 @@ impl Service {
         }
         self.serving_since.get_or_insert(ctx.now);
         if trusted {
-            self.effects.issue(ctx, term, lease, &ledger.effects);
+            self.effects.issue(ctx, term, lease, ledger);
         }
 
         for (&client, visitor) in

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use statite_protocol::{
-    Bookmark, ClientId, Emission, Entry, EntryKind, Event, Index, Machine, Position, Recording, Seq, Step,
-    wire,
+    Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Recording, Seq, Step, wire,
 };
 
 use crate::app::{Mixer, input_number};
@@ -114,11 +113,12 @@ impl History {
             let recording = wire::decode::<Recording>(&entry.data).unwrap_or_default();
             recording.turns.iter().try_for_each(|(event, _)| self.check_event(index, event))?;
         }
-        for step in outcome.steps {
-            match step {
+        for (step, output) in outcome.steps() {
+            match step.clone() {
                 Step::Joined(client) => _ = self.clients.entry(client).or_default(),
-                Step::Emitted(Emission::Effect(effect)) => self.effects.push(index, effect.body),
-                Step::Emitted(Emission::Output { to, payload }) => {
+                Step::Effect(effect) => self.effects.push(index, effect.body),
+                Step::Output { to, .. } => {
+                    let payload = Bytes::copy_from_slice(output);
                     // A client that joins later in this entry does not get this broadcast.
                     let addressed =
                         self.clients.iter_mut().filter(|(client, _)| to.is_none_or(|to| to == **client));

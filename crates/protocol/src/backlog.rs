@@ -1,0 +1,111 @@
+//! A numbered stream, of which only the part that its receiver has not settled is kept.
+//!
+//! Every output passes through two of these on each host that replays it. The items lie end to end
+//! in one buffer, so that costs a short copy and no allocation.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Seq};
+
+/// Charged for each item beside its bytes, so that empty items are bounded too.
+const ITEM_OVERHEAD: usize = 32;
+/// A buffer that once held a long backlog is given back when it is this much too large.
+const SLACK: usize = 256 << 10;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Portable", into = "Portable")]
+pub struct Backlog {
+    settled: Seq,
+    /// Chained over items `1..=settled`.
+    digest: Digest,
+    buffer: Vec<u8>,
+    /// Where in `buffer` the first item starts, and where each ends.
+    start: usize,
+    ends: VecDeque<usize>,
+}
+
+/// The same bytes on every host, however its buffer happens to be laid out.
+#[derive(Serialize, Deserialize)]
+struct Portable {
+    settled: Seq,
+    digest: Digest,
+    items: Vec<Bytes>,
+}
+
+impl Backlog {
+    pub fn settled(&self) -> Seq {
+        self.settled
+    }
+
+    pub fn last(&self) -> Seq {
+        self.settled + self.ends.len() as u64
+    }
+
+    pub fn get(&self, number: Seq) -> Option<&[u8]> {
+        let place = usize::try_from(number.0.checked_sub(self.settled.next().0)?).ok()?;
+        let end = *self.ends.get(place)?;
+        Some(&self.buffer[place.checked_sub(1).map_or(self.start, |before| self.ends[before])..end])
+    }
+
+    fn items(&self) -> impl Iterator<Item = &[u8]> {
+        (1..).map_while(|ahead| self.get(self.settled.0.checked_add(ahead).map(Seq)?))
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        self.buffer.len() - self.start + ITEM_OVERHEAD * self.ends.len()
+    }
+
+    /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
+    ///
+    /// A count below what the receiver has itself settled since is old news, and passes.
+    pub(crate) fn accounts_for(&self, count: Seq, digest: Option<Digest>) -> bool {
+        let ours = || self.items().take(count.beyond(self.settled) as usize).fold(self.digest, Digest::chain);
+        count < self.settled || (count <= self.last() && digest.is_none_or(|theirs| theirs == ours()))
+    }
+
+    pub(crate) fn push(&mut self, item: &[u8]) {
+        self.buffer.extend_from_slice(item);
+        self.ends.push_back(self.buffer.len());
+    }
+
+    pub(crate) fn settle(&mut self, through: Seq) {
+        while self.settled < through
+            && let Some(end) = self.ends.pop_front()
+        {
+            self.settled = self.settled.next();
+            self.digest = self.digest.chain(&self.buffer[self.start..end]);
+            self.start = end;
+        }
+        // Moving the rest down only when it is the smaller part keeps the cost constant per byte.
+        if self.start > self.buffer.len() / 2 {
+            self.buffer.drain(..self.start);
+            self.buffer.shrink_to(2 * self.buffer.len() + SLACK);
+            self.ends.iter_mut().for_each(|end| *end -= self.start);
+            self.start = 0;
+        }
+    }
+}
+
+impl PartialEq for Backlog {
+    fn eq(&self, other: &Self) -> bool {
+        (self.settled, self.digest) == (other.settled, other.digest) && self.items().eq(other.items())
+    }
+}
+
+impl From<Portable> for Backlog {
+    fn from(Portable { settled, digest, items }: Portable) -> Self {
+        let mut backlog = Self { settled, digest, ..Self::default() };
+        items.iter().for_each(|item| backlog.push(item));
+        backlog
+    }
+}
+
+impl From<Backlog> for Portable {
+    fn from(backlog: Backlog) -> Self {
+        let items = backlog.items().map(Bytes::copy_from_slice).collect();
+        Self { settled: backlog.settled, digest: backlog.digest, items }
+    }
+}
