@@ -11,6 +11,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Buffers are made on one thread and freed on another for every batch. The C library's allocator
+/// spent a quarter of the live thread's time on that.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Exit status 1 is kept for a check that ran and failed.
 const COULD_NOT_RUN: u8 = 2;
 

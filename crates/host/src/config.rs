@@ -75,6 +75,11 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub batch_interval: Duration,
+    /// The least time between two rounds of the thread that serves all sessions. Whatever arrives
+    /// meanwhile shares one wake-up, one sync and one packet to each peer.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub round_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -184,6 +189,7 @@ impl Default for Tuning {
         Self {
             datagram_bytes: usual.datagram_bytes,
             batch_interval: usual.batch_interval,
+            round_interval: Duration::ZERO,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,
             witness_replays: usual.witness_replays,

@@ -48,6 +48,7 @@ pub(crate) struct Live {
     clients: HashMap<(SessionId, ClientId), Grant>,
     greet_at: Option<Instant>,
     disk_failing: bool,
+    round_interval: Duration,
     drain_time: Duration,
     leaving: Option<Leaving>,
 }
@@ -76,6 +77,7 @@ impl Live {
             planner: Planner::new(&context, sky),
             clients: HashMap::new(),
             greet_at: None,
+            round_interval: config.protocol.round_interval,
             drain_time: config.drain_time,
             disk_failing: false,
             leaving: None,
@@ -111,6 +113,8 @@ impl Live {
             self.greet_crews(began);
             self.endpoint.flush();
             self.context.metrics.round_seconds.observe(began.elapsed().as_secs_f64());
+            // Nothing can wake this sleep, which also saves every sender the cost of trying.
+            std::thread::sleep(self.round_interval.saturating_sub(began.elapsed()));
         }
         Ok(())
     }
