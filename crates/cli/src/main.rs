@@ -28,6 +28,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    statite_membrane::prefer_short_slices();
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("{error:?}");
         ExitCode::from(COULD_NOT_RUN)

@@ -80,6 +80,10 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub round_interval: Duration,
+    /// How long a thread on a client's path looks for more work before it sleeps.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub linger: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -190,6 +194,7 @@ impl Default for Tuning {
             datagram_bytes: usual.datagram_bytes,
             batch_interval: usual.batch_interval,
             round_interval: Duration::ZERO,
+            linger: Duration::ZERO,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,
             witness_replays: usual.witness_replays,

@@ -9,7 +9,7 @@ use statite_store::{Bases, Bundles, Log};
 
 use crate::Environment;
 use crate::clock::Clock;
-use crate::copy::Donors;
+use crate::copy::{Donors, Pools};
 use crate::feed::Feed;
 use crate::mail::Mailbox;
 use crate::monitor::Metrics;
@@ -22,6 +22,7 @@ pub(crate) struct Context {
     pub clock: Clock,
     pub mailbox: Mailbox,
     pub spawner: Spawner,
+    pub pools: Pools,
     pub log: Log,
     pub bases: Bases,
     pub bundles: Bundles,

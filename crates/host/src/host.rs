@@ -16,7 +16,7 @@ use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::copy::Donors;
+use crate::copy::{Donors, Pools};
 use crate::feed::Feed;
 use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
@@ -102,13 +102,15 @@ impl Host {
         let donors = Arc::new(Donors::new(id, sky.clone(), clock));
         let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
         let courier = Courier::start(bulk, <_>::default(), bases.clone(), bundles.clone(), donors.clone())?;
+        let spawner = Spawner::start()?;
         let context = Arc::new(Context {
             id,
             engine: config.engine,
             environment,
             clock,
             mailbox: mailbox.clone(),
-            spawner: Spawner::start()?,
+            pools: Pools::new(&spawner, config.protocol.linger),
+            spawner,
             log,
             bases,
             bundles,

@@ -1,8 +1,8 @@
 //! Cutting a base from a copy that keeps running. The caller's thread does the copying, and the
-//! copy's own only looks in between two orders.
+//! copy only looks in between two orders.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Weak;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
@@ -10,7 +10,7 @@ use statite_courier::Base;
 use statite_membrane::{Cut, Image};
 use statite_protocol::{Bookmark, wire};
 
-use super::Job;
+use super::{Job, Shared};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -20,12 +20,7 @@ pub(crate) enum Progress {
 }
 
 #[derive(Clone)]
-pub(crate) struct Cutter {
-    pub(super) jobs: Sender<Job>,
-    /// The copy's thread is waiting for another host's state. A cut must not wait for that: the
-    /// courier takes only a few at a time, and that host may be waiting for one of them.
-    pub(super) fetching: Arc<AtomicBool>,
-}
+pub(crate) struct Cutter(pub(super) Weak<Shared>);
 
 impl Cutter {
     pub fn cut(&self) -> Result<Base, String> {
@@ -43,8 +38,12 @@ impl Cutter {
 
     fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Job) -> Result<T, String> {
         let (reply, answer) = crossbeam_channel::bounded(1);
-        let _ = self.jobs.send(job(reply));
-        while !self.fetching.load(Ordering::Relaxed) {
+        let copy = self.0.upgrade().ok_or("the copy was discarded")?;
+        copy.give(job(reply));
+        copy.context.pools.rouse();
+        // A cut must not wait for a copy that is fetching: the courier takes only a few cuts at a
+        // time, and the host being fetched from may be waiting for one of them.
+        while !copy.fetching.load(Ordering::Relaxed) {
             match answer.recv_timeout(LOOK_EVERY) {
                 Ok(answer) => return Ok(answer),
                 Err(RecvTimeoutError::Disconnected) => return Err("the copy was discarded".into()),

@@ -1,16 +1,21 @@
-//! Live copies. Each has a thread of its own, which makes, runs and frees its instance.
+//! Live copies. Each has a queue of jobs, which threads of two pools take one at a time: one pool
+//! for what a client is waiting on, and one for the rest. The live thread only queues.
 
 mod bindings;
 mod build;
 mod cut;
 mod donors;
+mod pool;
 mod runner;
 mod speed;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
+use parking_lot::Mutex;
 use statite_membrane::Cut;
 use statite_protocol::{Batch, CopyId, Entry, HostId, SessionId};
 
@@ -18,57 +23,166 @@ pub(crate) use self::build::{Blueprint, Seed, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
+use self::pool::{Pool, Task, Temper};
 use self::runner::Runner;
 use crate::context::Context;
+use crate::threads::Spawner;
 
-/// What a copy's thread does, one at a time and in order.
+/// A projection that is given no more than this at a time is being kept in step for a fence.
+const IN_STEP_ENTRIES: usize = 4;
+/// What is expected of a job that waits for a disk or another host.
+const LONG: Duration = Duration::from_secs(1);
+
+pub(crate) struct Pools {
+    urgent: Arc<Pool>,
+    background: Arc<Pool>,
+}
+
+impl Pools {
+    pub fn new(spawner: &Spawner, linger: Duration) -> Self {
+        let urgent = Temper { name: "run", patience: Duration::from_micros(250), linger };
+        let background =
+            Temper { name: "replay", patience: Duration::from_millis(4), linger: Duration::ZERO };
+        Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
+    }
+
+    /// Sees to it that the jobs given so far are done. A job that overran is made up for here too.
+    pub fn rouse(&self) {
+        self.urgent.rouse();
+        self.background.rouse();
+    }
+}
+
+/// What a copy does, one at a time and in order.
 pub(crate) enum Job {
+    Build(Blueprint),
     Run(Batch),
     Replay(Vec<Entry>),
-    Leap { donor: HostId },
+    Leap {
+        donor: HostId,
+    },
     BeginCut(Sender<Cut>),
     FinishCut(Cut, Sender<Progress>),
-    Stop,
+    /// Freeing an instance takes milliseconds, so it is a job too.
+    Free,
+}
+
+impl Job {
+    /// For turns: which of [`Agenda::pace`] applies, and how many times.
+    fn size(&self) -> Option<(usize, u32)> {
+        match self {
+            Self::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
+            Self::Replay(entries) => Some((1, entries.len().max(1) as u32)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Agenda {
+    /// Bounded by the protocol, which waits for reports, and by one job for each cut.
+    jobs: VecDeque<Job>,
+    /// The copy is in a pool's queue, or being worked on.
+    scheduled: bool,
+    /// How long running an event and replaying an entry have lately taken.
+    pace: [Duration; 2],
+}
+
+struct Shared {
+    context: Arc<Context>,
+    agenda: Mutex<Agenda>,
+    runner: Mutex<Runner>,
+    /// The copy is waiting for another host's state.
+    fetching: Arc<AtomicBool>,
+    discarded: Arc<AtomicBool>,
+}
+
+impl Shared {
+    fn give(self: &Arc<Self>, job: Job) {
+        let mut agenda = self.agenda.lock();
+        agenda.jobs.push_back(job);
+        if !agenda.scheduled {
+            self.schedule(&mut agenda);
+        }
+    }
+
+    fn schedule(self: &Arc<Self>, agenda: &mut Agenda) {
+        agenda.scheduled = !agenda.jobs.is_empty();
+        let Some(job) = agenda.jobs.front() else { return };
+        let Pools { urgent, background } = &self.context.pools;
+        let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
+        let (pool, expected) = match job {
+            Job::Replay(entries) if entries.len() > IN_STEP_ENTRIES => (background, expected),
+            Job::Build(_) | Job::Leap { .. } | Job::Free => (background, Some(LONG)),
+            Job::Run(_) | Job::Replay(_) | Job::BeginCut(_) | Job::FinishCut(..) => (urgent, expected),
+        };
+        pool.push(self.clone(), expected.unwrap_or_default());
+    }
+}
+
+impl Task for Shared {
+    fn work(self: Arc<Self>) {
+        let Some(job) = self.agenda.lock().jobs.pop_front() else { return };
+        let (size, began) = (job.size(), Instant::now());
+        let report = self.runner.lock().perform(job);
+
+        let mut agenda = self.agenda.lock();
+        if let Some((kind, count)) = size {
+            // One long turn, such as the first, must not be expected again for long.
+            let latest = began.elapsed() / count;
+            agenda.pace[kind] = ((agenda.pace[kind] * 3 + latest) / 4).min(latest * 2);
+        }
+        self.schedule(&mut agenda);
+        let more = agenda.scheduled;
+        drop(agenda);
+        report.into_iter().for_each(|report| self.context.mailbox.input(report));
+        if more {
+            self.context.pools.rouse();
+        }
+    }
 }
 
 /// Dropping this discards the copy.
 pub(crate) struct LiveCopy {
     pub id: CopyId,
     session: SessionId,
-    /// Bounded by the protocol, which waits for reports, and by one job for each cut.
-    jobs: Sender<Job>,
-    fetching: Arc<AtomicBool>,
-    discarded: Arc<AtomicBool>,
-    context: Arc<Context>,
+    shared: Arc<Shared>,
 }
 
 impl LiveCopy {
     /// The session's earlier copy must have been dropped.
     pub fn start(context: &Arc<Context>, blueprint: Blueprint) -> Self {
-        let (jobs, queue) = crossbeam_channel::unbounded();
-        let (id, session, discarded) = (blueprint.copy, blueprint.session, Arc::default());
-        let runner = Runner::new(context.clone(), session, id, Arc::clone(&discarded));
-        let fetching = runner.fetching.clone();
-        context.spawner.spawn("copy", move || runner.live(blueprint, &queue));
-        let copy = Self { id, session, jobs, fetching, discarded, context: context.clone() };
+        let (id, session) = (blueprint.copy, blueprint.session);
+        let runner = Runner::new(context.clone(), session, id);
+        let (fetching, discarded) = (runner.fetching.clone(), runner.discarded.clone());
+        let shared = Shared {
+            context: context.clone(),
+            agenda: Mutex::default(),
+            runner: runner.into(),
+            fetching,
+            discarded,
+        };
+        let copy = Self { id, session, shared: Arc::new(shared) };
+        copy.give(Job::Build(blueprint));
         context.donors.cutters.lock().insert(session, copy.cutter());
         copy
     }
 
+    /// The job waits for [`Pools::rouse`].
     pub fn give(&self, job: Job) {
-        // A thread that has ended has reported why.
-        let _ = self.jobs.send(job);
+        self.shared.give(job);
     }
 
     pub fn cutter(&self) -> Cutter {
-        Cutter { jobs: self.jobs.clone(), fetching: self.fetching.clone() }
+        Cutter(Arc::downgrade(&self.shared))
     }
 }
 
 impl Drop for LiveCopy {
     fn drop(&mut self) {
-        self.context.donors.cutters.lock().remove(&self.session);
-        self.discarded.store(true, Ordering::Relaxed);
-        self.give(Job::Stop);
+        self.shared.context.donors.cutters.lock().remove(&self.session);
+        self.shared.discarded.store(true, Ordering::Relaxed);
+        self.give(Job::Free);
+        self.shared.context.pools.rouse();
     }
 }

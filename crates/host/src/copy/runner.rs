@@ -1,90 +1,93 @@
-//! A copy's thread.
+//! A copy's instance, and what each job does to it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use crossbeam_channel::Receiver;
 use statite_membrane::{Finish, Wasm};
-use statite_protocol::{Batch, CopyId, CopyReport, Entry, Input, Machine, SessionId, Usage};
+use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
 
+use super::Job;
 use super::cut::Progress;
 use super::speed::Governor;
-use super::{Blueprint, Job};
 use crate::context::Context;
 
 pub(super) struct Runner {
     pub context: Arc<Context>,
     pub session: SessionId,
     pub fetching: Arc<AtomicBool>,
+    pub discarded: Arc<AtomicBool>,
     copy: CopyId,
-    discarded: Arc<AtomicBool>,
     governor: Governor,
+    /// `None` before the copy is built, and once it has failed.
+    machine: Option<Box<Machine<Wasm>>>,
 }
 
-/// The report with which a copy ends.
-type LastWords = Box<CopyReport>;
-
 impl Runner {
-    pub fn new(context: Arc<Context>, session: SessionId, copy: CopyId, discarded: Arc<AtomicBool>) -> Self {
-        Self { context, session, fetching: Arc::default(), copy, discarded, governor: Governor::default() }
+    pub fn new(context: Arc<Context>, session: SessionId, copy: CopyId) -> Self {
+        let (fetching, discarded, governor) = Default::default();
+        Self { context, session, fetching, discarded, copy, governor, machine: None }
     }
 
-    pub fn live(mut self, blueprint: Blueprint, jobs: &Receiver<Job>) {
-        if let Err(last_words) = self.work(blueprint, jobs) {
-            self.report(*last_words);
-        }
+    /// Returns what to tell the protocol.
+    pub fn perform(&mut self, job: Job) -> Option<Input> {
+        let report = match job {
+            Job::Free => self.machine.take().and(None),
+            _ if self.is_discarded() => None,
+            Job::Build(blueprint) => Some(self.adopt(self.build(blueprint))),
+            job => self.machine.take().and_then(|machine| self.perform_on(machine, job)),
+        };
+        report.filter(|_| !self.is_discarded()).map(|report| Input::Copy {
+            session: self.session,
+            copy: self.copy,
+            report,
+        })
     }
 
-    fn work(&mut self, blueprint: Blueprint, jobs: &Receiver<Job>) -> Result<(), LastWords> {
-        let mut machine = self.announce(self.build(blueprint))?;
-        for job in jobs {
-            match job {
-                _ if self.is_discarded() => break,
-                Job::Stop => break,
-                Job::Run(batch) => self.run(&mut machine, batch),
-                Job::Replay(entries) => self.replay(&mut machine, &entries)?,
-                Job::Leap { donor } => machine = self.announce(self.leap(machine, donor))?,
-                Job::BeginCut(reply) => _ = reply.send(self.stop_for_cut(|| machine.app.begin_cut())),
-                // A leap has replaced the state that it was copying. With no reply, the cut fails.
-                Job::FinishCut(cut, _) if !machine.app.began(&cut) => {}
-                Job::FinishCut(cut, reply) => {
-                    let _ = reply.send(self.stop_for_cut(|| match machine.app.finish_cut(cut) {
-                        Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
-                        Finish::Again(cut) => Progress::Again(cut),
-                    }));
-                }
+    fn perform_on(&mut self, mut machine: Box<Machine<Wasm>>, job: Job) -> Option<CopyReport> {
+        let report = match job {
+            Job::Run(batch) => Some(self.run(&mut machine, batch)),
+            Job::Replay(entries) => match self.replay(&mut machine, &entries) {
+                Ok(report) => Some(report),
+                Err(divergence) => return Some(CopyReport::Diverged(divergence)),
+            },
+            Job::Leap { donor } => return Some(self.adopt(self.leap(*machine, donor))),
+            Job::BeginCut(reply) => reply.send(self.stop_for_cut(|| machine.app.begin_cut())).ok().and(None),
+            Job::FinishCut(cut, reply) => {
+                let progress = self.stop_for_cut(|| match machine.app.finish_cut(cut) {
+                    Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
+                    Finish::Again(cut) => Progress::Again(cut),
+                });
+                reply.send(progress).ok().and(None)
             }
-        }
-        Ok(())
+            Job::Build(_) | Job::Free => unreachable!("these need no instance"),
+        };
+        self.machine = Some(machine);
+        report
     }
 
-    fn announce(&self, built: Result<Machine<Wasm>, String>) -> Result<Machine<Wasm>, LastWords> {
-        let machine = built.map_err(CopyReport::Failed)?;
-        let bookmark = &machine.bookmark;
-        self.report(CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() });
-        Ok(machine)
+    fn adopt(&mut self, built: Result<Machine<Wasm>, String>) -> CopyReport {
+        built.map_or_else(CopyReport::Failed, |machine| {
+            let bookmark = &self.machine.insert(Box::new(machine)).bookmark;
+            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() }
+        })
     }
 
-    fn run(&mut self, machine: &mut Machine<Wasm>, batch: Batch) {
+    fn run(&mut self, machine: &mut Machine<Wasm>, batch: Batch) -> CopyReport {
         let began = Instant::now();
         let ran = machine.run(batch);
         self.context.metrics.turns_run.inc_by(ran.outcome.turns.into());
         let usage = self.usage(began, machine);
-        self.report(CopyReport::Ran { ran, usage });
+        CopyReport::Ran { ran, usage }
     }
 
-    fn replay(&mut self, machine: &mut Machine<Wasm>, entries: &[Entry]) -> Result<(), LastWords> {
+    fn replay(&mut self, machine: &mut Machine<Wasm>, entries: &[Entry]) -> Result<CopyReport, Divergence> {
         let began = Instant::now();
         let wanted = entries.iter().take_while(|_| !self.is_discarded());
-        let outcomes: Vec<_> = wanted
-            .map(|entry| machine.replay(entry))
-            .collect::<Result<_, _>>()
-            .map_err(CopyReport::Diverged)?;
+        let outcomes: Vec<_> = wanted.map(|entry| machine.replay(entry)).collect::<Result<_, _>>()?;
         self.context.metrics.turns_replayed.inc_by(outcomes.iter().map(|done| u64::from(done.turns)).sum());
         let usage = self.usage(began, machine);
-        self.report(CopyReport::Replayed { outcomes, usage });
-        Ok(())
+        Ok(CopyReport::Replayed { outcomes, usage })
     }
 
     /// Measured on the clock, so that a host whose processors are overbooked counts as slow.
@@ -112,11 +115,5 @@ impl Runner {
 
     pub fn is_discarded(&self) -> bool {
         self.discarded.load(Ordering::Relaxed)
-    }
-
-    fn report(&self, report: CopyReport) {
-        if !self.is_discarded() {
-            self.context.mailbox.input(Input::Copy { session: self.session, copy: self.copy, report });
-        }
     }
 }

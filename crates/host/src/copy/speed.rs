@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// A sleep overshoots by about this much, so shorter ones are saved up.
-const LEAST_SLEEP: f64 = 50e-6;
+/// A shorter sleep costs as much processor time as it gives up, so those are saved up.
+const LEAST_SLEEP: f64 = 200e-6;
 /// The most overshoot that is made up for by sleeping less later.
 const MOST_CREDIT: f64 = 1e-3;
 const LEAST_SPEED: f64 = 1e-3;

@@ -49,6 +49,7 @@ pub(crate) struct Live {
     greet_at: Option<Instant>,
     disk_failing: bool,
     round_interval: Duration,
+    linger: Duration,
     drain_time: Duration,
     leaving: Option<Leaving>,
 }
@@ -78,6 +79,7 @@ impl Live {
             clients: HashMap::new(),
             greet_at: None,
             round_interval: config.protocol.round_interval,
+            linger: config.protocol.linger,
             drain_time: config.drain_time,
             disk_failing: false,
             leaving: None,
@@ -92,7 +94,8 @@ impl Live {
         let (mut events, mut actions) = (Vec::new(), Vec::new());
         while !self.may_leave() {
             let check = self.leaving.map(|leaving| leaving.next_check);
-            self.endpoint.wait(
+            self.endpoint.wait_keenly(
+                self.linger,
                 [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min(),
             );
             let began = Instant::now();
@@ -110,6 +113,7 @@ impl Live {
             // Leases are judged by this reading, so it is taken last.
             self.node.poll(clock.now(), &mut actions);
             self.act(&mut actions)?;
+            self.context.pools.rouse();
             self.greet_crews(began);
             self.endpoint.flush();
             self.context.metrics.round_seconds.observe(began.elapsed().as_secs_f64());

@@ -192,7 +192,8 @@ impl Projection {
             let Some(last) = entries.last() else { return consensus.log_mut().read(ctx, from) };
             self.fed = last.position;
             if self.fed == consensus.end() {
-                self.feed_at = ctx.now + ctx.host.settings.replay_interval;
+                // On a grid, so that all of a host's projections are fed in one go.
+                self.feed_at = ctx.now.next_multiple_of(ctx.host.settings.replay_interval);
             }
             self.orders += 1;
             self.order(ctx, Order::Replay(entries));

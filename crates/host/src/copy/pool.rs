@@ -1,0 +1,142 @@
+//! The threads that do the copies' work.
+//!
+//! Waking a thread can cost more than a batch of turns, so one thread takes many copies' jobs in a
+//! row, and another is woken only when the queue would otherwise wait too long. A job may block or
+//! run for ever, so there is no limit on threads: one that overstays is simply no longer counted on.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Thread, ThreadId};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::threads::Spawner;
+
+/// A thread that has had nothing to do for this long ends.
+const RETIRE_AFTER: Duration = Duration::from_secs(10);
+
+pub(crate) trait Task: Send + Sync {
+    fn work(self: Arc<Self>);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Temper {
+    pub name: &'static str,
+    /// How much work may queue for each thread before another is woken.
+    pub patience: Duration,
+    /// How long a thread that has run out of work looks for more before it sleeps.
+    pub linger: Duration,
+}
+
+pub(crate) struct Pool {
+    temper: Temper,
+    spawner: Spawner,
+    state: Mutex<State>,
+    /// Lets a lingering thread watch the queue without its lock.
+    has_work: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each task is here at most once, so the copies on this host bound it.
+    queue: VecDeque<(Arc<dyn Task>, Duration)>,
+    queued: Duration,
+    /// Threads that will look at the queue in a moment: starting, just woken, or lingering.
+    coming: u32,
+    /// Threads at work, with the time by which each should have finished.
+    working: Vec<(ThreadId, Instant)>,
+    asleep: Vec<Thread>,
+}
+
+impl Pool {
+    pub fn new(temper: Temper, spawner: &Spawner) -> Arc<Self> {
+        Arc::new(Self { temper, spawner: spawner.clone(), state: Mutex::default(), has_work: false.into() })
+    }
+
+    /// Queues a task that should take about `expected`. Follow one or more with [`Self::rouse`].
+    pub fn push(&self, task: Arc<dyn Task>, expected: Duration) {
+        let mut state = self.state.lock();
+        state.queue.push_back((task, expected));
+        state.queued += expected;
+        self.has_work.store(true, Ordering::Relaxed);
+    }
+
+    /// Wakes one more thread if the queue needs it. That thread wakes the next, if need be.
+    pub fn rouse(self: &Arc<Self>) {
+        if self.has_work.load(Ordering::Relaxed) {
+            self.rouse_locked(self.state.lock(), Instant::now());
+        }
+    }
+
+    fn rouse_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        let patience = self.temper.patience;
+        let Some(&(_, last)) = state.queue.back() else { return };
+        let soon_free = |&&(_, done): &&(_, Instant)| done < now + patience && now < done + patience;
+        let hands = state.coming + state.working.iter().filter(soon_free).count() as u32;
+        if state.queued - last < patience * hands {
+            return;
+        }
+        state.coming += 1;
+        let sleeper = state.asleep.pop();
+        drop(state);
+        match sleeper {
+            Some(thread) => thread.unpark(),
+            None => {
+                let pool = self.clone();
+                self.spawner.spawn(self.temper.name, move || pool.serve());
+            }
+        }
+    }
+
+    fn serve(self: Arc<Self>) {
+        let me = thread::current();
+        let mut state = self.state.lock();
+        loop {
+            state.coming -= 1;
+            while let Some((task, expected)) = state.queue.pop_front() {
+                let now = Instant::now();
+                state.queued -= expected;
+                state.working.push((me.id(), now + expected));
+                self.has_work.store(!state.queue.is_empty(), Ordering::Relaxed);
+                self.rouse_locked(state, now);
+                task.work();
+                state = self.state.lock();
+                state.working.retain(|&(id, _)| id != me.id());
+            }
+            if state.coming == 0 && !self.temper.linger.is_zero() {
+                state.coming += 1;
+                MutexGuard::unlocked(&mut state, || self.linger());
+                if !state.queue.is_empty() {
+                    continue;
+                }
+                state.coming -= 1;
+            }
+            if !Self::sleep(&mut state, &me) {
+                return;
+            }
+        }
+    }
+
+    fn linger(&self) {
+        let until = Instant::now() + self.temper.linger;
+        while !self.has_work.load(Ordering::Relaxed) && Instant::now() < until {
+            thread::yield_now();
+        }
+    }
+
+    /// Returns whether the thread was woken, rather than left until it should retire.
+    fn sleep(state: &mut MutexGuard<State>, me: &Thread) -> bool {
+        state.asleep.push(me.clone());
+        let retire_at = Instant::now() + RETIRE_AFTER;
+        while let Some(place) = state.asleep.iter().position(|thread| thread.id() == me.id()) {
+            let Some(left) = retire_at.checked_duration_since(Instant::now()) else {
+                state.asleep.remove(place);
+                return false;
+            };
+            MutexGuard::unlocked(state, || thread::park_timeout(left));
+        }
+        true
+    }
+}
