@@ -7,7 +7,7 @@ use super::placement::Placement;
 use super::roster::{Follower, Roster};
 use crate::context::Context;
 use crate::member::Member;
-use crate::{MemberId, MoveCause, Notice, Time};
+use crate::{MemberId, MoveCause, Notice, Term, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
@@ -130,7 +130,11 @@ fn rescue(
     let window = |candidate: MemberId| placement.window(candidate.host(), now);
     let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
 
-    let is_cold = serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| copy.is_hot(now));
+    // The founders all start from nothing. Were the first source to give way to whichever is done
+    // first, every new session would end up on the fastest host.
+    let is_starting = member.consensus.term() == Term(1);
+    let is_cold =
+        serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
     if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
         let &(best, _) = lasting.max_by_key(|(candidate, _)| window(*candidate))?;
         return Some((best, MoveCause::Unfit));
