@@ -1,0 +1,90 @@
+"""Judges the records of one run. Wrong answers and missed times are kept apart: only the first are certain."""
+
+import json
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import record
+from safety import Safety
+from service import Service
+
+
+def judge_session(name, session, events, sink_events, faults, windows):
+    safety = Safety(name, session, events, sink_events)
+    clients = [Service(client, events, faults, windows) for client in range(2)]
+    wrong = list(safety.violations)
+    if events[-1][1] != "end":
+        wrong.append(("record", "it is cut short"))
+    offered, served = sum(len(each.due) for each in clients), sum(len(each.served) for each in clients)
+    if fatal := [start for start, _, severity, _ in faults if severity == "fatal"]:
+        for each in clients:
+            if each.served and each.due[len(each.served) - 1] > fatal[0] + 0.5:
+                wrong.append(("honest refusal", f"client {each.client} was served after its data was destroyed"))
+            if not any(at > fatal[0] for at, _ in each.refusals):
+                wrong.append(("honest refusal", f"client {each.client} was never refused"))
+    elif any(severity == "perilous" for _, _, severity, _ in faults) and all(each.is_refused for each in clients):
+        pass
+    elif safety.endings:
+        wrong.append(("kept", f"it ended as {safety.endings} although its data survived"))
+    elif served < offered or not safety.finished:
+        wrong.append(("every input served", f"{served} of {offered}"))
+    return {
+        "wrong": [f"{name}: {promise}: {text}" for promise, text in wrong[:10]],
+        "late": [f"{name}: {promise}: {text}" for each in clients for promise, text in each.late],
+        "counts": Counter(
+            offered=offered, served=served, turns=len(safety.history), effects=len(safety.effects),
+            repeats_compared=safety.repeats, handovers=len(clients[0].moves), final_states=int(safety.finished),
+        ),
+        "refusals": Counter(reason for each in clients for _, reason in each.refusals),
+        "resume_s": [resume for each in clients for resume in each.resumes],
+        "pause_ms": [pause * 1000 for pause in clients[0].pauses],
+        "latency_ms": [latency * 1000 for each in clients for latency in each.latencies],
+    }
+
+
+def judge_file(out, name, session, *rest):
+    return judge_session(name, session, record.read(out / f"{name}.jsonl"), *rest)
+
+
+def read_faults(events):
+    faults = []
+    for at, kind, *fields in events:
+        if kind == "fault":
+            faults.append([at, at, *fields])
+        elif kind == "healed":
+            faults[-1][1] = at
+    return faults
+
+
+def spread(values):
+    values = sorted(values)
+    ranks = {"p50": len(values) // 2, "p95": len(values) * 95 // 100, "max": -1}
+    return {"count": len(values)} | {name: round(values[rank], 2) for name, rank in ranks.items() if values}
+
+
+def judge(out):
+    run, sink_events = json.loads((out / "run.json").read_text()), record.read(out / "sink.jsonl")
+    happened = sorted(event for path in out.glob("faults*.jsonl") for event in record.read(path))
+    faults = read_faults(happened)
+    with ProcessPoolExecutor(4) as pool:
+        jobs = [
+            pool.submit(judge_file, out, name, session, sink_events, faults, run["windows"])
+            for name, session in run["sessions"].items()
+        ]
+        sessions = [job.result() for job in jobs]
+
+    def gathered(key):
+        return [item for session in sessions for item in session[key]]
+
+    others = [f"{kind}: {fields}" for _, kind, *fields in happened if kind in ("crashed", "probe failed")]
+    verdict = {
+        "seed": run["seed"],
+        "wrong": gathered("wrong") + others + ["the sink's record is cut short"] * (sink_events[-1][1] != "end"),
+        "late": gathered("late"),
+        "faults": [what for *_, what in faults],
+        "probes_passed": [fields[0] for _, kind, *fields in happened if kind == "probe passed"],
+        **{key: sum((session[key] for session in sessions), Counter()) for key in ("counts", "refusals")},
+        **{key: spread(gathered(key)) for key in ("resume_s", "pause_ms", "latency_ms")},
+    }
+    (out / "verdict.json").write_text(json.dumps(verdict, indent=1))
+    return verdict

@@ -1,0 +1,194 @@
+"""The faults of a one-machine audit, and the plans that deal them out from a seed."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+from deployment import in_range
+from forwarder import FIRST_HOST, FIRST_TERMINAL
+
+# After a fault ends, the crew gets this long to be whole again before the next, so each is a single one.
+REST_S = 3
+
+
+class Faults:
+    def __init__(self, ground, hosts, forwarder, data, seed):
+        self.ground, self.hosts, self.forwarder, self.data = ground, hosts, forwarder, data
+        self.draw = random.Random(f"faults {seed}")
+        self.everyone = list(range(len(hosts)))
+
+    def source(self):
+        return self.draw.choice(self.ground.sources[:])
+
+    def victim(self):
+        """Usually a source, and otherwise the host before or after one, which will be in its crew."""
+        return (self.source() + self.draw.choice([0, 0, 0, 1, -1])) % len(self.hosts)
+
+    def note(self, severity, what):
+        self.ground.faults.add("fault", severity, what)
+
+    def lasting(self, *seconds):
+        time.sleep(self.draw.choice(seconds))
+
+    def keep_old_disks(self):
+        for host in self.everyone:
+            shutil.rmtree(self.data / f"{host}.old", ignore_errors=True)
+            # Files come and go meanwhile, as under any backup of a running system.
+            subprocess.run(["cp", "-r", self.data / str(host), self.data / f"{host}.old"], capture_output=True)
+
+    def spoil(self, host, disk):
+        directory = self.data / str(host)
+        if disk in ("emptied", "rolled back"):
+            shutil.rmtree(directory)
+        if disk == "rolled back":
+            shutil.copytree(self.data / f"{host}.old", directory)
+        for path in sorted(directory.glob("*/*")) if disk in ("corrupted", "truncated") else []:
+            size = path.stat().st_size
+            if size == 0 or self.draw.random() < 0.3:
+                continue
+            with open(path, "r+b") as file:
+                if disk == "truncated":
+                    file.truncate(self.draw.randrange(size))
+                    continue
+                for _ in range(4):
+                    file.seek(self.draw.randrange(size))
+                    file.write(self.draw.randbytes(8))
+
+    def restart(self, severity, disks):
+        self.note(severity, "kill " + ", ".join(f"{host} ({disk})" for host, disk in disks.items()))
+        for host in disks:
+            self.hosts[host].kill()
+        for host, disk in disks.items():
+            self.spoil(host, disk)
+        self.lasting(0, 0.3, 1, 2.5)
+        for host in disks:
+            self.hosts[host].start()
+
+    def kill(self, disk):
+        self.restart("single", {self.victim(): disk})
+
+    def kill_two(self):
+        first = self.source()
+        second = (first + self.draw.choice([1, -1])) % len(self.hosts)
+        self.restart("multiple", {first: self.draw.choice(["kept", "emptied", "rolled back"]), second: "kept"})
+
+    def kill_all(self, one_disk):
+        self.restart("multiple", dict.fromkeys(self.everyone, "kept") | {self.victim(): one_disk})
+
+    def destroy(self, disk):
+        self.restart("fatal", dict.fromkeys(self.everyone, disk))
+
+    def freeze(self, *seconds, hosts=None):
+        self.note("multiple" if hosts else "single", f"freeze {(hosts := hosts or [self.victim()])}")
+        for host in hosts:
+            self.hosts[host].process.send_signal(signal.SIGSTOP)
+        self.lasting(*seconds)
+        for host in hosts:
+            self.hosts[host].process.send_signal(signal.SIGCONT)
+
+    def disturb(self, severity, what, links, **rule):
+        self.note(severity, what)
+        self.forwarder.impose(links, **rule)
+        self.lasting(1.2, 2.5)
+        self.forwarder.impose(links)
+
+    def cut(self, among, ways="both ways", **rule):
+        host = self.victim()
+        peers = [FIRST_HOST + other for other in self.everyone]
+        terminals = [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        others = {"hosts": peers, "terminals": terminals, "one terminal": terminals[:1], "all": peers + terminals}
+        outward = [(FIRST_HOST + host, other) for other in others[among]]
+        inward = [link[::-1] for link in outward]
+        links = {"outward": outward, "inward": inward, "both ways": outward + inward}[ways]
+        self.disturb("single", f"{rule or 'cut'} {host} and {among}, {ways}", links, **(rule or {"loss": 1}))
+
+    def all_links(self, what, **rule):
+        parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        self.disturb("multiple", what, [(one, other) for one in parties for other in parties], **rule)
+
+    def gamble(self):
+        """Half of all disks go bad at once. The session may survive that or end, but must not lie."""
+        bad = self.draw.sample(self.everyone, len(self.everyone) // 2)
+        disks = {host: self.draw.choice(["rolled back", "rolled back", "emptied", "corrupted"]) for host in bad}
+        self.restart("perilous", dict.fromkeys(self.everyone, "kept") | disks)
+
+    def drain(self):
+        self.note("single", f"stop {(host := self.source())} politely")
+        self.hosts[host].process.terminate()
+        if self.hosts[host].process.wait():
+            self.ground.faults.add("crashed", f"host {host}", self.hosts[host].process.returncode)
+        self.hosts[host].start()
+
+    def wait_out_the_empty_sky(self):
+        windows = self.ground.deployment.windows()
+        while in_range(windows, time.time()):
+            time.sleep(0.01)
+        self.note("multiple", "no host in range")
+        while not in_range(windows, time.time()):
+            time.sleep(0.01)
+
+    def kill_terminal(self, *seconds):
+        index = self.draw.randrange(2)
+        self.note("single", f"kill terminal {index}")
+        self.ground.terminals[index].kill()
+        self.lasting(*seconds)
+        self.ground.terminals[index].start()
+
+    def stall_sink(self):
+        self.note("single", "stall the sink")
+        self.ground.sink.reachable.clear()
+        self.lasting(3, 6)
+        self.ground.sink.reachable.set()
+
+    def storm(self):
+        """Kills, with disks kept, that come faster than crews are repaired."""
+        for _ in range(5):
+            self.restart("multiple", {self.victim(): "kept"})
+            self.lasting(0.05, 0.2, 0.5)
+
+    def plans(self):
+        disks = ["kept", "emptied", "rolled back", "corrupted", "truncated"]
+        return {
+            "calm": [],
+            "disks": [lambda disk=disk: self.kill(disk) for disk in disks]
+            + [lambda: self.freeze(0.2, 0.38, 0.45), lambda: self.freeze(1, 3), lambda: self.kill_terminal(0, 1, 3)],
+            "links": [
+                lambda: self.cut("all"),
+                lambda: self.cut("hosts"),
+                lambda: self.cut("terminals"),
+                lambda: self.cut("one terminal"),
+                lambda: self.cut("all", "inward"),
+                lambda: self.cut("all", "outward"),
+                lambda: self.cut("all", hold_s=2),
+                self.stall_sink,
+            ],
+            "crews": [lambda disk=disk: self.kill_all(disk) for disk in disks[:4]]
+            + [
+                self.kill_two,
+                self.storm,
+                lambda: self.freeze(1, 3, hosts=self.everyone),
+                lambda: self.all_links("cut every link", loss=1),
+                lambda: self.all_links("mangle every link", loss=0.05, repeat=0.2, jitter_s=0.03),
+            ],
+            "absences": [lambda: self.kill_terminal(15), self.drain, lambda: self.freeze(12)],
+            "empty-sky": [self.wait_out_the_empty_sky],
+            "gamble": [self.gamble],
+            "all-old": [lambda: self.destroy("rolled back")],
+            "all-empty": [lambda: self.destroy("emptied")],
+        }
+
+    def inflict(self, plan, until):
+        """Deals the plan's faults in a seeded order, again and again while there is time."""
+        faults = self.plans()[plan]
+        while faults:
+            for fault in self.draw.sample(faults, len(faults)):
+                if time.time() + REST_S + 2 > until:
+                    return
+                self.keep_old_disks()
+                time.sleep(REST_S + self.draw.random())
+                fault()
+                self.ground.faults.add("healed")
+            if plan in ("empty-sky", "all-old", "all-empty"):
+                return

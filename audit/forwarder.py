@@ -1,0 +1,78 @@
+"""The network of a one-machine audit: it cuts, drops, repeats, reorders and holds UDP packets.
+
+Party N listens on 127.NET.0.N and is known to the others as 127.NET.1.N. This process owns the
+second set of addresses, so nothing gets round it. Hosts are parties 1 up, and terminals 101 up.
+"""
+
+import heapq
+import itertools
+import multiprocessing
+import random
+import selectors
+import socket
+import time
+
+from deployment import in_range
+
+FIRST_HOST, FIRST_TERMINAL = 1, 101
+
+
+class Forwarder:
+    def __init__(self, net, port, windows, seed):
+        self.rules, rules = multiprocessing.Pipe()
+        self.process = multiprocessing.Process(target=forward, args=(net, port, windows, seed, rules), daemon=True)
+        self.process.start()
+
+    def impose(self, links, **rule):
+        """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`."""
+        self.rules.send({link: rule for link in links})
+
+
+def forward(net, port, windows, seed, updates):
+    draw, selector, sockets = random.Random(seed), selectors.DefaultSelector(), {}
+    rules, held, order = {}, [], itertools.count()
+
+    def public(party, port):
+        if (party, port) not in sockets:
+            sockets[party, port] = made = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+            made.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8 << 20)
+            made.bind((f"127.{net}.1.{party}", port))
+            made.setblocking(False)
+            selector.register(made, selectors.EVENT_READ, (party, port))
+        return sockets[party, port]
+
+    def carry(packet, sender, sender_port, receiver, port):
+        host, other = sorted((sender, receiver))
+        if other >= FIRST_TERMINAL and host - FIRST_HOST not in overhead:
+            return
+        out = public(sender, sender_port)
+        address = (f"127.{net}.0.{receiver}", port)
+        rule = rules.get((sender, receiver))
+        if not rule:
+            out.sendto(packet, address)
+        elif draw.random() >= rule.get("loss", 0):
+            for _ in range(1 + (draw.random() < rule.get("repeat", 0))):
+                due = now + rule.get("hold_s", 0) + draw.random() * rule.get("jitter_s", 0)
+                heapq.heappush(held, (due, next(order), out, packet, address))
+
+    for host, *_ in windows:
+        public(FIRST_HOST + host, port), public(FIRST_HOST + host, port + 1)
+    selector.register(updates, selectors.EVENT_READ)
+    while True:
+        ready = selector.select(0.001 if held else 0.1)
+        now = time.time()
+        overhead = in_range(windows, now)
+        while held and held[0][0] <= now:
+            *_, out, packet, address = heapq.heappop(held)
+            out.sendto(packet, address)
+        for key, _ in ready:
+            if key.fileobj is updates:
+                rules.update(updates.recv())
+                continue
+            try:
+                for _ in range(32):
+                    packet, (ip, sender_port) = key.fileobj.recvfrom(65536)
+                    sender = int(ip.rpartition(".")[2])
+                    carry(packet, sender, sender_port, *key.data)
+            except BlockingIOError:
+                pass

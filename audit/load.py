@@ -1,0 +1,102 @@
+"""The ground: two terminals, the sink, and sessions of two clients each, offering inputs on a fixed schedule."""
+
+import json
+import multiprocessing
+import random
+import select
+import time
+
+import model
+from client import Client
+from deployment import Program
+from record import Record
+from sink import Sink
+
+SETTLE_S, GUEST_SHARE = 25, 0.2
+# The least and the largest payloads, and those around the size of one packet.
+EDGE_SIZES = [0, 1, 1199, 1400, 1500, 9000, 65535, 65536]
+
+
+def has_seen_the_end(client):
+    """After the final input the app sets no timer, so it falls silent once its effects are answered."""
+    if client.inputs or not client.connection or time.time() - client.output_at < 1:
+        return False
+    report = client.last_output and model.parse(client.last_output)
+    return report and report.state_crc and report.made == report.answered
+
+
+class Ground:
+    def __init__(self, deployment, out, options, terminal_binds):
+        self.deployment, self.out, self.options = deployment, out, options
+        self.sink = Sink(options.sink, Record(out / "sink.jsonl"), options.seed)
+        self.faults = Record(out / "faults.jsonl")
+        self.addresses = [(options.listen[0], options.listen[1] + index) for index in range(2)]
+        self.terminals = [
+            Program(
+                [deployment.statite, "terminal", "--cluster", deployment.cluster, "--listen", f"{ip}:{port}"]
+                + (["--bind", bind] if bind else []),
+                out / f"terminal-{index}.log",
+            )
+            for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
+        ]
+        self.sources = multiprocessing.Array("i", options.sessions, lock=False)
+        self.sessions, self.drivers = {}, []
+
+    def start(self):
+        """Creates the sessions, and returns when their load begins."""
+        options, deployment = self.options, self.deployment
+        self.app = deployment.write_app(self.out / "app", "http://%s:%d" % options.sink)
+        names = [f"audit-{options.seed}-{index}" for index in range(options.sessions)]
+        self.sessions = {name: deployment.create_session(name, self.app) for name in names}
+        self.sink.without_position.update(list(self.sessions.values())[1::2])
+        tokens = [[deployment.token(session, client) for client in range(2)] for session in self.sessions.values()]
+        self.began = time.time() + 2
+        run = {"seed": options.seed, "sessions": self.sessions, "windows": deployment.windows()}
+        (self.out / "run.json").write_text(json.dumps(run))
+        for index, name in enumerate(names):
+            self.drivers.append(multiprocessing.Process(target=self.drive, args=(index, name, tokens[index])))
+            self.drivers[-1].start()
+        time.sleep(self.began - time.time())
+
+    def drive(self, index, name, tokens):
+        self.sink.socket.close()
+        record, draw = Record(self.out / f"{name}.jsonl"), random.Random(name)
+        clients = [Client(number, token, self.addresses[number], record) for number, token in enumerate(tokens)]
+
+        def step_until(is_done, deadline):
+            while not is_done() and time.time() < deadline and not all(client.ending for client in clients):
+                for client in clients:
+                    client.step()
+                self.sources[index] = clients[0].source or 0
+                select.select([each.connection.socket for each in clients if each.connection], [], [], 0.002)
+
+        due, end = self.began, self.began + self.options.duration
+
+        def offer_what_is_due():
+            nonlocal due
+            while due <= min(time.time(), end):
+                luck = draw.random()
+                size = draw.choice(EDGE_SIZES) if luck < 0.002 else 1000 if luck < 0.1 else draw.randint(20, 100)
+                clients[draw.random() < GUEST_SHARE].offer(draw.randbytes(size), due)
+                due += draw.expovariate(self.options.rate)
+            return due > end
+
+        step_until(offer_what_is_due, end + SETTLE_S)
+        step_until(lambda: not any(client.inputs for client in clients), end + SETTLE_S)
+        clients[0].offer(model.FINAL_INPUT, time.time())
+        step_until(lambda: all(map(has_seen_the_end, clients)), end + SETTLE_S)
+        record.close()
+
+    def finish(self):
+        for driver in self.drivers:
+            driver.join()
+
+    def stop(self):
+        for driver in self.drivers:
+            driver.kill()
+        for index, terminal in enumerate(self.terminals):
+            terminal.kill()
+            for status in terminal.crashes:
+                self.faults.add("crashed", f"terminal {index}", status)
+        self.sink.record.close()
+        self.faults.close()
