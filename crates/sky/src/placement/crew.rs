@@ -159,8 +159,8 @@ impl Planner<'_> {
             standby += if covers_the_end { cost::STANDBY_ENDING / 2.0 } else { cost::STANDBY_ENDING };
         }
         // The source can set so soon after its fence that the successor has no time to seed a standby.
-        let sets_soon = view.pass.is_some_and(|pass| pass.set < self.now + self.timing.replace);
-        if sets_soon && !pair.iter().any(|member| outlasts_source(member, view, handover).is_some()) {
+        let sets_soon = self.long_pass_ends(view).is_some_and(|set| set < self.now + self.timing.replace);
+        if sets_soon && !pair.iter().any(|member| self.outlasts_source(member, view, handover).is_some()) {
             standby += cost::NO_STANDBY_TO_LEAVE;
         }
         a.price + b.price + commit + planes + standby
@@ -204,7 +204,7 @@ impl Planner<'_> {
                 ((self.now / beat - offset).ceil() + offset) * beat
             }
         };
-        let for_successor = outlasts_source(seat, view, handover).unwrap_or(f64::INFINITY);
+        let for_successor = self.outlasts_source(seat, view, handover).unwrap_or(f64::INFINITY);
         as_voter.min(as_standby).min(for_successor).min(in_any_case) - self.timing.catch_up
     }
 
@@ -217,10 +217,15 @@ impl Planner<'_> {
             |&(host, window): &(HostId, Span)| (situation.members.contains(&host), self.until(window.end));
         in_range.max_by_key(rank).map(|(host, _)| host)
     }
-}
 
-/// When the source sets, if `member` is in range then and so can be the successor's standby.
-fn outlasts_source(member: &Candidate, view: &View, handover: Option<&Handover>) -> Option<f64> {
-    let (set, successor) = (view.pass?.set, handover?.to.host);
-    (member.host != successor && member.window?.contains(set)).then_some(set)
+    /// When the source sets, if `member` is in range then and so can be the successor's standby.
+    fn outlasts_source(&self, member: &Candidate, view: &View, handover: Option<&Handover>) -> Option<f64> {
+        let (set, successor) = (self.long_pass_ends(view)?, handover?.to.host);
+        (member.host != successor && member.window?.contains(set)).then_some(set)
+    }
+
+    /// When the source sets, unless its pass is so short that a second base would delay the successor's.
+    fn long_pass_ends(&self, view: &View) -> Option<f64> {
+        view.pass.filter(|pass| pass.set - pass.rise > self.timing.seed).map(|pass| pass.set)
+    }
 }
