@@ -184,7 +184,7 @@ class Faults:
         faults = self.plans()[plan]
         while faults:
             for fault in self.draw.sample(faults, len(faults)):
-                if time.time() + REST_S + 2 > until:
+                if time.time() + REST_S + 2 > until or not any(each.is_alive() for each in self.ground.drivers):
                     return
                 self.keep_old_disks()
                 time.sleep(REST_S + self.draw.random())

@@ -60,10 +60,12 @@ class Sink(ThreadingHTTPServer):
             self.record.add("applied", session, number, body.hex(), account.answers[key].hex())
         return None if luck < 0.01 else (200, account.answers[key], {})
 
-    def position(self, session):
+    def position(self, headers):
+        session = headers["Statite-Session"]
         if session in self.without_position:
             return 404, b"", {}
         account = self.accounts[session]
+        account.term = max(account.term, int(headers["Statite-Term"]))
         position = {"effects": len(account.answers), "digest": f"{account.digest:016x}", "term": account.term}
         return 200, json.dumps(position).encode(), {}
 
@@ -78,7 +80,7 @@ class Handler(BaseHTTPRequestHandler):
         self.answer(lambda: self.server.apply(self.headers, body) if len(body) == length else None)
 
     def do_GET(self):
-        self.answer(lambda: self.server.position(self.headers["Statite-Session"]))
+        self.answer(lambda: self.server.position(self.headers))
 
     def answer(self, decide):
         # Requests that were held up are handled late and in any order, as after a partition.
