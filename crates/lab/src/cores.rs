@@ -4,6 +4,8 @@
 //! down to the system under test. So where there are cores to spare, the threads that relay live
 //! packets and offer inputs each get one to themselves and poll, and all else keeps off them.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
@@ -55,6 +57,9 @@ impl Cores {
 
         let allowed = sched_getaffinity(None).ok()?;
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        // A disk's interrupts often all go to one core. Polling there would delay us and the disk.
+        let interrupts = device_interrupts(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
+        others.sort_by_key(|core| Reverse(interrupts.get(core).copied()));
         let mut take = |count: usize| {
             let left = others.len().checked_sub(count.max(1)).filter(|&left| left > 0)?;
             Some(others.split_off(left))
@@ -92,4 +97,34 @@ pub(crate) fn keep_to(cores: &[usize]) -> rustix::io::Result<()> {
 
 fn threads_for(rate: f64, each: f64) -> usize {
     (rate / each).ceil() as usize
+}
+
+/// How many each core has had, from the text of `/proc/interrupts`. Devices' rows have numbers.
+fn device_interrupts(table: &str) -> BTreeMap<usize, u64> {
+    let mut rows = table.lines().map(str::split_whitespace);
+    let heads = rows.next().into_iter().flatten();
+    let cores: Vec<usize> = heads.filter_map(|head| head.strip_prefix("CPU")?.parse().ok()).collect();
+    let mut counts = BTreeMap::new();
+    for mut row in rows {
+        if row.next().is_some_and(|label| label.starts_with(|first: char| first.is_ascii_digit())) {
+            for (&core, count) in cores.iter().zip(row) {
+                *counts.entry(core).or_default() += count.parse().unwrap_or(0);
+            }
+        }
+    }
+    counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_devices_count_and_offline_cores_have_no_column() {
+        let table = "      CPU0  CPU2
+                      36:    5   900  PCI-MSIX 1-edge virtio1-req.0
+                      38:    7     0  PCI-MSIX 1-edge virtio2-input.0
+                     LOC: 4000  4000  Local timer interrupts";
+        assert_eq!(device_interrupts(table), BTreeMap::from([(0, 12), (2, 900)]));
+    }
 }
