@@ -11,9 +11,15 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
 
     let met = |prefix| sweep.tally.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!((met("faults: "), met("faults aimed at ")), (13, 6), "\n{}", sweep.tally);
-    for what in
-        ["handovers by fence", "elections won", "recoveries", "leaps", "retirements", "refusals: lost"]
-    {
+    for what in [
+        "handovers by fence",
+        "elections won",
+        "recoveries",
+        "leaps",
+        "retirements",
+        "refusals: lost",
+        "recoveries that lost an unseen tail",
+    ] {
         assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
     }
 }
