@@ -2,6 +2,7 @@
 
 use crate::advice::{HostId, SiteId};
 use crate::routing::Route;
+use crate::sites::Location;
 
 /// A stretch of orbit time that includes its start and not its end.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +69,15 @@ pub(crate) trait Geometry: Send + Sync {
 
     /// Whether any path joins two hosts.
     fn connected(&self, a: HostId, b: HostId) -> bool;
+
+    /// Only a sky with orbits has places.
+    fn site_location(&self, _site: SiteId) -> Option<Location> {
+        None
+    }
+
+    fn host_location(&self, _host: HostId, _t: f64) -> Option<Location> {
+        None
+    }
 
     /// Every pass over `site` that overlaps `during`, in order of setting.
     fn passes(&self, site: SiteId, during: Span) -> Vec<Pass> {

@@ -25,6 +25,6 @@ pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};
 pub use orbital::{ElementSets, Shell};
 pub use routing::{Link, Route};
-pub use sites::{Place, SiteList};
+pub use sites::{Location, Place, SiteList};
 pub use sky::{Sky, Window};
 pub use written::{Topology, Train, WrittenLink, WrittenPass};

@@ -16,6 +16,13 @@ pub struct Place {
     pub longitude: f64,
 }
 
+/// A point on the ground, in degrees north and east.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Location {
+    pub latitude: f64,
+    pub longitude: f64,
+}
+
 /// A built-in list of places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -9,6 +9,7 @@ use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTraits, Roster};
 use crate::placement::{Planner, Timetables, Timing};
 use crate::routing::Route;
+use crate::sites::Location;
 
 /// The time for which a host is in range of a site: from `rise` up to but not including `set`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +83,16 @@ impl Sky {
 
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
         self.sites().find(|&site| self.site_name(site) == Some(name))
+    }
+
+    /// Where a site is. A written sky has no places.
+    pub fn site_location(&self, site: SiteId) -> Option<Location> {
+        self.has_site(site).then(|| self.geometry.site_location(site))?
+    }
+
+    /// The place that a host is above at `t`. A written sky has no places.
+    pub fn host_location(&self, host: HostId, t: SkyTime) -> Option<Location> {
+        self.has_host(host).then(|| self.geometry.host_location(host, self.timing.orbit_time(t)))?
     }
 
     /// The speed and engine that the scenario gives a host.

@@ -13,7 +13,7 @@ use crate::advice::{HostId, SiteId};
 use crate::config::{ConfigError, SkyConfig};
 use crate::geometry::{Geometry, Span};
 use crate::routing::{Graph, Link, Route};
-use crate::sites::Place;
+use crate::sites::{Location, Place};
 
 /// Windows begin and end on multiples of this, so that every search finds exactly the same ones.
 const TICK: f64 = 1.0 / 128.0;
@@ -166,6 +166,14 @@ impl Geometry for Orbital {
 
     fn connected(&self, a: HostId, b: HostId) -> bool {
         self.grid.connected(a, b)
+    }
+
+    fn site_location(&self, site: SiteId) -> Option<Location> {
+        Some(self.sites[site.0 as usize].location())
+    }
+
+    fn host_location(&self, host: HostId, t: f64) -> Option<Location> {
+        Some(self.position(host, t)?.turned(-(self.earth_angle + EARTH_SPIN * t)).location())
     }
 }
 

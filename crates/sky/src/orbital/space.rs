@@ -2,6 +2,8 @@
 
 use std::ops::Sub;
 
+use crate::sites::Location;
+
 pub const EARTH_MEAN_RADIUS_KM: f64 = 6371.0;
 /// In km³/s².
 pub const EARTH_GRAVITY: f64 = 398_600.441_8;
@@ -28,6 +30,12 @@ impl Point {
     pub fn on_ground(latitude: f64, longitude: f64) -> Self {
         let (sin, cos) = latitude.to_radians().sin_cos();
         Self([EARTH_MEAN_RADIUS_KM * cos, 0.0, EARTH_MEAN_RADIUS_KM * sin]).turned(longitude.to_radians())
+    }
+
+    /// The place beneath a point in the frame that turns with the Earth.
+    pub fn location(self) -> Location {
+        let [x, y, z] = self.0;
+        Location { latitude: z.atan2(x.hypot(y)).to_degrees(), longitude: y.atan2(x).to_degrees() }
     }
 
     pub fn dot(self, other: Self) -> f64 {
