@@ -28,6 +28,9 @@ pub struct ClusterFile {
     /// The local address from which clients and operators send, if it matters which.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bind: Option<SocketAddr>,
+    /// By site, the local address from which its clients send instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub site_binds: Vec<SocketAddr>,
     pub book: AddressBook,
     pub sky: SkyConfig,
 }
@@ -48,7 +51,7 @@ pub enum FileError {
 
 impl ClusterFile {
     pub fn new(authority: Authority, epoch: SystemTime, book: AddressBook, sky: SkyConfig) -> Self {
-        Self { authority, epoch, mtu: default_mtu(), bind: None, book, sky }
+        Self { authority, epoch, mtu: default_mtu(), bind: None, site_binds: Vec::new(), book, sky }
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -100,7 +103,9 @@ impl Cluster {
             Some(host) if host.live.is_ipv6() => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         };
-        self.file.endpoint(bind.or(self.file.bind).unwrap_or(any), Plane::Live, credential)
+        let at_site =
+            credential.grant().and_then(|grant| self.file.site_binds.get(grant.site.0 as usize).copied());
+        self.file.endpoint(bind.or(at_site).or(self.file.bind).unwrap_or(any), Plane::Live, credential)
     }
 }
 

@@ -12,6 +12,7 @@ use statite_sky::Sky;
 
 use crate::address::{ALIASES, Claim, Endpoint};
 use crate::clock::{Clock, Nanos};
+use crate::door::Doors;
 use crate::link::Links;
 use crate::port::{self, Port};
 use crate::routes::Routes;
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub watches: Mutex<Watches>,
     pub stopping: AtomicBool,
     terminals: Vec<Whereabouts>,
+    doors: Doors,
 }
 
 /// The relay stands before each terminal as an address translator would.
@@ -54,7 +56,8 @@ struct Whereabouts {
 }
 
 impl Emulator {
-    pub fn start(sky: Arc<Sky>, settings: Settings) -> Result<Self, Error> {
+    pub fn start(sky: Arc<Sky>, mut settings: Settings) -> Result<Self, Error> {
+        let doors = Doors::open(&mut settings);
         settings.validate(sky.host_count() as usize)?;
         let claim = Claim::any()?;
         let local = [Port::on_loopback(settings.live_threads)?, Port::on_loopback(settings.bulk_threads)?];
@@ -71,6 +74,7 @@ impl Emulator {
             watches: Mutex::default(),
             stopping: AtomicBool::new(false),
             terminals: settings.terminals.iter().map(|_| Whereabouts::default()).collect(),
+            doors,
             settings,
         });
         let mut emulator = Self { shared, threads: Vec::new(), ports: relay_ports.to_vec(), _claim: claim };
@@ -106,6 +110,11 @@ impl Emulator {
 
     pub fn addresses(&self) -> Addresses {
         self.shared.addresses
+    }
+
+    /// What to bind in order to use one of [`Settings::doors`]. Many sockets may do so at once.
+    pub fn door(&self, door: usize) -> SocketAddr {
+        self.shared.addresses.bind_terminal(self.shared.doors.entrance(door))
     }
 
     /// The rule applies to packets sent from now on. Those in flight arrive.
@@ -189,6 +198,7 @@ impl Shared {
         match from.party() {
             Party::Host(_) => Some((from, to)),
             Party::Terminal(terminal) => {
+                let terminal = self.doors.admit(terminal, meta.addr.port());
                 let whereabouts = &self.terminals[terminal.0 as usize];
                 whereabouts.port.store(meta.addr.port(), Relaxed);
                 Some((whereabouts.endpoint(terminal), to))
@@ -203,7 +213,8 @@ impl Shared {
             Party::Terminal(terminal) => {
                 let whereabouts = self.terminals.get(terminal.0 as usize)?;
                 let port = whereabouts.port.load(Relaxed);
-                let socket = SocketAddr::new(self.addresses.bind_terminal(terminal).ip(), port);
+                let bound = self.addresses.bind_terminal(self.doors.bound_by(terminal));
+                let socket = SocketAddr::new(bound.ip(), port);
                 (port != 0 && endpoint == whereabouts.endpoint(terminal)).then_some(socket)
             }
         }

@@ -17,6 +17,9 @@ pub struct Settings {
     pub epoch: Instant,
     /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`](crate::TerminalId).
     pub terminals: Vec<Terminal>,
+    /// Addresses for programs that come and go, at a site or with `None` on the wire. See
+    /// [`Emulator::door`](crate::Emulator::door). Only a relay with no fleet can have any.
+    pub doors: Vec<Option<SiteId>>,
     /// Between a site and a host.
     pub ground: Quality,
     /// Between two hosts.
@@ -79,6 +82,7 @@ impl Settings {
             seed,
             epoch,
             terminals,
+            doors: Vec::new(),
             ground: reference,
             laser: reference,
             queue: Duration::from_millis(20),
@@ -119,6 +123,7 @@ impl Settings {
             self.live_threads > 0 && self.bulk_threads > 0,
             "each lane needs at least one thread".into(),
         )?;
+        require(self.doors.is_empty() || self.fleet.is_none(), "a fleet can have no doors".into())?;
         require((576..=59_000).contains(&self.mtu), format!("the MTU is {}; give 576 to 59,000", self.mtu))?;
 
         let machines = self.fleet.as_ref().map_or(1, |fleet| fleet.machines.len());

@@ -38,9 +38,9 @@ pub struct Options {
     pub out: PathBuf,
     /// Also keep the clients' raw record, which is large.
     pub record: bool,
-    /// Sockets on the ground for callers other than the lab: at a site, or with `None` on a wire
-    /// that reaches every host. See [`Lab::spare_address`].
-    pub spare_terminals: Vec<Option<SiteId>>,
+    /// Ways in for callers other than the lab: at a site, or with `None` on a wire that reaches
+    /// every host. See [`Lab::door`].
+    pub doors: Vec<Option<SiteId>>,
     /// The machines that share the run, if this is not the only one. See [`Lab::run_share`].
     pub place: Option<Place>,
 }
@@ -75,7 +75,7 @@ impl Options {
             program,
             out: out.into(),
             record: false,
-            spare_terminals: Vec::new(),
+            doors: Vec::new(),
             place: None,
         })
     }
@@ -112,7 +112,8 @@ impl Lab {
             sky: sky.clone(),
             clock,
             fleet: fleet.clone(),
-            terminals: terminals(&fleet, &options, &plans),
+            terminals: terminals(&fleet, &plans),
+            doors: options.doors.clone(),
             program: &options.program,
             output: &out.join("hosts"),
         })?;
@@ -160,13 +161,9 @@ impl Lab {
         (&self.world.testbed.cluster, &self.world.testbed.key)
     }
 
-    /// The address to bind for the terminal at this index of [`Options::spare_terminals`].
-    pub fn spare_address(&self, index: usize) -> SocketAddr {
-        self.world
-            .testbed
-            .emulator
-            .addresses()
-            .bind_terminal(TerminalId((self.world.fleet.place.machines.len() + index) as u32))
+    /// The address that any number of callers bind to use this one of [`Options::doors`].
+    pub fn door(&self, index: usize) -> SocketAddr {
+        self.world.testbed.emulator.door(index)
     }
 
     /// Creates the sessions, offers the load, fires the faults, and writes the report.
@@ -196,7 +193,7 @@ impl Lab {
     fn gather_evidence(&mut self) -> Result<Evidence, Error> {
         let fleet = self.world.fleet.clone();
         self.world.feed.publish(Event::Stage { stage: Stage::CreatingSessions });
-        let first_client = fleet.place.machines.len() + self.options.spare_terminals.len();
+        let first_client = fleet.place.machines.len();
         let mut terminals = (first_client as u32..).map(TerminalId);
         for ((number, plan), &machine) in
             (0..).zip(std::mem::take(&mut self.plans)).zip(&fleet.layout.sessions)
@@ -252,14 +249,13 @@ impl Handle {
     }
 }
 
-/// First a wire for each machine's operator, then the spare terminals, then every session's clients.
-fn terminals(fleet: &Fleet, options: &Options, plans: &[SessionPlan]) -> Vec<Terminal> {
+/// First a wire for each machine's operator, then every session's clients.
+fn terminals(fleet: &Fleet, plans: &[SessionPlan]) -> Vec<Terminal> {
     let wires = (0..fleet.place.machines.len()).map(|machine| Terminal { site: None, machine });
-    let spares = options.spare_terminals.iter().map(|&site| Terminal { site, machine: 0 });
     let clients = plans.iter().zip(&fleet.layout.sessions).flat_map(|(plan, &machine)| {
         (0..plan.load.clients).map(move |_| Terminal { site: Some(plan.site), machine })
     });
-    wires.chain(spares).chain(clients).collect()
+    wires.chain(clients).collect()
 }
 
 /// A guess that errs on the long side. Most of it is for filling memory that was never used before.

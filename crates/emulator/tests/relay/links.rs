@@ -153,3 +153,18 @@ fn a_wrong_setting_is_named() {
     let error = Emulator::start(sky().build().unwrap().into(), settings).err().unwrap();
     assert!(error.to_string().contains("ground loss is 2"), "{error}");
 }
+
+#[test]
+fn sockets_behind_one_door_each_get_their_own_answers_however_many_come_and_go() {
+    let emulator = start(&sky(), Settings { doors: vec![None], ..settings() });
+    let (host, regular) = (Socket::live(&emulator, 0), Socket::behind_door(&emulator, 0));
+    for number in 1..=200 {
+        let visitor = Socket::behind_door(&emulator, 0);
+        regular.send(0, [0]);
+        visitor.send(0, [number]);
+        for (number, from) in [host.next(), host.next()] {
+            host.udp.send_to(&[number], from).unwrap();
+        }
+        assert_eq!((regular.next().0, visitor.next().0), (0, number));
+    }
+}

@@ -52,6 +52,10 @@ impl Socket {
         Self::bind(emulator, emulator.addresses().bind_terminal(TerminalId(terminal)), Lane::Live)
     }
 
+    pub fn behind_door(emulator: &Emulator, door: usize) -> Self {
+        Self::bind(emulator, emulator.door(door), Lane::Live)
+    }
+
     fn bind(emulator: &Emulator, address: SocketAddr, lane: Lane) -> Self {
         Self { udp: UdpSocket::bind(address).unwrap(), addresses: emulator.addresses(), lane }
     }

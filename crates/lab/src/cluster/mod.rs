@@ -19,7 +19,7 @@ use statite_emulator::{self as emulator, Emulator, Lane, Quality, Terminal, Term
 use statite_host::HostConfig;
 use statite_host::config::Bind;
 use statite_net::{AddressBook, AddressRule};
-use statite_protocol::HostId;
+use statite_protocol::{HostId, SiteId};
 use statite_sky::Sky;
 
 use self::process::Launch;
@@ -54,6 +54,7 @@ pub(crate) struct Blueprint<'a> {
     pub fleet: Arc<Fleet>,
     /// Those of every machine.
     pub terminals: Vec<Terminal>,
+    pub doors: Vec<Option<SiteId>>,
     /// The `statite` binary.
     pub program: &'a Path,
     /// The directory for what hosts print.
@@ -153,7 +154,7 @@ impl Drop for Testbed {
 }
 
 fn emulation(
-    Blueprint { scenario, clock, fleet, terminals, .. }: &Blueprint,
+    Blueprint { scenario, clock, fleet, terminals, doors, .. }: &Blueprint,
     cores: &Cores,
 ) -> emulator::Settings {
     let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
@@ -166,6 +167,7 @@ fn emulation(
     };
     let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());
     emulator::Settings {
+        doors: doors.clone(),
         ground: quality(scenario.links.ground),
         laser: quality(scenario.links.laser),
         queue: millis(scenario.links.queue_ms),
