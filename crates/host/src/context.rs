@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use statite_client::operator::Happening;
 use statite_courier::Courier;
 use statite_membrane::{Bundle, Engine};
-use statite_protocol::HostId;
+use statite_protocol::{HostId, SessionId};
 use statite_store::{Bases, Bundles, Log};
 
 use crate::Environment;
@@ -33,6 +34,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn explain(&self, session: SessionId, what: Happening) {
+        self.environment.explain(session, &what);
+        self.feed.push(self.clock.steady_wall(), session, what);
+    }
+
     /// Reads a bundle from this host's disk. One that is damaged counts as missing.
     pub fn stored_bundle(&self, hash: &[u8; 32]) -> Option<Bundle> {
         let read = self.bundles.get(hash).inspect_err(|error| tracing::warn!(%error, "cannot read a bundle"));

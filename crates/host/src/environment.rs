@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use statite_client::operator::Happening;
 use statite_protocol::{Notice, SessionId};
 use statite_store::{Disk, RealDisk};
 
@@ -28,6 +29,9 @@ pub trait Environment: Send + Sync {
     /// Called on the live thread, before any action that follows the notice is carried out. The
     /// whole host waits for it.
     fn observe(&self, _session: SessionId, _notice: &Notice) {}
+
+    /// What operators are told of a session besides its notices and its log. Called on any thread.
+    fn explain(&self, _session: SessionId, _what: &Happening) {}
 
     /// A line that an app logged while this host was its source. Called on the copy's thread.
     fn app_log(&self, _session: SessionId, _line: &str) {}

@@ -39,8 +39,7 @@ impl Planner {
                 advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
             {
                 let candidates = candidates(&sky, &situation, now + next.after);
-                let weighed = Happening::Weighed { chosen: next.to, candidates };
-                context.feed.push(context.clock.steady_wall(), session, weighed);
+                context.explain(session, Happening::Weighed { chosen: next.to, candidates });
             }
             context.mailbox.input(Input::Advice { session, advice });
         });

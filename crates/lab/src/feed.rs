@@ -8,6 +8,7 @@ use crossbeam_channel::{Receiver, Sender, TrySendError, bounded};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use statite_check::{Handover, Spread, Violation};
+use statite_client::operator::Happening;
 use statite_protocol::wire::Refusal;
 use statite_protocol::{ClientId, HostId, Notice, SessionId};
 
@@ -73,6 +74,12 @@ pub enum Event {
         host: HostId,
         id: SessionId,
         notice: Notice,
+    },
+    /// Why a host chose as it did, or how far it has got. This proves nothing either.
+    Explained {
+        host: HostId,
+        id: SessionId,
+        what: Happening,
     },
     AppLog {
         host: HostId,

@@ -91,6 +91,7 @@ impl Watcher for Hearsay {
                     let _ = waiting.try_send(Sprung { host, session, notice });
                 }
             }
+            Report::Explained(id, what) => self.feed.publish(Event::Explained { host, id, what }),
             Report::AppLog(id, line) => self.feed.publish(Event::AppLog { host, id, line }),
             Report::Listening | Report::DiskFelt => {}
         }

@@ -88,7 +88,7 @@ impl Shelf {
             let base = fetched.as_ref().ok().map(|fetched| fetched.position);
             context.mailbox.post(Mail::Base(Arrival { base, ..failure }));
             if let Ok(fetched) = fetched {
-                context.feed.push(context.clock.steady_wall(), session, Happening::Fetched { donor });
+                context.explain(session, Happening::Fetched { donor });
                 let _ = deliver.send(fetched);
             }
         };

@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::{Signal, raise};
 use parking_lot::{Condvar, Mutex};
+use statite_client::operator::Happening;
 use statite_host::Environment;
 use statite_protocol::{Notice, SessionId};
 use statite_store::Disk;
@@ -128,6 +129,10 @@ impl Environment for Rig {
             self.line.report(&Report::Sprung(id, session, notice.clone()));
             self.disarmed.wait_while_for(&mut traps, |traps| traps.iter().any(|t| t.id == id), LONGEST_HOLD);
         }
+    }
+
+    fn explain(&self, session: SessionId, what: &Happening) {
+        self.line.report(&Report::Explained(session, what.clone()));
     }
 
     fn app_log(&self, session: SessionId, line: &str) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use statite_client::operator::Happening;
 use statite_protocol::{Notice, SessionId};
 
 use crate::scenario::Phase;
@@ -57,6 +58,7 @@ pub(crate) enum Report {
     Sprung(TrapId, SessionId, Notice),
     /// A full or slow disk has been felt for the first time since the conditions changed.
     DiskFelt,
+    Explained(SessionId, Happening),
     AppLog(SessionId, String),
 }
 
