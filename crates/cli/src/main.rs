@@ -1,11 +1,14 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
 mod commands;
+mod console;
 mod operator_args;
 mod output;
 mod progress;
 mod project;
 mod scenario_args;
+mod standing;
+mod story;
 
 use std::process::ExitCode;
 

@@ -20,7 +20,7 @@ pub struct Overrides {
     seed: Option<i64>,
     /// Offer load for this long, such as 90s or 10m; a bare number is seconds
     #[arg(long, value_name = "TIME", value_parser = duration)]
-    duration: Option<Duration>,
+    pub duration: Option<Duration>,
     /// Change any key, such as load.state_mib=16 or 'sessions[0].count=4'; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     sets: Vec<Override>,

@@ -32,7 +32,7 @@ pub(crate) fn read(world: &World) -> Second {
 }
 
 impl Second {
-    pub(crate) fn usage_at(&self, at_s: f64) -> statite_check::Usage {
+    pub fn usage_at(&self, at_s: f64) -> statite_check::Usage {
         let crate::Usage { cpu_s, memory_bytes, disk_bytes, open_files } = self.usage;
         let link_bytes = self.live_bytes + self.bulk_bytes;
         statite_check::Usage { at_s, link_bytes, cpu_s, memory_bytes, disk_bytes, open_files }

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use statite_lab::scenario::Source;
 use statite_lab::{Lab, Options};
 
+use crate::console::{self, ConsoleArgs};
 use crate::progress::{self, Detail};
 use crate::scenario_args::Overrides;
 
@@ -25,12 +26,19 @@ pub struct Args {
     /// The directory for the report
     #[arg(long, value_name = "DIR", default_value = "out/demo")]
     out: PathBuf,
+    #[command(flatten)]
+    console: ConsoleArgs,
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let scenario = args.overrides.apply(&Source { name: "demo.toml".into(), text: SCENARIO.into() })?;
+    let console = args.console.bind()?;
     eprintln!("{}\n", scenario.description);
-    let report = progress::run(Lab::start(scenario, Options::new("demo", &args.out)?)?, Detail::Handovers)?;
+    println!("Watch it, and kill a host yourself, at {}\n", console.url());
+    let lab = Lab::start(scenario, Options::new("demo", &args.out)?)?;
+    console.serve("demo", &lab, None)?;
+    let report = progress::run(lab, Detail::Handovers)?;
+    console::write_report(&report, &args.out, &[&args.out])?;
     println!("\nThe report is in {}.\n{report}", args.out.display());
     Ok(progress::exit_code(&report))
 }

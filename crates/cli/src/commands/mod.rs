@@ -4,6 +4,7 @@ mod check;
 mod completions;
 mod demo;
 mod deploy;
+mod dev;
 mod host;
 mod keys;
 mod logs;
@@ -18,8 +19,11 @@ mod sim;
 mod status;
 mod terminal;
 mod token;
+mod up;
 
 use std::process::ExitCode;
+
+pub use self::keys::KEY_FILE;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,6 +31,7 @@ pub enum Command {
     Demo(demo::Args),
     Run(run::Args),
     Report(report::Args),
+    Up(up::Args),
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
@@ -37,6 +42,7 @@ pub enum Command {
     Session(session::Args),
     New(new::Args),
     Check(check::Args),
+    Dev(dev::Args),
     Deploy(deploy::Args),
     Logs(logs::Args),
     Replay(replay::Args),
@@ -50,6 +56,7 @@ impl Command {
             Self::Demo(args) => demo::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),
+            Self::Up(args) => up::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
@@ -60,6 +67,7 @@ impl Command {
             Self::Session(args) => session::run(args),
             Self::New(args) => new::run(args),
             Self::Check(args) => check::run(args),
+            Self::Dev(args) => dev::run(args),
             Self::Deploy(args) => deploy::run(args),
             Self::Logs(args) => logs::run(args),
             Self::Replay(args) => replay::run(args),

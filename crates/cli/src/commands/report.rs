@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use statite_lab::report::Share;
 
-use crate::progress;
+use crate::{console, progress};
 
 /// Merge the results of a run on several machines, check every promise, and write the report
 #[derive(clap::Args)]
@@ -19,7 +19,7 @@ pub struct Args {
     /// Each machine's output directory. That of a machine which died may be empty or left out
     #[arg(value_name = "DIR", required = true)]
     directories: Vec<PathBuf>,
-    /// The directory for report.json and handovers.csv
+    /// The directory for report.html, report.json and handovers.csv
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
 }
@@ -32,6 +32,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     }
     let shares = finished.into_iter().map(|directory| Share::load(directory)).collect::<Result<_, _>>()?;
     let report = Share::report(shares, &args.out)?;
+    console::write_report(&report, &args.out, &args.directories)?;
     println!("The report is in {}.\n{report}", args.out.display());
     Ok(progress::exit_code(&report))
 }

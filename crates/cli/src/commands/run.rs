@@ -7,6 +7,7 @@ use statite_lab::report::Share;
 use statite_lab::{Lab, Options, Place};
 
 use crate::COULD_NOT_RUN;
+use crate::console;
 use crate::progress::{self, Detail};
 use crate::scenario_args::ScenarioArgs;
 
@@ -24,7 +25,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     scenario: ScenarioArgs,
-    /// The directory for report.json, handovers.csv and the rest
+    /// The directory for report.html, report.json, handovers.csv and the rest
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
     /// Also keep everything that clients sent and got, as docs/record.md describes: about 3 MB a
@@ -54,6 +55,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         return Ok(conclude(&progress::follow(lab, detail, Lab::run_share)?, &args.out));
     }
     let report = progress::run(lab, detail)?;
+    console::write_report(&report, &args.out, &[&args.out])?;
     println!("\nThe report is in {}.\n{report}", args.out.display());
     Ok(progress::exit_code(&report))
 }

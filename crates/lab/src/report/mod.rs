@@ -134,6 +134,9 @@ fn ratio(over: f64, under: f64) -> Option<f64> {
 }
 
 impl Report {
+    /// The report for a browser, which the command line adds to the other files.
+    pub const PAGE: &str = "report.html";
+
     pub fn new(name: &str, scenario: &Scenario, sky: &Sky, evidence: &Evidence) -> Self {
         let plans = scenario.session_plans(sky);
         let verdict = evidence.findings.judge(plans.len() as u32, &scenario.limits());
@@ -180,7 +183,10 @@ impl Report {
 
     /// An earlier run's report must not be mistaken for that of one that could not finish.
     pub(crate) fn remove_from(directory: &Path) {
-        FILES.iter().chain([&Share::FILE]).for_each(|name| _ = fs::remove_file(directory.join(name)));
+        FILES
+            .iter()
+            .chain(&[Share::FILE, Self::PAGE])
+            .for_each(|name| _ = fs::remove_file(directory.join(name)));
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod create;
 mod describe;
-mod story;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -18,6 +17,7 @@ use statite_protocol::HostId;
 
 use crate::operator_args::{OperatorArgs, host_id};
 use crate::output;
+use crate::story;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const CLOSING_TIME: Duration = Duration::from_secs(10);

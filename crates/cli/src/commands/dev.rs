@@ -1,0 +1,144 @@
+//! `statite dev`: an author's app under a small sky, with the keyboard as its client.
+
+use std::io::{self, BufRead};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+
+use miette::{IntoDiagnostic, Result, WrapErr, miette};
+use statite_client::operator::NewSession;
+use statite_client::{ClientEvent, Grant, Options, Session};
+use statite_lab::feed::{Event, Stamped};
+use statite_lab::scenario::Source;
+use statite_membrane::Bundle;
+use statite_protocol::{Notice, SiteId};
+
+use super::deploy::movable_bundle;
+use crate::console::ConsoleArgs;
+use crate::output::{print, printable};
+use crate::project;
+use crate::scenario_args::Overrides;
+use crate::standing::{CLUSTER_FILE, Standing, UNTIL_STOPPED};
+
+const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
+/// Longer outputs are cut short.
+const BYTES_SHOWN: usize = 400;
+
+/// Build an app and run it under a small local sky, with a handover every few seconds
+///
+/// Each line that you type is sent as one input. The app's outputs and log are shown as they come.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  statite dev notes
+  statite dev notes --args 'turbine 7' --set sky.speedup=5
+  statite dev notes --duration 10s < inputs.txt")]
+pub struct Args {
+    /// The app's directory or its manifest
+    #[arg(default_value = ".")]
+    project: PathBuf,
+    /// Given to the app's first turn
+    #[arg(long, default_value = "", hide_default_value = true)]
+    args: String,
+    /// Use the module as it is, without running the manifest's build command
+    #[arg(long)]
+    no_build: bool,
+    /// The directory for the cluster's files and the hosts' logs [default: .statite in the project]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
+    console: ConsoleArgs,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut scenario = args.overrides.apply(&Source { name: "dev.toml".into(), text: SCENARIO.into() })?;
+    scenario.duration = args.overrides.duration.unwrap_or(UNTIL_STOPPED);
+    let console = args.console.bind()?;
+    if !args.no_build {
+        project::build(&args.project)?;
+    }
+    let bundle = movable_bundle(&args.project)?;
+    let (home, manifest) = Bundle::read_manifest(&args.project).into_diagnostic()?;
+    let (name, directory) = (&manifest.name, args.dir.unwrap_or_else(|| home.join(".statite")));
+
+    let standing = Standing::start(scenario, name, &directory, console)?;
+    let (lab, site) = (standing.lab.handle(), SiteId(0));
+    let events = lab.subscribe();
+    let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
+    let id = standing.operator()?.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
+    let token = standing.key.token(Grant { session: id.0, client: 0, site });
+    let session = Session::open(&standing.cluster, token, Options::default()).into_diagnostic()?;
+    println!(
+        "{name} is session {id}. The console is at {}\n\
+         Other commands reach it with --cluster {}\n\
+         Type a line to send it as an input. Ctrl-C ends the session.\n",
+        standing.console_url,
+        directory.join(CLUSTER_FILE).display(),
+    );
+
+    // Nothing can interrupt a read of standard input, so these threads end with the process.
+    let session: &Session = Box::leak(Box::new(session));
+    thread::spawn(move || events.iter().for_each(show_hosts_side));
+    thread::spawn(|| send_lines(session));
+    thread::spawn(move || {
+        show_clients_side(session);
+        lab.stop();
+    });
+    let code = standing.run()?;
+    match session.refusal().filter(|refusal| !refusal.can_reopen()) {
+        Some(refusal) => Err(miette!("{name} has ended: {}", printable(&refusal.reason.to_string()))),
+        None => Ok(code),
+    }
+}
+
+fn say(kind: &str, text: &str) {
+    print(&format!("{kind:>8}  {}", printable(text)));
+}
+
+fn send_lines(session: &Session) {
+    for line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
+        if let Err(error) = session.send(line) {
+            say("not sent", &error.to_string());
+        }
+    }
+}
+
+/// Returns when the session has ended for good.
+fn show_clients_side(session: &Session) {
+    let mut source = None;
+    while let Some(event) = session.next_event() {
+        match event {
+            ClientEvent::Moved { host, .. } => match source.replace(host) {
+                Some(from) => say("moved", &format!("from {from} to {host}")),
+                None => say("started", &format!("on {host}")),
+            },
+            ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
+            ClientEvent::Refused(refusal) => say("refused", &refusal.reason.to_string()),
+            ClientEvent::Reopened => say("reopened", "the session answers again"),
+            ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
+        }
+    }
+}
+
+fn show_hosts_side(Stamped { event, .. }: Stamped) {
+    match event {
+        Event::AppLog { host, line, .. } => say("log", &format!("{host}: {line}")),
+        Event::Notice { host, notice: Notice::CopyFailed(why) | Notice::Diverged { why, .. }, .. } => {
+            say("failed", &format!("{host}: {why}"));
+        }
+        _ => {}
+    }
+}
+
+/// Text as it is, and anything else in hexadecimal.
+fn describe(payload: &[u8]) -> String {
+    match str::from_utf8(payload).ok().filter(|text| !text.contains('\0')) {
+        Some(text) if text.len() <= BYTES_SHOWN => text.to_owned(),
+        Some(text) => format!("{}… ({} bytes)", &text[..text.floor_char_boundary(BYTES_SHOWN)], text.len()),
+        None => {
+            let start: String = payload.iter().take(24).map(|byte| format!(" {byte:02x}")).collect();
+            format!("{} bytes, beginning{start}", payload.len())
+        }
+    }
+}

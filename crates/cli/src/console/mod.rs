@@ -1,0 +1,93 @@
+//! The console: one page that shows a lab, live from a small server or afterwards as `report.html`.
+//!
+//! A [`Chronicle`](chronicle::Chronicle) folds the lab's events into a [`View`](view::View), which
+//! is all that the page knows. Its source is in `console/`, at the top of the repository.
+
+mod chronicle;
+mod cost;
+mod page;
+mod report;
+mod scene;
+mod server;
+mod view;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result, miette};
+use parking_lot::Mutex;
+use statite_client::Operator;
+use statite_lab::Lab;
+
+use self::chronicle::Chronicle;
+pub use self::report::write_report;
+use self::server::Server;
+
+const USUAL_PORT: u16 = 7200;
+/// How many seconds, handovers and faults a live console remembers.
+const KEPT: usize = 1200;
+const NAMES_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct ConsoleArgs {
+    /// Where the console listens. It asks for no credential, and whoever reaches it can kill a host
+    /// [default: 127.0.0.1:7200, or any free port if that is taken]
+    #[arg(long, value_name = "IP:PORT")]
+    console: Option<SocketAddr>,
+}
+
+/// A console that has its address and no lab yet, so that a wrong address costs no start-up.
+pub struct Console {
+    listener: TcpListener,
+    address: SocketAddr,
+}
+
+impl ConsoleArgs {
+    pub fn bind(&self) -> Result<Console> {
+        let on_loopback = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let listener = match self.console {
+            Some(address) => TcpListener::bind(address),
+            None => on_loopback(USUAL_PORT).or_else(|_| on_loopback(0)),
+        };
+        let listener = listener.map_err(|error| {
+            miette!(help = "choose another address with --console", "the console cannot listen: {error}")
+        })?;
+        Ok(Console { address: listener.local_addr().into_diagnostic()?, listener })
+    }
+}
+
+impl Console {
+    pub fn url(&self) -> String {
+        format!("http://{}/", self.address)
+    }
+
+    /// Serves until the process ends. With an `operator`, it also learns the names of sessions that
+    /// the lab did not create.
+    pub fn serve(self, name: &str, lab: &Lab, operator: Option<Operator>) -> Result<()> {
+        let lab = lab.handle();
+        let chronicle = Arc::new(Mutex::new(Chronicle::new(name, &lab.scenario, &lab.sky, KEPT)));
+        let (events, following) = (lab.subscribe(), chronicle.clone());
+        thread::spawn(move || events.iter().for_each(|event| following.lock().note(event)));
+        if let Some(operator) = operator {
+            let chronicle = chronicle.clone();
+            thread::spawn(move || learn_names(operator, &chronicle));
+        }
+        let server = Server::new(self.listener, lab, chronicle)?;
+        thread::spawn(move || server.run());
+        Ok(())
+    }
+}
+
+fn learn_names(mut operator: Operator, chronicle: &Mutex<Chronicle>) {
+    loop {
+        thread::sleep(NAMES_EVERY);
+        if !chronicle.lock().has_strangers() {
+            continue;
+        }
+        for session in operator.survey().map(|survey| survey.sessions()).unwrap_or_default() {
+            chronicle.lock().introduce(session.id(), &session.status().name, session.status().site);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! A lab that stands until it is stopped, with doors through which other programs reach its hosts.
+
+use std::fs;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result, WrapErr};
+use statite_client::{Cluster, ClusterFile, ClusterKey, Operator, write_secret};
+use statite_lab::report::Report;
+use statite_lab::scenario::{Expect, Scenario};
+use statite_lab::{Lab, Options};
+
+use crate::commands::KEY_FILE;
+use crate::console::{self, Console};
+use crate::progress::{self, Detail};
+
+/// The longest that a scenario may last.
+pub const UNTIL_STOPPED: Duration = Duration::from_secs(366 * 24 * 3600);
+pub const CLUSTER_FILE: &str = "cluster.toml";
+const CREDENTIAL_FILE: &str = "operator.credential";
+
+pub struct Standing<'a> {
+    pub lab: Lab,
+    /// As the directory's cluster file describes it.
+    pub cluster: Cluster,
+    pub key: ClusterKey,
+    pub console_url: String,
+    directory: &'a Path,
+}
+
+impl<'a> Standing<'a> {
+    /// Returns once the hosts listen and `directory` has all that commands need to reach them.
+    pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
+        ensure_ours(directory)?;
+        scenario.expect = Expect { timing: false, ..Expect::default() };
+        let sky = scenario.sky.build().into_diagnostic()?;
+        let doors = [None].into_iter().chain(sky.sites().map(Some)).collect();
+        let lab = Lab::start(scenario, Options { doors, ..Options::new(name, directory)? })?;
+
+        let (inner, key) = lab.cluster();
+        let site_binds = (1..=sky.site_count() as usize).map(|door| lab.door(door)).collect();
+        let file = ClusterFile { bind: Some(lab.door(0)), site_binds, ..(*inner.file).clone() };
+        fs::write(directory.join(MARK_FILE), MARK).into_diagnostic()?;
+        write_secret(&directory.join(KEY_FILE), key).into_diagnostic()?;
+        write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
+        file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
+
+        let (cluster, key) = (Cluster::new(file, inner.sky.clone()), key.clone());
+        let standing = Self { lab, cluster, key, console_url: console.url(), directory };
+        console.serve(name, &standing.lab, Some(standing.operator()?))?;
+        Ok(standing)
+    }
+
+    pub fn operator(&self) -> Result<Operator> {
+        Operator::new(&self.cluster, self.key.operator(), None).into_diagnostic()
+    }
+
+    /// Returns when it is stopped, by a signal or by its duration. That is its normal end, so it fails
+    /// only if a checker has seen a safety promise broken.
+    pub fn run(self) -> Result<ExitCode> {
+        let report = progress::run(self.lab, Detail::Standing);
+        for file in [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE] {
+            // They open nothing any more, so one that stays behind does no harm.
+            let _ = fs::remove_file(self.directory.join(file));
+        }
+        let report = report?;
+        console::write_report(&report, self.directory, &[self.directory])?;
+        Ok(if is_safe(&report) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn is_safe(report: &Report) -> bool {
+    report.violations.iter().all(|violation| violation.promise == statite_check::Promise::CompleteRecord)
+}
+
+const MARK_FILE: &str = ".gitignore";
+const MARK: &str = "# Made by statite for an emulated cluster, whose keys are here.\n*\n";
+
+/// A real cluster's key cannot be made again, so only a directory that we marked is ever overwritten.
+fn ensure_ours(directory: &Path) -> Result<()> {
+    let is_marked = fs::read_to_string(directory.join(MARK_FILE)).is_ok_and(|text| text == MARK);
+    let files = [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE, MARK_FILE].map(|file| directory.join(file));
+    match files.iter().find(|file| file.exists() && !is_marked) {
+        Some(file) => {
+            Err(miette::miette!(help = "name another directory with --dir", "{} exists", file.display()))
+                .wrap_err("cannot write the cluster's files")
+        }
+        None => Ok(()),
+    }
+}
