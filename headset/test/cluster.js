@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
-const STATITE = resolve(process.env.STATITE ?? join(ROOT, "target/release/statite"));
+export const STATITE = resolve(process.env.STATITE ?? join(ROOT, "target/release/statite"));
 const APP = join(ROOT, "apps/maintenance");
 const HOSTS = [0, 1, 2, 3];
 

@@ -1,21 +1,11 @@
 // Both pages in headless Chromium, across a handover, a killed source, a killed terminal and a reload.
 
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
-import { Cluster, ROOT } from "./cluster.js";
-
-const BROWSER =
-  process.env.CHROMIUM ??
-  process.env.PATH.split(delimiter)
-    .map((directory) => join(directory, "chromium"))
-    .find(existsSync);
+import { launch, screenshot, shows } from "./browser.js";
+import { Cluster } from "./cluster.js";
 
 const figure = async (page, id) => Number((await page.textContent(`#${id}`)).replaceAll(",", ""));
-const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
-const screenshot = (page, name) => page.screenshot({ path: join(ROOT, "target/screenshots", `${name}.png`) });
 
 /** Waits until the page is live, and has had this many more inputs saved and outputs delivered. */
 async function carriesOn(page, count) {
@@ -54,12 +44,10 @@ function witness(client) {
 }
 
 test("a technician and an expert work through every interruption", { timeout: 180_000 }, async (t) => {
-  assert.ok(BROWSER, "install chromium, or set CHROMIUM");
   const cluster = new Cluster();
   t.after(() => cluster.stop());
   await cluster.start();
-  const browser = await chromium.launch({ executablePath: BROWSER });
-  t.after(() => browser.close());
+  const browser = await launch(t);
   const newPage = () => browser.newPage({ viewport: { width: 1360, height: 830 } });
   const [technician, expert] = [await newPage(), await newPage()];
   await technician.addInitScript(witness, 0);

@@ -1,0 +1,61 @@
+//! `statite up` and `statite dev`, used as a person at a keyboard would use them.
+
+mod keyboard;
+mod tutorial;
+
+use std::path::Path;
+use std::{fs, thread};
+
+use statite_client::{ClientEvent, Cluster, Options, Session};
+
+use self::keyboard::{Keyboard, PATIENCE, REPOSITORY};
+
+#[test]
+fn up_serves_many_clients_and_operators_at_once_and_leaves_no_key_behind() {
+    let mut keyboard = Keyboard::new();
+    let mut up = keyboard.start("statite up scenarios/dev.toml --dir fleet");
+    let export = up.await_line("export STATITE_CLUSTER");
+    keyboard.run(&export);
+    let created = keyboard.run("statite session create job --app apps/maintenance --json");
+    let created: serde_json::Value = serde_json::from_str(&created).unwrap();
+
+    let fleet = keyboard.directory().join("fleet");
+    let cluster = Cluster::load(&fleet.join("cluster.toml")).unwrap();
+    thread::scope(|scope| {
+        for client in 0..2 {
+            let token = keyboard.run(&format!("statite token {} --client {client}", created["id"]));
+            let session = Session::open(&cluster, token.trim().parse().unwrap(), Options::default()).unwrap();
+            scope.spawn(move || {
+                let events = std::iter::from_fn(|| session.next_event_within(PATIENCE));
+                let moves = events.filter(|event| matches!(event, ClientEvent::Moved { .. }));
+                assert_eq!(moves.take(2).count(), 2, "client {client} did not follow a move");
+            });
+        }
+        assert!(keyboard.run("statite session list").contains("job"));
+    });
+
+    assert_eq!(up.interrupt(), Some(0));
+    assert!(!fleet.join("cluster.key").exists() && fleet.join("report.html").exists());
+}
+
+#[test]
+fn up_does_not_overwrite_a_real_clusters_key() {
+    let mut keyboard = Keyboard::new();
+    keyboard.run("statite keys new fleet --hosts 127.0.0.1:1,127.0.0.2:1,127.0.0.3:1,127.0.0.4:1");
+    let key = fs::read(keyboard.directory().join("fleet/cluster.key")).unwrap();
+    let mut up = keyboard.start("statite up scenarios/dev.toml --dir fleet");
+    up.await_line("--dir");
+    assert_eq!(up.wait(), Some(2));
+    assert_eq!(fs::read(keyboard.directory().join("fleet/cluster.key")).unwrap(), key);
+}
+
+#[test]
+fn dev_runs_a_built_app_through_handovers() {
+    let keyboard = Keyboard::new();
+    let mut dev = keyboard.start("statite dev apps/maintenance --no-build --dir dev");
+    for expected in ["started", "moved", "moved"] {
+        dev.await_line(expected);
+    }
+    assert_eq!(dev.interrupt(), Some(0));
+    assert!(!Path::new(REPOSITORY).join("apps/maintenance/.statite").exists());
+}

@@ -1,0 +1,129 @@
+// The console in headless Chromium: across a handover and a kill, and afterwards as the report.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { request } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { promisify } from "node:util";
+import { launch, screenshot, shows } from "./browser.js";
+import { ROOT, STATITE } from "./cluster.js";
+
+/** The demo, made light enough for a shared machine. Its only fault is the one that the button causes. */
+const LIGHT = [
+  "description='The demo under a light load.'",
+  "load.state_mib=16",
+  "load.video_rate=50",
+  "load.telemetry_rate=350",
+  "faults=[]",
+  "expect.timing=false",
+];
+
+/** Sixty hosts, which fly high enough to keep a site in the North Sea covered. */
+const ORBITS = `
+[sky]
+speedup = 20
+sites = ["hornsea", "horns-rev"]
+shells = [{ planes = 6, sats = 10, altitude_km = 2500, inclination = 60, min_elevation = 10 }]`;
+
+async function scratch(t) {
+  const directory = await mkdtemp(join(tmpdir(), "statite-console-"));
+  t.after(() => rm(directory, { recursive: true }));
+  return directory;
+}
+
+/** Starts `statite`, and opens the console at the address that it prints. */
+async function watch(t, directory, args) {
+  const browser = await launch(t);
+  const lab = spawn(STATITE, [...args, "--console", "127.0.0.1:0"], { cwd: directory, stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(lab, "exit");
+  t.after(() => lab.kill("SIGKILL"));
+  const address = await new Promise((found, failed) => {
+    lab.stdout.on("data", (text) => String(text).match(/http:\S+/)?.forEach(found));
+    exited.then(() => failed(new Error("it ended without printing an address")));
+  });
+
+  const page = await browser.newPage({ viewport: { width: 1440, height: 1080 } });
+  const troubles = [];
+  page.setDefaultTimeout(90_000);
+  page.on("pageerror", (error) => troubles.push(error.stack));
+  page.on("request", (it) => it.url().startsWith(address) || it.url().startsWith("file:") || troubles.push(`loaded ${it.url()}`));
+  await page.goto(address);
+  return { lab, exited, address, page, troubles };
+}
+
+const served = async (page) => Number((await page.textContent("#once .figure")).replaceAll(",", ""));
+const statusOf = (url, options) => new Promise((done) => request(url, options, (answer) => done(answer.resume().statusCode)).end());
+
+test("the demo's console follows a handover and a kill, and its report agrees", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  const args = ["demo", "--duration", "45s", "--out", ".", ...LIGHT.flatMap((change) => ["--set", change])];
+  const { exited, address, page, troubles } = await watch(t, directory, args);
+  await shows(page, "#status", "Live");
+  assert.equal(await page.locator(".promise").count(), 4);
+
+  await shows(page, "#handovers .why", /Chose h\d: [\d.]+ ms away/);
+  await shows(page, "#handovers .pause", /ms$/);
+  await shows(page, "#pause .figure", /\d ms/);
+  await page.locator('#handovers i[title^="fence in flight"]').first().waitFor();
+  await page.locator('#handovers i[title^="fetching a base"]').first().waitFor();
+  assert.equal(await page.locator("#map .session").count(), 3);
+
+  // No other site's page can press the button: not by a form, and not by pointing its name at loopback.
+  assert.equal(await statusOf(`${address}kill`, { method: "POST" }), 403);
+  assert.equal(await statusOf(`${address}kill`, { method: "POST", headers: { "Statite-Console": "kill", Host: "example.com" } }), 403);
+  await shows(page, "#loss p", "0 faults");
+
+  await page.click("#kill");
+  const victim = await page.getAttribute("#map .down", "data-host");
+  await shows(page, "#summary", "7 of 8 hosts up");
+  await shows(page, "#handovers .move", new RegExp(`^lost → h(?!${victim}$)`));
+  await shows(page, "#loss .figure", /\d s$/);
+  await screenshot(page, "console-kill");
+  await shows(page, "#summary", "8 of 8 hosts up");
+  const before = await served(page);
+  await page.locator("#costs .line").first().waitFor({ state: "attached" });
+  while ((await served(page)) <= before) await page.waitForTimeout(100);
+  await shows(page, "#once .verdict", "holding");
+  await screenshot(page, "console", { fullPage: true });
+
+  assert.deepEqual(await exited, [0, null]);
+  await shows(page, "#status", "Ended");
+  const report = JSON.parse(await readFile(join(directory, "report.json")));
+  assert.deepEqual(report.faults.list.map(({ hosts }) => hosts), [[Number(victim)]]);
+
+  await page.goto(pathToFileURL(join(directory, "report.html")).href);
+  await shows(page, "#status", "Passed");
+  assert.equal(await served(page), report.inputs.served);
+  assert.equal(await page.locator("#pause-plot circle").count(), report.handovers.planned + report.handovers.unplanned);
+  assert.equal(await page.locator("#latency-plot .fault").count(), 1);
+  assert.equal(await page.locator("#costs .line").count(), 5);
+  await screenshot(page, "report", { fullPage: true });
+  assert.deepEqual(troubles, []);
+});
+
+test("under orbits the console draws the world, and a session that an operator creates", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  await writeFile(join(directory, "orbits.toml"), ORBITS);
+  const { lab, exited, page, troubles } = await watch(t, directory, ["up", "orbits.toml", "--dir", "."]);
+  const create = ["session", "create", "turbine-7", "--site", "horns-rev", "--app", join(ROOT, "apps/maintenance")];
+  await promisify(execFile)(STATITE, create, { cwd: directory });
+
+  await shows(page, "#sessions td", "turbine-7");
+  await shows(page, "#map .name", "horns-rev");
+  await page.locator("#map .land").first().waitFor({ state: "attached" });
+  const satellite = page.locator("#map g.satellite").first();
+  const place = await satellite.getAttribute("transform");
+  while ((await satellite.getAttribute("transform")) === place) await page.waitForTimeout(100);
+  await screenshot(page, "console-orbits");
+
+  await page.selectOption("#site", { label: "hornsea" });
+  await shows(page, "#sessions td", "No session is over this site");
+  lab.kill("SIGINT");
+  assert.deepEqual(await exited, [0, null]);
+  assert.deepEqual(troubles, []);
+});
