@@ -65,6 +65,41 @@ record has the relay's own lateness and overflows: past that rate, a run measure
 `sendmmsg` is not used. Each packet needs its own source address, the safe wrappers give a whole batch one, and entering the
 kernel is a few percent of the profile.
 
+## When the lab disturbed its own measurement
+
+With the 24 sessions of `scenarios/farm.toml`, the report's own "load late" and "links late" passed a millisecond at p95.
+The lab had a sleeping thread for each session and six for live packets. On this virtual machine a wake-up costs the waker
+25 to 50 µs, so hosts paid for the relay inside their sends, and the kernel then often left the woken thread in a queue.
+
+So a load thread now drives several sessions (a6e52af). With 16 cores or more, load and live threads each take a core and
+poll, and the lab starts everything else, hosts included, on the other cores. This is the spinning that lost above, with the
+one difference that nothing shares its core. Latency still runs from when an input was due until the client has the answer.
+
+Each row is one run of 5 to 10 s on 32 cores, with builds suspended. The first counts only waits for inputs as load
+lateness; the others count the client library's timers too. Hosts were being changed between runs, and were near saturation.
+
+| Load threads, live threads | Sessions | Load late, ms: p50 | p99 | Links late, ms: p50 | p99 | Lab's cores |
+|---|---|---|---|---|---|---|
+| Sleeping: 24, 6 | 24 | 0.12 | 1.93 | 0.12 | 2.58 | 6.7 |
+| Sleeping: 4, 6 | 24 | 0.16 | 2.88 | 0.16 | 3.06 | 5.7 |
+| **Polling: 4, 6** | 24 | 0.00 | 0.11 | 0.00 | 0.07 | 11.8 |
+| Polling: 3, 4 | 24 | 0.00 | 0.30 | 0.00 | 3.66 | 8.8 |
+| The same, off the disk's core (81a22a8) | 24 | 0.00 | 0.15 | 0.00 | 1.11 | 8.9 |
+| Polling: 3, 4 | 16 | 0.00 | 0.11 to 0.12 | 0.00 | 1.5 and 2.4 | 8.2 |
+| Polling: 3, 6 | 16 | 0.00 | 0.10 | 0.00 | 1.27 | 10.1 |
+| **Polling: 3, 4, off the disk's core**, three runs | 16 | 0.00 | 0.10 to 0.11 | 0.00 | 1.1, 1.4 and 12.7 | 8.3 |
+| Sleeping: 2, 2, as a fleet's ground on four cores | 8 | 0.08 | 1.60 | 0.07 | 2.13 | 2.0 |
+
+- **Sharing threads without polling** saves a core and does nothing for the tail.
+- **The top cores were the wrong ones.** All the disk's interrupts go to the last core here. Its relay thread was preempted
+  1,200 times a second, and the others about ten times. The lab now takes the cores that have had the fewest.
+- **The links' tail is not solved**: the p99 of 0.07 ms was seen once. I guessed that a busy host saturated one thread, but
+  each spent only 12 to 20% of its time sending, and more threads barely helped. The hypervisor took 0.4 to 3.8% of the time
+  of the relay's cores, against 0.2 to 0.6% of the load's, which is enough to set a p99. Only the relay wakes sleeping cores,
+  those of the hosts, so that may be why. I have not shown it.
+- **Checkers that yield their core every 0.1 ms** made nothing better. Median latency above the floor went from 5.2 to 5.9 ms
+  on the four cores, and from 7.7 to 9.4 ms with 16 sessions, in a pair whose second run had company. It was not kept.
+
 ## Queues
 
 A link's queue is one atomic number, the time at which it will be idle. Threads of both lanes share it and never wait for

@@ -1,4 +1,4 @@
-//! The ground's side of a session: one thread offers its inputs on time, and another checks all
+//! The ground's side of a session: a load thread offers its inputs on time, and another checks all
 //! that comes back. A [`Journal`] joins the two, so that checking never delays an input.
 
 mod checker;
