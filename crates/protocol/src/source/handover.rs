@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Departure;
 use super::placement::Placement;
 use super::roster::{Follower, Roster};
+use super::service::Service;
 use crate::context::Context;
 use crate::member::Member;
 use crate::{MemberId, MoveCause, Notice, Term, Time};
@@ -45,7 +46,7 @@ impl Handover {
         member: &Member,
         roster: &Roster,
         placement: &Placement,
-        serving_since: Option<Time>,
+        service: Option<&Service>,
     ) {
         let (now, consensus) = (ctx.now, &member.consensus);
         if self.stop.is_some() || !placement.has_advice() || !consensus.has_committed_own_term() {
@@ -59,7 +60,7 @@ impl Handover {
         let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
         let choice = self
             .planned(ctx, member, &candidates, placement)
-            .or_else(|| rescue(ctx, member, &candidates, placement, serving_since));
+            .or_else(|| rescue(ctx, member, &candidates, placement, service));
         if let Some((to, why)) = choice {
             self.stop = Some(Stop { to, why, since: now });
             ctx.sync_within(Duration::ZERO);
@@ -124,12 +125,13 @@ fn rescue(
     member: &Member,
     candidates: &[(MemberId, &Follower)],
     placement: &Placement,
-    serving_since: Option<Time>,
+    service: Option<&Service>,
 ) -> Option<(MemberId, MoveCause)> {
     let now = ctx.now;
     let window = |candidate: MemberId| placement.window(candidate.host(), now);
     let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
 
+    let serving_since = service.and_then(Service::serving_since);
     // The founders all start from nothing. Were the first source to give way to whichever is done
     // first, every new session would end up on the fastest host.
     let is_starting = member.consensus.term() == Term(1);
@@ -142,5 +144,7 @@ fn rescue(
     let upheld = |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
     let &(confidant, _) =
         lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
-    Some((confidant, MoveCause::Unheard))
+    // A client cannot tell a source that it does not hear from one that is stuck in its turns.
+    let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
+    Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
 }

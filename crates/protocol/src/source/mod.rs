@@ -214,8 +214,7 @@ impl Source {
             return None;
         }
         if std::mem::take(&mut self.review) || tick {
-            let serving = self.service.as_ref().and_then(Service::serving_since);
-            self.handover.consider(ctx, member, &self.roster, &self.placement, serving);
+            self.handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
             if !self.handover.is_stopping() {
                 self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
                 member.advance(ctx, true);

@@ -53,6 +53,8 @@ pub(super) struct Service {
     last_batch: Time,
     next_timer: Time,
     serving_since: Option<Time>,
+    /// Since when every batch has left more waiting.
+    flat_out_since: Option<Time>,
 }
 
 impl Service {
@@ -72,6 +74,7 @@ impl Service {
             // Only the copy knows its timers, and it says so with each batch.
             next_timer: now,
             serving_since: None,
+            flat_out_since: None,
         }
     }
 
@@ -82,6 +85,11 @@ impl Service {
     /// Since when this source has been free to emit without a break.
     pub fn serving_since(&self) -> Option<Time> {
         self.serving_since
+    }
+
+    /// For how long the copy has never been without work.
+    pub fn flat_out_for(&self, now: Time) -> Duration {
+        self.flat_out_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
     pub fn on_inputs(&mut self, now: Time, member: &Member, client: ClientId, inputs: Inputs) {
@@ -155,6 +163,8 @@ impl Service {
             }
             self.queue.push_front(event);
         }
+        self.flat_out_since =
+            (!self.queue.is_empty()).then(|| self.flat_out_since.unwrap_or(self.last_batch));
     }
 
     /// Everything that the outside world sees of a session leaves from here.
