@@ -61,6 +61,15 @@ counter! {
     Seq
 }
 
+impl Term {
+    /// A term far past this one. Terms are never synced, so after a recovery any of those that
+    /// follow closely on a known one may have been used already.
+    pub(crate) fn leap(self, random: u64) -> Self {
+        const LEAP: u64 = 1_000_000;
+        self + (LEAP + random % LEAP)
+    }
+}
+
 /// An entry's term and index, which together name one history up to that entry.
 ///
 /// Positions are ordered as Raft orders logs: by term first.

@@ -251,7 +251,7 @@ impl Consensus {
     /// Steps down, so that the next leader's term is above one that the outside world has seen.
     pub fn exceed(&mut self, seen: Term) {
         if seen >= self.term() && seen.0 < translate::SANE / 2 {
-            self.raft.become_follower(seen.next().0, raft::INVALID_ID);
+            self.raft.become_follower(seen.leap(self.me.0).0, raft::INVALID_ID);
         }
     }
 

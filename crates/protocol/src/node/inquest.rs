@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::member::Papers;
 use crate::wire::{Enquiry, Holding, PeerBody, Standing, Tombstone};
-use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Term, Time};
+use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and is asked after less often.
@@ -20,8 +20,6 @@ const KEEN_FOR: Duration = Duration::from_secs(20);
 const ANSWER_LIFE: Duration = Duration::from_secs(1);
 /// If everyone answers and still nobody leads after this long, no election is going to work.
 const STALEMATE: Duration = Duration::from_secs(2);
-/// Terms were not synced, so a recovery skips far past any that may have been used.
-const TERM_LEAP: u64 = 1_000_000;
 
 pub(super) enum Finding {
     Ended(Tombstone),
@@ -185,7 +183,7 @@ impl Inquest {
         fresh.insert(me, MemberId::new(me, ctx.host.random()));
         let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
         let end = own.log.end();
-        let term = Term(end.term.max(self.crew.since.term).0 + TERM_LEAP + ctx.host.random() % TERM_LEAP);
+        let term = end.term.max(self.crew.since.term).leap(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
             voters: rename(&self.crew.voters),
