@@ -57,8 +57,8 @@ pub struct Terminal {
     answered_at: Duration,
     /// When the last fault on this client ends. No wait is held against the session before then.
     pub excused_until: Duration,
-    /// What it collected meanwhile takes time to run, so until that is done only progress is demanded.
-    pub clears_backlog: bool,
+    /// How long the inputs that it collected meanwhile may take to run.
+    backlog_work: Duration,
     pub asleep_until: Duration,
     pub poisons: bool,
 }
@@ -80,7 +80,7 @@ impl Terminal {
             refusal: None,
             answered_at: joins,
             excused_until: Duration::ZERO,
-            clears_backlog: false,
+            backlog_work: Duration::ZERO,
             asleep_until: joins,
             poisons: false,
         }
@@ -117,9 +117,16 @@ impl Terminal {
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
     }
 
-    fn waited(&self, now: Duration) -> Duration {
+    pub fn excuse(&mut self, now: Duration, until: Duration) {
+        if now > self.excused_until + self.backlog_work {
+            self.backlog_work = Duration::ZERO;
+        }
+        self.excused_until = self.excused_until.max(until);
+    }
+
+    fn waited(&self, now: Duration, grace: Duration) -> Duration {
         let since = self.unacknowledged.front().map_or(now, |(offered, _)| *offered);
-        now.saturating_sub(since.max(self.excused_until))
+        now.saturating_sub(since.max(self.excused_until + grace))
     }
 }
 
@@ -158,7 +165,12 @@ impl World {
             let payload =
                 app::input(terminal.offered().next(), self.dice.below(self.plan.longest_input), kind);
             if terminal.client.offer(payload.clone()).is_ok() {
-                terminal.unacknowledged.push_back((self.agenda.now(), payload));
+                let now = self.agenda.now();
+                terminal.unacknowledged.push_back((now, payload));
+                if now < terminal.excused_until {
+                    // On a host of half speed, beside the session's steady load.
+                    terminal.backlog_work += self.plan.turn_cost * 3;
+                }
             }
         }
         let gap = self.dice.span(Duration::ZERO, self.plan.input_gap * 2 * burst);
@@ -199,7 +211,7 @@ impl World {
 
     fn check_wait(&mut self, index: usize) -> Checked {
         let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
-        let (waited, input) = (terminal.waited(now), terminal.acknowledged.next());
+        let (waited, input) = (terminal.waited(now, terminal.backlog_work), terminal.acknowledged.next());
         if self.is_gentle(index) {
             ensure!(
                 waited <= RESUMPTION,
@@ -208,7 +220,7 @@ impl World {
             );
             self.tally.longest_wait = self.tally.longest_wait.max(waited);
         }
-        let silence = waited.min(now.saturating_sub(terminal.answered_at));
+        let silence = terminal.waited(now, Duration::ZERO).min(now.saturating_sub(terminal.answered_at));
         let told = terminal.refusal.is_some();
         ensure!(
             told || silence <= RESUMPTION,
@@ -248,14 +260,6 @@ impl World {
                     .inputs
                     .extend(terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize));
                 (terminal.acknowledged, terminal.answered_at) = (through, now);
-                terminal.clears_backlog &= now < terminal.excused_until
-                    || terminal
-                        .unacknowledged
-                        .front()
-                        .is_some_and(|(offered, _)| now > *offered + RESUMPTION / 4);
-                if terminal.clears_backlog {
-                    terminal.excused_until = terminal.excused_until.max(now);
-                }
             }
             ClientEvent::Output { number, payload } => {
                 ensure!(

@@ -248,7 +248,7 @@ impl World {
         tell!(self, Story, "FAULT {:?} on client {index} for {:.3?}", fault.harm, fault.lasts);
         let terminal = &mut self.terminals[index];
         let wakes = terminal.asleep_until.max(until);
-        (terminal.excused_until, terminal.clears_backlog) = (terminal.excused_until.max(wakes), true);
+        terminal.excuse(self.agenda.now(), wakes);
         match fault.harm {
             Harm::ClientAway => {
                 let from = Ends::of([End::Terminal(index)]);

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use statite_protocol::Seq;
 
-use super::{CAPABLE_SPEED, Event, World};
+use super::{CAPABLE_SPEED, Event, Session, World};
 use crate::dice::ms;
 use crate::faults::REPAIR;
 use crate::plan::Weather;
 use crate::report::{Checked, ensure};
+use crate::terminal::Terminal;
 use crate::trace::tell;
 
 const INSPECTION: Duration = ms(200);
@@ -24,7 +25,6 @@ pub(super) enum Stage {
         until: Duration,
     },
     Healing {
-        due: Duration,
         goals: Goals,
     },
     Done,
@@ -32,13 +32,20 @@ pub(super) enum Stage {
 
 /// What was under way when the faults ended, all of which must be finished.
 pub(super) struct Goals {
+    since: Duration,
     /// For each terminal, an input that it had not yet offered, and the last output made for it.
     terminals: Vec<(Seq, Seq)>,
-    /// For each session, an effect that had not yet been made.
-    effects: Vec<Seq>,
-    /// Whether each session has been seen with a whole crew, and each without stragglers.
-    repaired: Vec<bool>,
-    tidy: Vec<bool>,
+    sessions: Vec<SessionGoal>,
+}
+
+struct SessionGoal {
+    /// One that had not yet been made.
+    effect: Seq,
+    /// How much longer its clients may take to be served, for the inputs that were waiting.
+    backlog_work: Duration,
+    /// Whether it has been seen with a whole crew, and whether without stragglers.
+    repaired: bool,
+    tidy: bool,
 }
 
 impl World {
@@ -54,13 +61,10 @@ impl World {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Opening => self.open()?,
             Stage::Faults { until } => self.continue_faults(until)?,
-            Stage::Healing { due, mut goals } => match self.shortfall(&mut goals) {
-                Some(what) => {
-                    ensure!(now < due, Progress, "long after the last fault, {what}");
-                    Stage::Healing { due, goals }
-                }
-                None => Stage::Done,
-            },
+            Stage::Healing { mut goals } => {
+                self.provide_a_capable_host();
+                if self.is_recovered(&mut goals)? { Stage::Done } else { Stage::Healing { goals } }
+            }
             Stage::Done => Stage::Done,
         };
         Ok(())
@@ -132,57 +136,95 @@ impl World {
     fn heal(&mut self) -> Stage {
         tell!(self, Story, "the faults are over");
         self.network.heal();
-        // A host that cannot run the load is a fault too: no protocol can work off a backlog on it.
-        self.hosts.iter_mut().for_each(|host| host.speed = host.speed.max(CAPABLE_SPEED));
+
         let terminals = self
             .terminals
             .iter()
             .map(|t| (t.offered().next(), self.sessions[t.session].oracle.outputs(t.id)));
-        let goals = Goals {
-            terminals: terminals.collect(),
-            effects: self.sessions.iter().map(|session| session.oracle.effects().next()).collect(),
-            repaired: vec![false; self.sessions.len()],
-            tidy: vec![false; self.sessions.len()],
+        let goal = |(number, session): (usize, &Session)| {
+            let own = self.terminals.iter().filter(|terminal| terminal.session == number);
+            let backlog: u64 = own.map(|terminal| terminal.offered().beyond(terminal.acknowledged)).sum();
+            // At the heaviest load, a host of half speed has a fifth of its time left for a backlog.
+            let backlog_work = self.plan.turn_cost * 10 * backlog as u32;
+            SessionGoal {
+                effect: session.oracle.effects().next(),
+                backlog_work,
+                repaired: false,
+                tidy: false,
+            }
         };
-        // At the heaviest load, the slowest capable host has a fifth of its time left for a backlog.
-        let backlog: u64 = self.terminals.iter().map(|t| t.offered().beyond(t.acknowledged)).sum();
-        Stage::Healing { due: self.agenda.now() + GRACE + self.plan.turn_cost * 10 * backlog as u32, goals }
+        let sessions = self.sessions.iter().enumerate().map(goal).collect();
+        let goals = Goals { since: self.agenda.now(), terminals: terminals.collect(), sessions };
+        Stage::Healing { goals }
     }
 
-    /// The first goal that has not been reached.
-    fn shortfall(&mut self, goals: &mut Goals) -> Option<String> {
-        (0..self.sessions.len()).find_map(|number| {
+    /// No protocol can serve from a sky in which every host is too slow for the load. A slow host
+    /// with a capable one beside it stays slow, and must be left.
+    fn provide_a_capable_host(&mut self) {
+        let in_range = self.network.in_range().to_vec();
+        if in_range.iter().all(|&host| self.host(host).speed < CAPABLE_SPEED) {
+            in_range.into_iter().for_each(|host| self.host(host).speed = CAPABLE_SPEED);
+        }
+    }
+
+    /// Whether every goal has been reached. It is a violation if one is overdue.
+    fn is_recovered(&mut self, goals: &mut Goals) -> Checked<bool> {
+        let mut recovered = true;
+        for (number, goal) in goals.sessions.iter_mut().enumerate() {
+            let healed_for = self.agenda.now() - goals.since;
             let session = &self.sessions[number];
-            let (id, ends, may_lose) = (session.id, session.finale.is_some(), session.oracle.may_lose);
-            let mut refused = false;
-            for (index, terminal) in self.terminals.iter().enumerate().filter(|(_, t)| t.session == number) {
-                let (input, output) = goals.terminals[index];
-                // An ended session lingers for only so long. A client that was away then finds nobody.
-                if terminal.refusal.is_some() && (may_lose || ends) {
-                    refused = true;
-                } else if ends {
-                    return Some(format!("client {index} has not been told that its session ended"));
-                } else if terminal.acknowledged < input || (terminal.delivered < output && !may_lose) {
-                    return Some(format!(
-                        "client {index} is not served; its refusal is {:?}",
-                        terminal.refusal
-                    ));
+            let may_refuse = session.finale.is_some() || session.oracle.may_lose;
+            let mut terminals = self.terminals.iter().filter(|terminal| terminal.session == number);
+            let refused = may_refuse && terminals.clone().any(|terminal| terminal.refusal.is_some());
+            // Give a recovery its chance, or few disasters would get as far as one.
+            recovered &= !refused || healed_for > GRACE / 5 || terminals.all(Terminal::is_finished);
+
+            if let Some(what) = self.unserved(number, &goals.terminals) {
+                ensure!(
+                    healed_for < GRACE + goal.backlog_work,
+                    Progress,
+                    "{healed_for:?} after the last fault, {what}"
+                );
+                recovered = false;
+            }
+            if !refused && self.sessions[number].finale.is_none() {
+                let unrepaired = self.unrepaired(number, goal);
+                recovered &= unrepaired.is_none();
+                if let Some(what) = unrepaired {
+                    ensure!(healed_for < GRACE, Progress, "{healed_for:?} after the last fault, {what}");
                 }
             }
-            if refused {
-                // Give a recovery its chance, or few disasters would get as far as one.
-                let hopeful = self.terminals.iter().any(|t| t.session == number && !t.is_finished());
-                return (hopeful && self.agenda.now() < self.faults.over_at + GRACE / 5).then(String::new);
+        }
+        Ok(recovered)
+    }
+
+    fn unserved(&self, number: usize, goals: &[(Seq, Seq)]) -> Option<String> {
+        let session = &self.sessions[number];
+        let (ends, may_lose) = (session.finale.is_some(), session.oracle.may_lose);
+        let mut terminals =
+            self.terminals.iter().zip(goals).enumerate().filter(|(_, (t, _))| t.session == number);
+        terminals.find_map(|(index, (terminal, &(input, output)))| {
+            let served = terminal.acknowledged >= input && (terminal.delivered >= output || may_lose);
+            match &terminal.refusal {
+                Some(_) if may_lose || ends => None,
+                None if ends => Some(format!("client {index} has not been told that its session ended")),
+                refusal => {
+                    (!served).then(|| format!("client {index} is not served; its refusal is {refusal:?}"))
+                }
             }
-            if session.sink.applied() < goals.effects[number] && !may_lose {
-                return Some(format!("the sink is still at effect {}", session.sink.applied()));
-            }
-            let survey = self.survey(id);
-            let (defect, stragglers) = (survey.defect(), survey.stragglers());
-            goals.repaired[number] |= defect.is_none();
-            goals.tidy[number] |= stragglers.is_empty() || may_lose;
-            let untidy = (!goals.tidy[number]).then(|| format!("{stragglers:?} still keep the session"));
-            defect.filter(|_| !goals.repaired[number]).or(untidy)
         })
+    }
+
+    fn unrepaired(&mut self, number: usize, goal: &mut SessionGoal) -> Option<String> {
+        let session = &self.sessions[number];
+        let (applied, may_lose) = (session.sink.applied(), session.oracle.may_lose);
+        let survey = self.survey(session.id);
+        let (defect, stragglers) = (survey.defect(), survey.stragglers());
+        goal.repaired |= defect.is_none();
+        goal.tidy |= stragglers.is_empty() || may_lose;
+        let untidy = (!goal.tidy).then(|| format!("{stragglers:?} still keep the session"));
+        let silent =
+            (applied < goal.effect && !may_lose).then(|| format!("the sink is still at effect {applied}"));
+        defect.filter(|_| !goal.repaired).or(untidy).or(silent)
     }
 }
