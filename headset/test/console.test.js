@@ -91,9 +91,11 @@ test("the demo's console follows a handover and a kill, and its report agrees", 
   await shows(page, "#once .verdict", "holding");
   await screenshot(page, "console", { fullPage: true });
 
-  assert.deepEqual(await exited, [0, null]);
+  const [status] = await exited;
   await shows(page, "#status", "Ended");
   const report = JSON.parse(await readFile(join(directory, "report.json")));
+  assert.deepEqual(report.violations, []);
+  assert.equal(status, 0);
   assert.deepEqual(report.faults.list.map(({ hosts }) => hosts), [[Number(victim)]]);
 
   await page.goto(pathToFileURL(join(directory, "report.html")).href);
