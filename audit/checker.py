@@ -16,13 +16,14 @@ def judge_session(name, session, events, sink_events, faults, windows):
     if events[-1][1] != "end":
         wrong.append(("record", "it is cut short"))
     offered, served = sum(len(each.due) for each in clients), sum(len(each.served) for each in clients)
+    is_refused = all(each.is_refused(float("inf")) for each in clients)
     if fatal := [start for start, _, severity, _ in faults if severity == "fatal"]:
         for each in clients:
             if each.served and each.due[len(each.served) - 1] > fatal[0] + 0.5:
                 wrong.append(("honest refusal", f"client {each.client} was served after its data was destroyed"))
             if not any(at > fatal[0] for at, _ in each.refusals):
                 wrong.append(("honest refusal", f"client {each.client} was never refused"))
-    elif any(severity == "perilous" for _, _, severity, _ in faults) and all(each.is_refused for each in clients):
+    elif any(severity == "perilous" for _, _, severity, _ in faults) and is_refused:
         pass
     elif safety.endings:
         wrong.append(("kept", f"it ended as {safety.endings} although its data survived"))

@@ -1,10 +1,12 @@
 """The faults of a one-machine audit, and the plans that deal them out from a seed."""
 
+import contextlib
 import random
 import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from deployment import in_range
 from forwarder import FIRST_HOST, FIRST_TERMINAL
@@ -148,6 +150,17 @@ class Faults:
             self.restart("multiple", {self.victim(): "kept"})
             self.lasting(0.05, 0.2, 0.5)
 
+    def keep_moving(self, until):
+        """Not a fault: an operator asks for one planned handover after another."""
+
+        def move(session):
+            while time.time() + 3 < until:
+                with contextlib.suppress(RuntimeError):
+                    self.ground.deployment.operate("session", "move", session, "--wait", "2s")
+
+        with ThreadPoolExecutor(len(self.ground.sessions)) as pool:
+            list(pool.map(move, self.ground.sessions.values()))
+
     def plans(self):
         disks = ["kept", "emptied", "rolled back", "corrupted", "truncated"]
         return {
@@ -181,6 +194,8 @@ class Faults:
 
     def inflict(self, plan, until):
         """Deals the plan's faults in a seeded order, again and again while there is time."""
+        if plan == "moves":
+            return self.keep_moving(until)
         faults = self.plans()[plan]
         while faults:
             for fault in self.draw.sample(faults, len(faults)):

@@ -14,7 +14,7 @@ class Service:
 
     def __init__(self, client, events, faults, windows):
         self.late, self.client, self.faults = [], client, faults
-        self.due, self.refusals, self.moves, self.is_refused = [], [], [], False
+        self.due, self.refusals, self.reopenings, self.moves = [], [], [], []
         acknowledged, receipts, source, term, strayed = [], [], None, 0, False
         for at, kind, _, *fields in (event for event in events if event[2:3] == [client]):
             if kind == "offered":
@@ -34,9 +34,8 @@ class Service:
                 term, source = fields
             elif kind == "refused":
                 self.refusals.append((at, fields[0]["reason"]))
-                self.is_refused = True
             elif kind == "reopened":
-                self.is_refused = False
+                self.reopenings.append(at)
         self.served = list(map(max, acknowledged, receipts))
         self.latencies = [served - due for served, due in zip(self.served, self.due)]
         self.resumes = self.time_resumes()
@@ -46,6 +45,10 @@ class Service:
     def faults_near(self, at):
         return [fault for fault in self.faults if fault[0] <= at + 0.5 and at <= fault[1] + FAULT_SHADOW_S]
 
+    def is_refused(self, at):
+        refused = max((when for when, _ in self.refusals if when < at), default=None)
+        return refused is not None and not any(refused <= when < at for when in self.reopenings)
+
     def time_resumes(self):
         """How long after each fault a new input was served or a refusal was given."""
         resumes = []
@@ -54,8 +57,8 @@ class Service:
             first = bisect.bisect(self.due, start + 0.1)
             if what == f"kill terminal {self.client}" or first == len(self.due):
                 continue
-            if self.refusals and self.refusals[0][0] < start and self.latencies[first - 1 : first] > [BOUND_S]:
-                continue  # It was still refused from the fault before.
+            if self.is_refused(start):
+                continue
             told = [at for at, _ in self.refusals if at > start]
             resumes.append(min(self.served[first : first + 1] + told[:1] + [float("inf")]) - start)
             if resumes[-1] > BOUND_S:

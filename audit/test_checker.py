@@ -148,6 +148,14 @@ class Checks(unittest.TestCase):
         self.story.stall(1, 3.1)
         self.breaks("abrupt loss")
 
+    def test_only_a_refusal_that_still_stands_excuses_a_silence(self):
+        self.story.faults = [(0.1, 0.1, "multiple", ""), (1, 1, "multiple", "")]
+        self.story.tell(0.5, "refused", 0, UNREACHABLE)
+        self.story.stall(1, 3.1)
+        self.assertNotIn("abrupt loss", self.verdict())
+        self.story.tell(0.6, "reopened", 0, {})
+        self.breaks("abrupt loss")
+
     def test_a_refusal_is_allowed_only_after_several_faults(self):
         self.story.tell(1.01, "refused", 0, UNREACHABLE)
         self.breaks("refusal is rare")
