@@ -10,6 +10,7 @@ mod agenda;
 mod app;
 mod dice;
 mod faults;
+mod forger;
 mod host;
 mod network;
 mod operator;
@@ -22,6 +23,7 @@ mod terminal;
 mod trace;
 mod world;
 
+pub use forger::Channel;
 pub use plan::{Plan, Weather};
 pub use report::{Promise, Report, Tally, Violation};
 pub use sweep::{Sweep, sweep};

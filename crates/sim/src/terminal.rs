@@ -186,7 +186,7 @@ impl World {
             terminal.client.set_hosts_in_range(self.network.in_range());
             terminal.client.poll(terminal.clock.read(now), &mut sent);
             for (host, message) in sent {
-                self.transmit(End::Terminal(index), End::Host(host), Topic::Other, message, |message| {
+                self.post(End::Terminal(index), End::Host(host), Topic::Other, message, |message| {
                     Event::Host {
                         host,
                         life: None,

@@ -87,7 +87,7 @@ impl World {
             ensure!(decoded.is_some(), Contract, "{message:?} does not survive the wire");
             message = decoded.unwrap_or(message);
         }
-        self.transmit(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| {
+        self.post(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| {
             Event::Host { host: to, life: None, event: HostEvent::Input(Input::Peer { from, message }) }
         });
         Ok(())
@@ -98,7 +98,7 @@ impl World {
         let session = self.session(id)?;
         session.oracle.replied(from, log_end, client, &message)?;
         let terminal = session.first_terminal + client.0 as usize;
-        self.transmit(End::Host(from), End::Terminal(terminal), Topic::Other, message, |message| {
+        self.post(End::Host(from), End::Terminal(terminal), Topic::Other, message, |message| {
             Event::Terminal { terminal, event: TerminalEvent::Message { from, message } }
         });
         Ok(())

@@ -4,6 +4,8 @@ mod course;
 
 use std::time::Duration;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use statite_protocol::wire::Request as Operation;
 use statite_protocol::{Action, ClientId, Digest, HostId, SessionId};
 use statite_sky::Sky;
@@ -12,6 +14,7 @@ use self::course::Stage;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms};
 use crate::faults::{self, FaultEvent, Faults};
+use crate::forger::Forger;
 use crate::host::{Clock, Host, HostEvent, Request};
 use crate::network::{End, Network, Topic};
 use crate::oracle::Oracle;
@@ -64,6 +67,7 @@ pub struct World {
     pub(crate) terminals: Vec<Terminal>,
     pub(crate) sessions: Vec<Session>,
     pub(crate) faults: Faults,
+    pub(crate) forger: Option<Forger>,
     pub(crate) trace: Trace,
     pub(crate) tally: Tally,
     pub(crate) fingerprint: Digest,
@@ -110,6 +114,7 @@ impl World {
             terminals: Vec::new(),
             sessions: Vec::new(),
             faults,
+            forger: None,
             trace,
             tally: Tally::default(),
             fingerprint: Digest::default(),
@@ -150,7 +155,7 @@ impl World {
         })
     }
 
-    fn run_while(&mut self, unfinished: impl Fn(&Self) -> bool) -> Checked {
+    pub(crate) fn run_while(&mut self, unfinished: impl Fn(&Self) -> bool) -> Checked {
         while unfinished(self)
             && let Some(event) = self.agenda.advance()
         {
@@ -235,5 +240,23 @@ impl World {
             self.agenda.at(again, arrive(message.clone()));
         }
         self.agenda.at(arrival, arrive(message));
+    }
+
+    /// Transmits a message of the wire protocol, by way of the forger if there is one.
+    pub(crate) fn post<M: Clone + Serialize + DeserializeOwned>(
+        &mut self,
+        from: End,
+        to: End,
+        topic: Topic,
+        message: M,
+        arrive: impl Fn(M) -> Event,
+    ) {
+        let message = match &mut self.forger {
+            Some(forger) => forger.pass(from, to, message),
+            None => Some(message),
+        };
+        if let Some(message) = message {
+            self.transmit(from, to, topic, message, arrive);
+        }
     }
 }

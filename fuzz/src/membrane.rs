@@ -1,0 +1,108 @@
+//! What describes an app or its state: bundles, modules, images, bookmarks, recordings and tapes.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use statite_membrane::{Assets, Bundle, Engine, Image, Manifest, Program, SystemBindings, Wasm, check};
+use statite_protocol::{
+    App, Batch, Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Term, wire,
+};
+
+use crate::{SEPARATOR, pieces};
+
+const MANIFEST: &str = include_str!("app/statite.toml");
+const MODULE: &str = include_str!("app/module.wat");
+
+static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
+    Program::load(&bundle_of(&modules()[0]), Engine::Winch).expect("the fuzzed app is valid")
+});
+
+fn bundle_of(module: &[u8]) -> Bundle {
+    let manifest = Manifest::parse(MANIFEST).expect("the manifest is valid");
+    let assets = Assets::from([("notes.txt".to_owned(), Bytes::from_static(b"0123456789"))]);
+    Bundle::new(&manifest, module, &assets).expect("a bundle takes any small module")
+}
+
+fn bindings() -> Box<SystemBindings> {
+    Box::new(SystemBindings { probe: 7 })
+}
+
+fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
+    Some(Machine::new(Wasm::new(program, bindings()).ok()?, Bookmark::default()))
+}
+
+/// Runs one turn of each kind, as the next entry.
+fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
+    let client = ClientId(0);
+    let events = vec![
+        Event::Start { args: Bytes::new() },
+        Event::Joined { client },
+        Event::Input { client, payload: Bytes::from_static(b"12345678") },
+        Event::Answer { effect: statite_protocol::Seq(1), status: 200, body: Bytes::new() },
+    ];
+    machine.run(Batch { position: after(&machine.bookmark), events, ..Batch::default() }).data
+}
+
+fn after(bookmark: &Bookmark) -> Position {
+    Position { term: Term(1), index: Index::next(bookmark.position.index) }
+}
+
+/// Entries, each a recording with its tape, replayed into a real instance.
+pub fn recording(data: &[u8]) {
+    let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
+    for piece in pieces(data) {
+        let (position, data) = (after(&machine.bookmark), Bytes::copy_from_slice(piece));
+        if machine.replay(&Entry { position, kind: EntryKind::Turns, data }).is_err() {
+            return;
+        }
+    }
+    exercise(&mut machine);
+}
+
+pub fn recordings() -> Vec<Vec<u8>> {
+    let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
+    vec![[exercise(&mut machine), exercise(&mut machine)].join(SEPARATOR)]
+}
+
+/// An image's header and a bookmark, which together make a base, restored and run.
+pub fn image(data: &[u8]) {
+    let mut pieces = pieces(data);
+    let (Some(header), Some(bookmark)) = (pieces.next(), pieces.next()) else { return };
+    let Ok(image) = Image::blank(header.to_vec(), 1 << 16) else { return };
+    let (Ok(wasm), Ok(bookmark)) = (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(bookmark)) else {
+        return;
+    };
+    let mut machine = Machine::new(wasm, bookmark);
+    exercise(&mut machine);
+    machine.app.digest_slice(1);
+    machine.app.into_image().expect("there is memory for one page");
+}
+
+pub fn images() -> Vec<Vec<u8>> {
+    let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
+    exercise(&mut machine);
+    let image = machine.app.image().expect("there is memory for one page");
+    vec![[image.header(), &wire::encode(&machine.bookmark)].join(SEPARATOR)]
+}
+
+/// A module is inspected, rewritten, compiled and run.
+pub fn module(data: &[u8]) {
+    let Ok(program) = Program::load(&bundle_of(data), Engine::Winch) else { return };
+    if let Some(mut machine) = newborn(&program) {
+        exercise(&mut machine);
+    }
+}
+
+pub fn modules() -> Vec<Vec<u8>> {
+    vec![wat::parse_str(MODULE).expect("the module is valid")]
+}
+
+pub fn bundle(data: &[u8]) {
+    if let Ok(bundle) = Bundle::decode(Bytes::copy_from_slice(data)) {
+        check(&bundle).ok();
+    }
+}
+
+pub fn bundles() -> Vec<Vec<u8>> {
+    vec![PROGRAM.bundle().bytes().to_vec()]
+}

@@ -1,0 +1,25 @@
+//! Runs each target on its seeds, and on every input in `found/`, each of which once crashed it.
+
+use std::fs;
+use std::path::Path;
+
+use statite_fuzz::{TARGETS, Target};
+
+#[test]
+fn every_target_takes_its_seeds() {
+    for target in TARGETS {
+        (target.seeds)().iter().take(3).for_each(|seed| (target.run)(seed));
+    }
+}
+
+#[test]
+fn inputs_that_once_crashed_no_longer_do() {
+    let list = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    for directory in list(&Path::new(env!("CARGO_MANIFEST_DIR")).join("found")) {
+        let target = Target::named(directory.file_name().unwrap().to_str().unwrap()).unwrap();
+        for file in list(&directory) {
+            println!("{}", file.display());
+            (target.run)(&fs::read(file).unwrap());
+        }
+    }
+}
