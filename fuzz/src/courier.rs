@@ -48,10 +48,12 @@ impl Pair {
     fn new() -> Self {
         let (key, anywhere) = (ClusterKey::generate(), SocketAddr::from(([127, 0, 0, 1], 0)));
         let config = |host, book| Config::new(anywhere, Plane::Bulk, book, key.authority(), key.host(host));
-        let forger = Endpoint::bind(config(FORGER, AddressBook::default())).expect("loopback has a free port");
+        let forger =
+            Endpoint::bind(config(FORGER, AddressBook::default())).expect("loopback has a free port");
         let address = HostAddress { host: FORGER, live: anywhere, bulk: forger.local_address() };
         let (disk, directory) = (Arc::new(MemoryDisk::default()), Path::new("data"));
-        let (store, _) = Store::open(disk, directory, directory, Default::default(), drop).expect("it is empty");
+        let (store, _) =
+            Store::open(disk, directory, directory, Default::default(), drop).expect("it is empty");
         let (net, bases) = (config(VICTIM, AddressBook::listing([address])), store.bases.clone());
         let victim = Courier::start(net, Default::default(), bases, store.bundles.clone(), Arc::new(OnePage));
         Self { victim: victim.expect("loopback has a free port"), forger, _store: store }

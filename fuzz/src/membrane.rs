@@ -69,7 +69,8 @@ pub fn image(data: &[u8]) {
     let mut pieces = pieces(data);
     let (Some(header), Some(bookmark)) = (pieces.next(), pieces.next()) else { return };
     let Ok(image) = Image::blank(header.to_vec(), 1 << 16) else { return };
-    let (Ok(wasm), Ok(bookmark)) = (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(bookmark)) else {
+    let (Ok(wasm), Ok(bookmark)) = (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(bookmark))
+    else {
         return;
     };
     let mut machine = Machine::new(wasm, bookmark);

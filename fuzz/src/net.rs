@@ -53,7 +53,8 @@ pub fn tokens() -> Vec<Vec<u8>> {
 
 fn credentials() -> [String; 5] {
     let (key, grant) = (ClusterKey::generate(), Grant { session: [1; 16], client: 2, site: SiteId(3) });
-    let [token, host, operator] = [key.token(grant), key.host(HostId(1)), key.operator()].map(|c| c.to_string());
+    let [token, host, operator] =
+        [key.token(grant), key.host(HostId(1)), key.operator()].map(|c| c.to_string());
     [key.to_string(), key.authority().to_string(), token, host, operator]
 }
 

@@ -35,7 +35,9 @@ pub fn segment(data: &[u8]) {
     let written = disk.create(&directory.join("fuzzed.log"));
     written.and_then(|to| to.write_at(0, &file).and_then(|()| to.sync())).expect("the disk is sound");
     let settings = Settings { segment_bytes: 8192, ..Settings::default() };
-    let Ok((store, stored)) = Store::open(Arc::new(disk), directory, directory, settings, drop) else { return };
+    let Ok((store, stored)) = Store::open(Arc::new(disk), directory, directory, settings, drop) else {
+        return;
+    };
     for found in &stored {
         if let Stored::Member { session, log, .. } = found {
             store.log.read(*session, log.start.index.next(), 1 << 20).ok();

@@ -42,7 +42,8 @@ pub fn terminal(data: &[u8]) {
 }
 
 pub fn headset_frames() -> Vec<Vec<u8>> {
-    let open = r#"{"type":"open","token":"t","resume":{"acknowledged":1,"outputs":2,"digest":"00000000000000ff"}}"#;
+    let open =
+        r#"{"type":"open","token":"t","resume":{"acknowledged":1,"outputs":2,"digest":"00000000000000ff"}}"#;
     let frame = |kind: u8, body: &[u8]| [&[kind, 0x80 | body.len() as u8, 0, 0, 0, 0], body].concat();
     let confirm = frame(0x81, br#"{"type":"confirm","through":3}"#);
     vec![open.into(), [frame(0x81, open.as_bytes()), frame(0x82, b"\0\0\0\0\0\0\0\x01hi"), confirm].concat()]
@@ -58,7 +59,8 @@ pub fn scenario(data: &[u8]) {
 pub fn scenarios() -> Vec<Vec<u8>> {
     let shell = "duration = '10s'\n[sky]\nplaces = [{ name = 'farm', latitude = 50, longitude = 5 }]\n\
                  shells = [{ planes = 4, sats = 5, altitude_km = 550, inclination = 53, min_elevation = 29 }]";
-    let texts = [include_str!("../../scenarios/smoke.toml"), include_str!("../../scenarios/faults.toml"), shell];
+    let texts =
+        [include_str!("../../scenarios/smoke.toml"), include_str!("../../scenarios/faults.toml"), shell];
     let bare = |text: &str| text.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
     texts.map(|text| bare(text).into()).into()
 }

@@ -87,8 +87,10 @@ impl World {
             ensure!(decoded.is_some(), Contract, "{message:?} does not survive the wire");
             message = decoded.unwrap_or(message);
         }
-        self.post(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| {
-            Event::Host { host: to, life: None, event: HostEvent::Input(Input::Peer { from, message }) }
+        self.post(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| Event::Host {
+            host: to,
+            life: None,
+            event: HostEvent::Input(Input::Peer { from, message }),
         });
         Ok(())
     }
