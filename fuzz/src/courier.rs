@@ -102,12 +102,15 @@ pub fn conversation(data: &[u8]) {
             }
             message.send_with(&payload, &mut pair.forger, VICTIM);
         }
-        let id = TransferId(!asked.0);
+        Message::Probe(asked.0).send_with(&[], &mut pair.forger, VICTIM);
+        pair.await_message(|message| (message == Message::Donor(ToDonor::Echo(asked.0))).then_some(()));
+
+        // An urgent request may rightly take the whole link, so they are all withdrawn before this one.
+        cancels.iter().for_each(|cancel| cancel.send(&mut pair.forger, VICTIM));
+        let id = TransferId(asked.0);
         let missing = ToDonor::Ask { id, want: Want::Bundle([0; 32]), within: Duration::ZERO };
         Message::Donor(missing).send(&mut pair.forger, VICTIM);
         pair.await_message(|message| matches!(message, Message::Receiver(of, _) if of == id).then_some(()));
-        cancels.push(Message::Donor(ToDonor::Cancel(id)));
-        cancels.iter().for_each(|cancel| cancel.send(&mut pair.forger, VICTIM));
         drop(fetch);
     });
 }
