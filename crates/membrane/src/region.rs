@@ -1,4 +1,4 @@
-//! The mappings that hold apps' memories. All of the project's `unsafe` code is in this file.
+//! The mappings that hold apps' memories. This file and `slice.rs` hold all of the runtime's `unsafe` code.
 //!
 //! A [`Region`] is owned like a `Vec<u8>`. Lending it to Wasmtime turns it into a [`Lent`], from which
 //! bytes can only be copied, until the instance is gone and the region is reclaimed. So an image becomes

@@ -5,7 +5,7 @@ mod common;
 use std::{thread, time::Duration};
 
 use common::*;
-use statite_membrane::{Bindings, Engine, LogLevel, Program, THREAD_STACK, Wasm, limits};
+use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, THREAD_STACK, Wasm, limits};
 
 #[test]
 fn each_way_to_fail_has_its_reason() {
@@ -110,4 +110,26 @@ fn what_one_turn_emits_is_bounded() {
     assert_eq!(outputs(1), limits::TURN_EMISSIONS);
     assert_eq!(outputs(limits::MESSAGE_BYTES), limits::TURN_EMITTED_BYTES / limits::MESSAGE_BYTES);
     assert_eq!(outputs(limits::MESSAGE_BYTES + 1), 0);
+}
+
+/// Whether or not mappings are kept for reuse, no way of getting memory may show what was there before.
+#[test]
+fn no_app_or_image_starts_with_an_earlier_apps_bytes() {
+    let grow = "(drop (memory.grow (i32.const 48)))";
+    let fill = format!("{grow} (memory.fill (i32.const 0) (i32.const 0xa5) (i32.const 0x400000))");
+    let (earlier, later) = (app("", "(memory 16)", &fill), app("", "(memory 16)", grow));
+    let is_blank = |image: &Image| image.memory().iter().all(|&byte| byte == 0);
+    for engine in Engine::ALL {
+        let mut secret = started(&earlier, engine);
+        record(&mut secret, &input(0)).unwrap();
+        let copy = secret.image().unwrap();
+        let (header, len) = (copy.header().to_vec(), copy.memory().len());
+        assert!(!is_blank(&copy));
+        drop((secret, copy));
+
+        let mut newcomer = started(&later, engine);
+        let blank = Image::blank(header, len).unwrap();
+        record(&mut newcomer, &input(0)).unwrap();
+        assert!(is_blank(&blank) && is_blank(&newcomer.image().unwrap()), "{engine}");
+    }
 }

@@ -33,7 +33,7 @@ pub struct Fleet {
     pub operator: Operator,
     pub watcher: Arc<Watcher>,
     pub directory: TempDir,
-    key: ClusterKey,
+    pub key: ClusterKey,
 }
 
 #[derive(Default)]

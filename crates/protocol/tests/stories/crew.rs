@@ -176,3 +176,23 @@ fn a_repeated_creation_makes_no_second_crew() {
     stage.expect_service();
     assert_eq!((stage.status(1), stage.status(2), stage.status(5)), (None, None, None));
 }
+
+/// A base is so long on its way that the log is trimmed and the source changes. The newcomer must
+/// still find all the log that follows it.
+#[test]
+fn a_seeding_outlasts_trimming_and_a_change_of_term() {
+    let mut stage = Stage::serving();
+    stage.hosts[3].courier_stalled = true;
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch.is_some());
+    let joined_at = stage.status(0).unwrap().log_end.index;
+    stage.run_until("host 0 trims", |stage| stage.hosts[0].disk.start.index > joined_at);
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+
+    stage.hosts[3].courier_stalled = false;
+    stage.wanted_source = Some(3);
+    stage.run_until("host 3 leads", |stage| stage.source() == Some(3));
+    stage.expect_service();
+    assert_eq!(stage.refusals, []);
+}
