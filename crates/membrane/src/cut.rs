@@ -40,6 +40,8 @@ pub enum Finish {
     Done(Image),
     /// Call [`Cut::copy`] and try again.
     Again(Cut),
+    /// Another instance began the cut, perhaps one that this has since replaced. It is abandoned.
+    Foreign,
 }
 
 impl Cut {
@@ -81,10 +83,6 @@ impl Cuts {
         !self.0.is_empty()
     }
 
-    pub fn began(&self, cut: &Cut) -> bool {
-        self.0.iter().any(|watch| watch.cut.as_ptr() == Arc::as_ptr(&cut.token))
-    }
-
     pub fn begin(&mut self, cards: &mut [u8], source: &Lent) -> Cut {
         self.collect(cards);
         let token = Arc::new(());
@@ -95,7 +93,8 @@ impl Cuts {
     pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {
         self.collect(cards);
         let watch = self.0.iter_mut().find(|watch| watch.cut.as_ptr() == Arc::as_ptr(&cut.token));
-        merge(&mut cut.stale, &mem::take(&mut watch.expect("a cut is finished where it began").written));
+        let Some(watch) = watch else { return Finish::Foreign };
+        merge(&mut cut.stale, &mem::take(&mut watch.written));
 
         let is_quick = cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS;
         // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.

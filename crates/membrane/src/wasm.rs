@@ -119,15 +119,7 @@ impl Wasm {
         self.cuts.begin(cards, &self.lent)
     }
 
-    /// Whether this began the cut, and so can finish it.
-    pub fn began(&self, cut: &Cut) -> bool {
-        self.cuts.began(cut)
-    }
-
     /// Completes a cut as of the last turn, unless too much was written since it last copied.
-    ///
-    /// # Panics
-    /// If the cut was begun by another `Wasm`.
     pub fn finish_cut(&mut self, cut: Cut) -> Finish {
         let header = self.header();
         let cards = &mut self.cards.data_mut(self.store.get_mut())[..self.lent.size() / PAGE];

@@ -55,6 +55,7 @@ impl Crew {
             match self.source.finish_cut(cut) {
                 Finish::Done(image) => break image,
                 Finish::Again(again) => cut = again,
+                Finish::Foreign => panic!("the cut was begun here"),
             }
             cut.copy().unwrap();
         };

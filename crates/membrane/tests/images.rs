@@ -15,6 +15,7 @@ fn finish(wasm: &mut Wasm, mut cut: Cut) -> Image {
         match wasm.finish_cut(cut) {
             Finish::Done(image) => return image,
             Finish::Again(again) => cut = again,
+            Finish::Foreign => panic!("the cut was begun here"),
         }
         cut.copy().unwrap();
     }
@@ -95,6 +96,7 @@ fn a_cut_taken_while_turns_run_equals_a_copy_that_was_never_cut() {
                 match wasm.finish_cut(copier.join().unwrap()) {
                     Finish::Done(image) => break image,
                     Finish::Again(again) => cut = again,
+                    Finish::Foreign => panic!("the cut was begun here"),
                 }
             };
             assert_eq!(image.hash(), state_hash(&twin), "{engine}, {writes} writes a turn");
@@ -119,6 +121,19 @@ fn cuts_that_overlap_or_are_abandoned_do_not_disturb_each_other() {
         said(&mut wasm, 20);
         assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm));
     }
+}
+
+/// A leap replaces an instance, and the cut that it overtook then comes to the new one.
+#[test]
+fn a_cut_that_another_instance_began_is_turned_down() {
+    let mut before = started(&scribbler(), Engine::Cranelift);
+    let mut overtaken = before.begin_cut();
+    overtaken.copy().unwrap();
+    let mut after = restored(&scribbler(), Engine::Cranelift, &before.into_image().unwrap());
+    let own = after.begin_cut();
+    said(&mut after, 20);
+    assert!(matches!(after.finish_cut(overtaken), Finish::Foreign));
+    assert_eq!(finish(&mut after, own).hash(), state_hash(&after));
 }
 
 #[test]

@@ -71,6 +71,7 @@ impl Session {
             longest = longest.max(stop);
             match finish {
                 Finish::Again(again) => cut = again,
+                Finish::Foreign => panic!("the cut was begun here"),
                 Finish::Done(image) => {
                     let total = began.elapsed();
                     assert!(image.memory() == self.wasm.image().unwrap().memory());

@@ -1,8 +1,8 @@
 //! Cutting a base from a copy that keeps running. The caller's thread does the copying, and the
 //! copy only looks in between two orders.
 
-use std::sync::Weak;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
@@ -17,10 +17,30 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(crate) enum Progress {
     Done(Bookmark, Image),
     Again(Cut),
+    /// A leap has replaced the state that was being copied.
+    Overtaken,
+}
+
+/// What a cut needs of a copy.
+pub(super) trait Subject: Send + Sync {
+    fn take_on(self: Arc<Self>, job: Job);
+    /// Whether it is waiting for another host's state.
+    fn is_fetching(&self) -> bool;
+}
+
+impl Subject for Shared {
+    fn take_on(self: Arc<Self>, job: Job) {
+        self.give(job);
+        self.context.pools.rouse();
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.fetching.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Clone)]
-pub(crate) struct Cutter(pub(super) Weak<Shared>);
+pub(crate) struct Cutter(pub(super) Weak<dyn Subject>);
 
 impl Cutter {
     pub fn cut(&self) -> Result<Base, String> {
@@ -29,6 +49,7 @@ impl Cutter {
             cut.copy().map_err(|error| error.to_string())?;
             match self.ask(|reply| Job::FinishCut(cut, reply))? {
                 Progress::Again(unfinished) => cut = unfinished,
+                Progress::Overtaken => return Err("the copy leapt while it was being cut".into()),
                 Progress::Done(bookmark, image) => {
                     return Ok(Base { position: bookmark.position, ledger: wire::encode(&bookmark), image });
                 }
@@ -39,11 +60,10 @@ impl Cutter {
     fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Job) -> Result<T, String> {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let copy = self.0.upgrade().ok_or("the copy was discarded")?;
-        copy.give(job(reply));
-        copy.context.pools.rouse();
+        copy.clone().take_on(job(reply));
         // A cut must not wait for a copy that is fetching: the courier takes only a few cuts at a
         // time, and the host being fetched from may be waiting for one of them.
-        while !copy.fetching.load(Ordering::Relaxed) {
+        while !copy.is_fetching() {
             match answer.recv_timeout(LOOK_EVERY) {
                 Ok(answer) => return Ok(answer),
                 Err(RecvTimeoutError::Disconnected) => return Err("the copy was discarded".into()),
@@ -56,17 +76,39 @@ impl Cutter {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::thread;
+
     use super::*;
 
+    /// A copy that never gets to its jobs.
+    struct Occupied {
+        jobs: Sender<Job>,
+        fetching: AtomicBool,
+    }
+
+    impl Subject for Occupied {
+        fn take_on(self: Arc<Self>, job: Job) {
+            self.jobs.send(job).unwrap();
+        }
+
+        fn is_fetching(&self) -> bool {
+            self.fetching.load(Ordering::Relaxed)
+        }
+    }
+
+    /// Two hosts that leapt from each other's sessions once filled each other's cutting slots for ever.
     #[test]
     fn a_cut_that_is_queued_behind_a_leap_gives_up() {
         let (jobs, queue) = crossbeam_channel::unbounded();
-        let cutter = Cutter { jobs, fetching: Arc::default() };
-        std::thread::scope(|scope| {
-            let cutting = scope.spawn(|| cutter.cut().map(drop));
-            let _unanswered = queue.recv().unwrap();
-            cutter.fetching.store(true, Ordering::Relaxed);
-            assert!(cutting.join().unwrap().unwrap_err().contains("waiting for state"));
-        });
+        let copy = Arc::new(Occupied { jobs, fetching: false.into() });
+        let cutter = Cutter(Arc::<Occupied>::downgrade(&copy));
+        let (report, outcome) = crossbeam_channel::bounded(1);
+        thread::spawn(move || report.send(cutter.cut().map(drop)));
+
+        let _unanswered = queue.recv().unwrap();
+        copy.fetching.store(true, Ordering::Relaxed);
+        let outcome = outcome.recv_timeout(Duration::from_secs(30)).expect("the cut still holds its slot");
+        assert!(outcome.unwrap_err().contains("waiting for state"));
     }
 }

@@ -174,7 +174,7 @@ impl LiveCopy {
     }
 
     pub fn cutter(&self) -> Cutter {
-        Cutter(Arc::downgrade(&self.shared))
+        Cutter(Arc::<Shared>::downgrade(&self.shared))
     }
 }
 

@@ -57,6 +57,7 @@ impl Runner {
                 let progress = self.stop_for_cut(|| match machine.app.finish_cut(cut) {
                     Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
                     Finish::Again(cut) => Progress::Again(cut),
+                    Finish::Foreign => Progress::Overtaken,
                 });
                 reply.send(progress).ok().and(None)
             }
