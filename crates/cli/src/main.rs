@@ -31,7 +31,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    statite_membrane::prefer_short_slices();
+    statite_membrane::prefer(statite_membrane::Slices::Short);
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("{error:?}");
         ExitCode::from(COULD_NOT_RUN)

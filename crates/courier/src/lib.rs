@@ -41,8 +41,8 @@ use wire::{TransferId, Want};
 
 /// What the courier needs from its host.
 pub trait Donor: Send + Sync {
-    /// Cuts a base from the session's live copy, or says why not. It is called on a thread of low
-    /// priority that has nothing else to do, and several calls may be under way at once.
+    /// Cuts a base from the session's live copy, or says why not. It is called on a thread
+    /// that has nothing else to do, and several calls may be under way at once.
     fn cut(&self, session: SessionId) -> Result<Base, String>;
 
     /// The path that packets from this host to `to` take now, if it is known.
@@ -136,7 +136,7 @@ impl Courier {
         let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
         let stock = cargo::Stock { donor, bundles: bundles.clone() };
         let body = Pump::new(endpoint, inbox, shipments::Shipments::new(stock, settings, link_rate));
-        let thread = Some(spawn("courier", PUMP_NICENESS, || body.run())?);
+        let thread = Some(spawn("courier", || body.run())?);
         let _running = Arc::new(Running { pump: pump.clone(), thread });
         Ok(Self { pump, _running, address, bases, bundles })
     }
@@ -146,7 +146,7 @@ impl Courier {
     }
 
     /// Has `donor` cut a base, and stores it here `within` the given time if the links allow.
-    /// Returns at once. `done` is called exactly once, on a thread of low priority.
+    /// Returns at once. `done` is called exactly once, on a thread of the courier.
     pub fn fetch_base(
         &self,
         session: SessionId,
@@ -157,7 +157,7 @@ impl Courier {
         let (transfer, inlet) = self.ask(donor, Want::Base(session), within);
         let (bases, reception) = (self.bases.clone(), transfer.reception.clone());
         let ended = Transfer { pump: self.pump.clone(), id: transfer.id, reception: Arc::default() };
-        spawn("courier-fetch", WORKER_NICENESS, move || {
+        spawn("courier-fetch", move || {
             let outcome = cargo::receive_base(inlet, session, &bases, &reception);
             drop(ended);
             done(outcome);
@@ -256,17 +256,11 @@ fn deadline(within: Duration) -> Instant {
     Instant::now() + within.min(Duration::from_secs(24 * 60 * 60))
 }
 
-/// The pump yields less than the workers, because its delays look like a queue on the link.
-const PUMP_NICENESS: i32 = 2;
-const WORKER_NICENESS: i32 = 8;
-
-/// Starts a thread that is `niceness` below the one that starts it.
-fn spawn(name: &str, niceness: i32, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+/// Starts a thread that gives way at once to those serving clients, and yet gets its full share of
+/// a busy machine. At a lower priority a base could starve until its source had set.
+fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        // Elsewhere niceness belongs to the whole process.
-        if cfg!(target_os = "linux") {
-            rustix::process::nice(niceness).ok();
-        }
+        statite_membrane::prefer(statite_membrane::Slices::Long);
         body();
     })
 }

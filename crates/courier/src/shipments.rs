@@ -15,7 +15,7 @@ use crate::path::Path;
 use crate::pipe::{Outlet, Packed, Progress};
 use crate::schedule::{self, Demand};
 use crate::wire::{DATA, Message, PIECE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
-use crate::{Settings, WORKER_NICENESS, deadline, spawn};
+use crate::{Settings, deadline, spawn};
 
 const MAX_SHIPMENTS: usize = 4096;
 const MAX_WORKERS: usize = 32;
@@ -219,7 +219,7 @@ impl Shipments {
                 let outcome = stock.send(want, &hashes, &mut outlet);
                 outlet.close(outcome);
             };
-            if let Err(error) = spawn("courier-ship", WORKER_NICENESS, work) {
+            if let Err(error) = spawn("courier-ship", work) {
                 self.queue.remove(at).refuse(format!("it cannot start a thread: {error}"), endpoint);
             }
         }

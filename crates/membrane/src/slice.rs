@@ -2,13 +2,18 @@
 
 #![allow(unsafe_code)]
 
-/// Asks that this thread, and every thread and process that it starts, be run in short slices.
+/// For how long a thread runs at a time. It changes nothing about the thread's share of the processor.
+#[derive(Clone, Copy, Debug)]
+pub enum Slices {
+    /// On waking, the thread does not wait milliseconds for one with long slices to finish its turn.
+    Short,
+    Long,
+}
+
+/// Applies to this thread, and to every thread and process that it starts.
 ///
-/// Such a thread gets no more of the processor than any other, but on waking it does not wait
-/// milliseconds for a busy one to finish its turn. Linux honours this from 6.12 on and asks for no
-/// privilege; where it does not, nothing changes.
-pub fn prefer_short_slices() {
-    const SLICE_NS: u64 = 100_000;
+/// Linux honours it from 6.12 on and asks for no privilege. Where it does not, nothing changes.
+pub fn prefer(slices: Slices) {
     const SIZE: usize = size_of::<libc::sched_attr>();
     // SAFETY: all zeroes is a valid `sched_attr`, and the kernel reads or writes at most `SIZE`
     // bytes of it during each call.
@@ -17,7 +22,10 @@ pub fn prefer_short_slices() {
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, SIZE, 0) == 0
             && attributes.sched_policy == libc::SCHED_OTHER as u32
         {
-            attributes.sched_runtime = SLICE_NS;
+            attributes.sched_runtime = match slices {
+                Slices::Short => 100_000,
+                Slices::Long => 3_000_000,
+            };
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }

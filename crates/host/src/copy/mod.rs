@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::Cut;
+use statite_membrane::{Cut, Slices};
 use statite_protocol::{Batch, CopyId, Entry, HostId, SessionId};
 
 pub(crate) use self::build::{Blueprint, Seed, restore};
@@ -40,9 +40,14 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(spawner: &Spawner, linger: Duration) -> Self {
-        let urgent = Temper { name: "run", patience: Duration::from_micros(250), linger };
-        let background =
-            Temper { name: "replay", patience: Duration::from_millis(4), linger: Duration::ZERO };
+        let urgent =
+            Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250), linger };
+        let background = Temper {
+            name: "replay",
+            slices: Slices::Long,
+            patience: Duration::from_millis(4),
+            linger: Duration::ZERO,
+        };
         Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
     }
 

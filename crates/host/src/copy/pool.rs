@@ -11,6 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use statite_membrane::Slices;
 
 use crate::threads::Spawner;
 
@@ -24,6 +25,7 @@ pub(crate) trait Task: Send + Sync {
 #[derive(Clone, Copy)]
 pub(crate) struct Temper {
     pub name: &'static str,
+    pub slices: Slices,
     /// How much work may queue for each thread before another is woken.
     pub patience: Duration,
     /// How long a thread that has run out of work looks for more before it sleeps.
@@ -91,6 +93,7 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
+        statite_membrane::prefer(self.temper.slices);
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
