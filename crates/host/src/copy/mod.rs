@@ -130,17 +130,19 @@ impl Task for Shared {
         let Some(job) = self.agenda.lock().jobs.pop_front() else { return };
         let (size, began) = (job.size(), Instant::now());
         let report = self.runner.lock().perform(job);
+        let took = began.elapsed();
+        // Before the next job is scheduled, or another thread could overtake this report with its own.
+        report.into_iter().for_each(|report| self.context.mailbox.input(report));
 
         let mut agenda = self.agenda.lock();
         if let Some((kind, count)) = size {
             // One long turn, such as the first, must not be expected again for long.
-            let latest = began.elapsed() / count;
+            let latest = took / count;
             agenda.pace[kind] = ((agenda.pace[kind] * 3 + latest) / 4).min(latest * 2);
         }
         self.schedule(&mut agenda);
         let more = agenda.scheduled;
         drop(agenda);
-        report.into_iter().for_each(|report| self.context.mailbox.input(report));
         if more {
             self.context.pools.rouse();
         }
