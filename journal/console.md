@@ -26,3 +26,7 @@ without being told to.
   It now judges only the figure that it shows.
 - The map first had a fixed scale, which suited hosts at 550 km. At 2,500 km the source itself was off the edge.
 - The browser test first read the answer to the kill button, and waited for ever. It now finds the victim on the map, as a person would.
+
+**Open.** The browser test failed once, on an overloaded machine, and did not then say why; it now prints the violations. Four of four
+repeats of its run, at a load average of 140, broke promise 11 and no safety promise. In the one that was read, a base of 16 MiB that
+was due in 0.8 s took 9.1 s, so the source set before its successor was hot. The test was left as strict as it was.
