@@ -36,9 +36,9 @@ pub(crate) fn needed_rate(remaining: u64, whole: Duration, left: Duration) -> f6
 }
 
 /// The rate for each demand. They must come in order of deadline.
-pub(crate) fn allot(demands: impl IntoIterator<Item = Demand>) -> Vec<f64> {
+pub(crate) fn allot(demands: &[Demand]) -> Vec<f64> {
     let mut taken = BTreeMap::<Resource, f64>::new();
-    let grant = |demand: Demand| {
+    let grant = |demand: &Demand| {
         let room = demand.uses.iter().map(|(used, capacity)| capacity - taken.get(used).unwrap_or(&0.0));
         let rate = room.fold(demand.rate, f64::min).max(0.0);
         for (used, _) in demand.uses.iter().filter(|_| !demand.stalled) {
@@ -46,7 +46,7 @@ pub(crate) fn allot(demands: impl IntoIterator<Item = Demand>) -> Vec<f64> {
         }
         rate
     };
-    demands.into_iter().map(grant).collect()
+    demands.iter().map(grant).collect()
 }
 
 #[cfg(test)]
@@ -62,13 +62,13 @@ mod tests {
     #[test]
     fn the_earliest_deadline_is_served_first_on_every_link_that_it_crosses() {
         let demands = [demand(70.0, &[1, 2]), demand(70.0, &[2, 3]), demand(90.0, &[3]), demand(5.0, &[2])];
-        assert_eq!(allot(demands), [70.0, 30.0, 70.0, 0.0]);
+        assert_eq!(allot(&demands), [70.0, 30.0, 70.0, 0.0]);
     }
 
     #[test]
     fn a_stalled_shipment_does_not_starve_later_ones() {
         let stalled = Demand { stalled: true, ..demand(f64::INFINITY, &[1]) };
-        assert_eq!(allot([stalled, demand(60.0, &[1])]), [100.0, 60.0]);
+        assert_eq!(allot(&[stalled, demand(60.0, &[1])]), [100.0, 60.0]);
     }
 
     #[test]

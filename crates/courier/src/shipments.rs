@@ -246,10 +246,14 @@ impl Shipments {
             let stalled = shipment.is_stalled() || shipment.is_cutting();
             Demand { rate, uses: self.paths[&shipment.to].resources(), stalled }
         };
-        let rates = schedule::allot(self.queue.iter().map(demand));
+        let demands: Vec<_> = self.queue.iter().map(demand).collect();
+        let rates = schedule::allot(&demands);
 
         let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
-        for (shipment, rate) in self.queue.iter_mut().zip(rates) {
+        for ((shipment, demand), rate) in self.queue.iter_mut().zip(&demands).zip(rates) {
+            if let Some(progress) = shipment.progress() {
+                progress.short_of_link.store(rate < demand.rate, Relaxed);
+            }
             shipment.rate = unscheduled.unwrap_or(rate);
             let path = &self.paths[&shipment.to];
             endpoint.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);

@@ -93,6 +93,21 @@ fn zero_pages_take_no_room_and_repetitive_ones_little() {
 }
 
 #[test]
+fn a_small_saving_is_taken_only_when_bytes_are_dear() {
+    let (preamble, mut memory) = state(1, CHUNK / PAGE);
+    rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut memory);
+    memory.chunks_mut(PAGE).for_each(|page| page[..PAGE / 4].fill(7));
+    assert!(encode(&preamble, &memory).len() > memory.len());
+
+    let mut writer = BaseWriter::begin(Vec::new(), &preamble).unwrap();
+    writer.bytes_are_dear = true;
+    writer.chunk(0, &memory).unwrap();
+    let packed = writer.finish().unwrap();
+    assert!(packed.len() < memory.len() * 4 / 5);
+    assert_eq!(decode(BaseReader::begin(&packed[..]).unwrap()).unwrap().1, memory);
+}
+
+#[test]
 fn a_base_whose_session_has_no_papers_is_cleared_away() {
     let disk = MemoryDisk::default();
     let ((preamble, memory), (store, _)) = (state(1, 4), open(disk.clone(), Path::new("d")));
