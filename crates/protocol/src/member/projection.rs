@@ -17,11 +17,14 @@ const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
 /// Replay that needs longer than this is worth trying to beat with changed pages.
 const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
+/// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
+/// not the last. This many in a row are.
+const FUTILE_LEAPS: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Building,
-    Leaping { since: Time },
+    Leaping { since: Time, behind: Duration },
     Running,
 }
 
@@ -44,6 +47,7 @@ pub(crate) struct Projection {
     cold_since: Option<Time>,
     /// A leap leaves the copy about as far behind as the leap took.
     last_leap: Duration,
+    futile_leaps: u32,
 }
 
 impl Projection {
@@ -67,6 +71,7 @@ impl Projection {
             unreleased: VecDeque::new(),
             cold_since: None,
             last_leap: HOT * 2,
+            futile_leaps: 0,
         }
     }
 
@@ -135,7 +140,11 @@ impl Projection {
 
     pub fn on_ready(&mut self, now: Time, position: Position, ledger: Ledger) {
         match self.phase {
-            Phase::Leaping { since } => self.last_leap = now.since(since),
+            Phase::Leaping { since, behind } => {
+                self.last_leap = now.since(since);
+                let gained = behind > self.last_leap * 5 / 4;
+                self.futile_leaps = if gained { 0 } else { self.futile_leaps + 1 };
+            }
             _ => self.cold_since = Some(now),
         }
         self.phase = Phase::Running;
@@ -203,7 +212,9 @@ impl Projection {
     /// Skips turns by fetching changed pages, when replay would take too long.
     pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, turn_rate: f32) {
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
-        let gains = forecast.behind > self.last_leap * 5 / 4 && !self.is_hot(ctx.now);
+        // Each leap has fewer pages to fetch than the last, and so should take less time.
+        let promising = self.futile_leaps < FUTILE_LEAPS && forecast.replay_needs > self.last_leap * 2;
+        let gains = (promising || forecast.behind > self.last_leap * 5 / 4) && !self.is_hot(ctx.now);
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = self.meter.load(turn_rate).is_some_and(|load| load < 1.0);
         let wanted = match ctx.host.settings.catch_up {
@@ -212,7 +223,7 @@ impl Projection {
             CatchUp::Either => forecast.replay_needs > LEAP_IF_REPLAY_NEEDS,
         };
         if wanted && gains && can_sustain {
-            self.phase = Phase::Leaping { since: ctx.now };
+            self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
             self.order(ctx, Order::Leap { donor });
             ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
         }
