@@ -99,6 +99,8 @@ pub struct Tuning {
     pub log_cache_kib: usize,
     /// A new base is taken once the log has outgrown both the state and this.
     pub least_log_mib: u64,
+    /// Whether bases go by deadline and yield to live traffic. Otherwise they go as fast as they can.
+    pub paced_seeding: bool,
 }
 
 /// How a projection that is behind gets hot.
@@ -205,6 +207,7 @@ impl Default for Tuning {
             },
             log_cache_kib: usual.log_cache_bytes >> 10,
             least_log_mib: usual.least_log_bytes >> 20,
+            paced_seeding: true,
         }
     }
 }

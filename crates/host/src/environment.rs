@@ -1,7 +1,7 @@
 //! What a host takes from the machine around it.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use statite_client::operator::Happening;
 use statite_protocol::{Notice, SessionId};
@@ -24,6 +24,11 @@ pub trait Environment: Send + Sync {
     /// Below 1, a copy's thread stays occupied for longer in proportion. Above 1 counts as 1.
     fn speed(&self) -> f64 {
         1.0
+    }
+
+    /// No turn is over sooner than this, however fast the processor is.
+    fn least_turn_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Called on the live thread, before any action that follows the notice is carried out. The

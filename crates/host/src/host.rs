@@ -101,7 +101,8 @@ impl Host {
         let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));
         let donors = Arc::new(Donors::new(id, sky.clone(), clock));
         let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
-        let courier = Courier::start(bulk, <_>::default(), bases.clone(), bundles.clone(), donors.clone())?;
+        let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
+        let courier = Courier::start(bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
         let spawner = Spawner::start()?;
         let context = Arc::new(Context {
             id,

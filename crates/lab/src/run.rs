@@ -63,6 +63,8 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     }
     world.testbed.stop_hosts();
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
+    evidence.pushed_back =
+        world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.links = world.testbed.emulator.record();
     evidence.problems.append(&mut world.hearsay.crashes.lock());
     Ok(evidence)

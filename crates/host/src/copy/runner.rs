@@ -78,7 +78,7 @@ impl Runner {
         let began = Instant::now();
         let ran = machine.run(batch);
         self.context.metrics.turns_run.inc_by(ran.outcome.turns.into());
-        let usage = self.usage(began, machine);
+        let usage = self.usage(began, ran.outcome.turns, machine);
         CopyReport::Ran { ran, usage }
     }
 
@@ -86,14 +86,16 @@ impl Runner {
         let began = Instant::now();
         let wanted = entries.iter().take_while(|_| !self.is_discarded());
         let outcomes: Vec<_> = wanted.map(|entry| machine.replay(entry)).collect::<Result<_, _>>()?;
-        self.context.metrics.turns_replayed.inc_by(outcomes.iter().map(|done| u64::from(done.turns)).sum());
-        let usage = self.usage(began, machine);
+        let turns: u32 = outcomes.iter().map(|done| done.turns).sum();
+        self.context.metrics.turns_replayed.inc_by(turns.into());
+        let usage = self.usage(began, turns, machine);
         Ok(CopyReport::Replayed { outcomes, usage })
     }
 
     /// Measured on the clock, so that a host whose processors are overbooked counts as slow.
-    fn usage(&mut self, began: Instant, machine: &Machine<Wasm>) -> Usage {
-        self.governor.stretch(began.elapsed(), self.context.environment.speed());
+    fn usage(&mut self, began: Instant, turns: u32, machine: &Machine<Wasm>) -> Usage {
+        let environment = &self.context.environment;
+        self.governor.stretch(began.elapsed(), environment.speed(), environment.least_turn_time() * turns);
         let busy = began.elapsed();
         self.context.metrics.app_seconds.inc_by(busy.as_secs_f64());
         Usage { busy, state_bytes: machine.app.memory_len() as u64 }

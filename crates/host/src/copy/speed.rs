@@ -16,12 +16,10 @@ pub(super) struct Governor {
 }
 
 impl Governor {
-    /// Waits until work that took `worked` would have been done at `speed`.
-    pub fn stretch(&mut self, worked: Duration, speed: f64) {
-        if speed >= 1.0 {
-            return;
-        }
-        self.owed += worked.as_secs_f64() * (1.0 / speed.max(LEAST_SPEED) - 1.0);
+    /// Waits until work that took `worked` would have been done at `speed`, and at least `least`.
+    pub fn stretch(&mut self, worked: Duration, speed: f64, least: Duration) {
+        let worked = worked.as_secs_f64();
+        self.owed += (worked / speed.clamp(LEAST_SPEED, 1.0)).max(least.as_secs_f64()) - worked;
         if self.owed >= LEAST_SLEEP {
             let lay_down = Instant::now();
             thread::sleep(Duration::from_secs_f64(self.owed));

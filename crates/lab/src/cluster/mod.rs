@@ -30,6 +30,7 @@ use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::error::{Doing, Error};
 use crate::fleet::Fleet;
+use crate::rig::wire::Conditions;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -133,7 +134,9 @@ impl Testbed {
             volatile: self.volatile,
             watcher: blueprint.fleet.clone(),
         };
-        Ok(HostProcess::new(host, disk, traits.speed, launch))
+        let least_turn_time = blueprint.scenario.hosts.least_turn_time(host);
+        let conditions = Conditions { speed: traits.speed, least_turn_time, ..Conditions::default() };
+        Ok(HostProcess::new(host, disk, conditions, launch))
     }
 
     pub fn operator(&self, wire: TerminalId) -> Result<Operator, Error> {

@@ -65,8 +65,7 @@ struct Life {
 }
 
 impl HostProcess {
-    pub fn new(id: HostId, disk: HostDisk, speed: f64, launch: Launch) -> Arc<Self> {
-        let conditions = Conditions { speed, ..Conditions::default() };
+    pub fn new(id: HostId, disk: HostDisk, conditions: Conditions, launch: Launch) -> Arc<Self> {
         let state = Mutex::new(State { life: None, conditions, spent: Duration::ZERO, disk_felt: 0 });
         Arc::new(Self { id, disk, launch, state, changed: Condvar::new() })
     }

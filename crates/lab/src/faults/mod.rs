@@ -48,6 +48,9 @@ pub struct FaultRecord {
     pub machine: Option<usize>,
     /// The sessions that it hit.
     pub sessions: Vec<u32>,
+    /// For a `move`: the session, and the host that was asked for.
+    #[serde(default)]
+    pub moved: Option<(u32, Option<HostId>)>,
     /// Why it does not count as having fired.
     pub failure: Option<String>,
 }
@@ -64,6 +67,7 @@ impl FaultRecord {
             hosts,
             machine: None,
             sessions,
+            moved: None,
             failure: None,
         }
     }
@@ -196,6 +200,10 @@ impl<'a> Director<'a> {
         record.at_s = Some(began.as_secs_f64());
         if let Victim::Hosts(hosts) = &aim.victim {
             record.hosts = hosts.iter().copied().collect();
+        }
+        if let Kind::Move { to } = fault.kind {
+            let session = self.world.fleet.roster().iter().position(|&id| Some(id) == aim.session);
+            record.moved = session.map(|session| (session as u32, to.map(HostId)));
         }
         let (what, hosts, sessions) =
             (record.what.clone(), record.hosts.clone(), hit.iter().copied().collect());

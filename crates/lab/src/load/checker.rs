@@ -31,6 +31,8 @@ pub(crate) struct Gauges {
     pub checking: AtomicBool,
     /// The final state has been compared, or a difference found.
     pub settled: AtomicBool,
+    /// The library has told a client that its buffer is full.
+    pub pushed_back: AtomicBool,
     pub progress: Mutex<Progress>,
 }
 

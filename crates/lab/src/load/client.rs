@@ -1,6 +1,7 @@
 //! One client as an application would use the library, writing down all that it does and sees.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use statite_check::Event;
@@ -70,7 +71,8 @@ impl<'a> Client<'a> {
             outputs => Start::At { acknowledged: self.acknowledged, outputs, digest: Some(self.digest) },
         };
         let batch_interval = millis(self.world.scenario.clients.batch_ms);
-        let settings = ClientSettings { batch_interval, ..ClientSettings::default() };
+        let buffer_bytes = self.world.scenario.clients.buffer_kib << 10;
+        let settings = ClientSettings { batch_interval, buffer_bytes, ..ClientSettings::default() };
         let bind = Some(testbed.emulator.addresses().bind_terminal(terminals[self.id.0 as usize]));
         let doing = format!("open session {}", plan.name);
         let mut driver =
@@ -162,7 +164,11 @@ impl<'a> Client<'a> {
         payload: Bytes,
         notes: &mut Notes,
     ) -> Result<(), OfferError> {
-        let input = self.driver.as_mut().ok_or(OfferError::Full)?.offer(payload.clone())?;
+        let input = self.driver.as_mut().ok_or(OfferError::Full)?.offer(payload.clone());
+        if matches!(input, Err(OfferError::Full)) {
+            self.session.gauges.pushed_back.store(true, Relaxed);
+        }
+        let input = input?;
         self.unacknowledged.push_back(payload.clone());
         notes.push((now, Event::Offered { client: self.id, input, due, payload }));
         Ok(())

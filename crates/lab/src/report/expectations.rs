@@ -1,10 +1,11 @@
 //! What fails a run besides a broken promise: it did too little, or not what its scenario says.
 
-use statite_check::{Promise, Violation};
+use statite_check::{Handover, Promise, Violation};
 
 use super::{Evidence, Report};
+use crate::scenario::SessionPlan;
 
-pub(super) fn unmet(report: &Report, evidence: &Evidence) -> Vec<Violation> {
+pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence) -> Vec<Violation> {
     let (expect, figures) = (&report.scenario.expect, &report.figures);
     let mut unmet = evidence.problems.clone();
     if evidence.stopped {
@@ -13,14 +14,33 @@ pub(super) fn unmet(report: &Report, evidence: &Evidence) -> Vec<Violation> {
     for fault in &evidence.faults {
         unmet.extend(fault.failure.as_ref().map(|why| format!("`{}` never fired: {why}", fault.what)));
     }
+    let to_capped = evidence.findings.handovers.iter().filter(|it| it.planned).filter(|it| {
+        let rate = plans.get(it.session as usize).map_or(0.0, |plan| plan.load.input_rate());
+        let load = rate * report.scenario.hosts.least_turn_time(it.to).as_secs_f64();
+        0.0 < load && load < 1.0
+    });
     for (what, found, least) in [
         ("planned handovers", figures.handovers.planned as u64, expect.handovers),
         ("handovers of some session", figures.handovers.per_session_min as u64, expect.handovers_per_session),
         ("faults", report.faults.injected, expect.faults),
         ("refusals", figures.refusals, expect.refusals),
+        ("sessions that were pushed back", report.pushed_back, expect.pushed_back),
+        ("planned handovers to capped hosts", to_capped.count() as u64, expect.handovers_to_capped),
     ] {
         if found < least {
             unmet.push(format!("there were {found} {what}, and the scenario expects {least}"));
+        }
+    }
+    let slowest_move = move_times(evidence).map(|time| time.unwrap_or(f64::INFINITY)).reduce(f64::max);
+    for (what, found, most) in
+        [("catch-up", figures.catch_up_s.max, expect.catch_up), ("move", slowest_move, expect.move_within)]
+    {
+        match (found, most) {
+            (None, Some(_)) => unmet.push(format!("there was no {what} to time")),
+            (Some(found), Some(most)) if found > most.as_secs_f64() => {
+                unmet.push(format!("the slowest {what} took {found:.2} s, and the scenario allows {most:?}"));
+            }
+            _ => {}
         }
     }
     let mut unmet: Vec<_> =
@@ -30,4 +50,15 @@ pub(super) fn unmet(report: &Report, evidence: &Evidence) -> Vec<Violation> {
         unmet.push(Violation::of_run(Promise::RefusalIsRare, what));
     }
     unmet
+}
+
+/// The seconds that each of an operator's moves took, or `None` for one that was never made.
+pub(super) fn move_times(evidence: &Evidence) -> impl Iterator<Item = Option<f64>> {
+    evidence.faults.iter().filter_map(|fault| {
+        let (asked_s, (session, to)) = fault.at_s.zip(fault.moved)?;
+        let answers =
+            |it: &&Handover| it.session == session && to.is_none_or(|to| it.to == to) && it.at_s > asked_s;
+        let times = evidence.findings.handovers.iter().filter(answers).map(|it| it.at_s - asked_s);
+        Some(times.reduce(f64::min))
+    })
 }

@@ -34,6 +34,9 @@ pub struct Evidence {
     pub findings: Findings,
     pub links: Record,
     pub faults: Vec<FaultRecord>,
+    /// How many sessions had a client told that its buffer was full.
+    #[serde(default)]
+    pub pushed_back: u64,
     /// Of all host processes, from their start to their end.
     pub cpu_s: f64,
     /// Of the lab, its link emulator and its checkers, while load was offered.
@@ -65,6 +68,9 @@ pub struct Report {
     pub figures: Figures,
     pub pause_ms_by_site_name: BTreeMap<String, Spread>,
     pub faults: Faults,
+    pub pushed_back: u64,
+    /// From an operator's `move` until the session's clients heard from the new host.
+    pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
     pub link: Link,
     pub usage: HostUsage,
@@ -162,6 +168,8 @@ impl Report {
             state_mib: state_mib.clone().max().unwrap_or(0),
             pause_ms_by_site_name: names.zip(figures.pause_ms_by_site.iter().copied()).collect(),
             faults: Faults::of(&evidence.faults),
+            pushed_back: evidence.pushed_back,
+            move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
             link: Link::of(&evidence.links, &figures, scenario.links.mtu),
             usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
@@ -169,7 +177,7 @@ impl Report {
             figures,
             scenario: scenario.clone(),
         };
-        report.violations.extend(expectations::unmet(&report, evidence));
+        report.violations.extend(expectations::unmet(&report, &plans, evidence));
         report.passed = report.violations.is_empty();
         report
     }

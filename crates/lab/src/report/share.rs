@@ -93,6 +93,7 @@ impl Evidence {
         self.stopped |= other.stopped;
         self.findings.merge(other.findings);
         self.links.merge(other.links);
+        self.pushed_back += other.pushed_back;
         self.cpu_s += other.cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;
         self.load_lateness.merge(&other.load_lateness);

@@ -120,6 +120,10 @@ impl Environment for Rig {
         self.conditions.lock().speed
     }
 
+    fn least_turn_time(&self) -> Duration {
+        self.conditions.lock().least_turn_time
+    }
+
     fn observe(&self, session: SessionId, notice: &Notice) {
         self.line.report(&Report::Notice(session, notice.clone()));
         let mut traps = self.traps.lock();

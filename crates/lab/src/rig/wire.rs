@@ -24,6 +24,7 @@ pub(crate) struct Setup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Conditions {
     pub speed: f64,
+    pub least_turn_time: Duration,
     pub clock_offset_s: f64,
     pub disk_full: bool,
     pub sync_delay: Duration,

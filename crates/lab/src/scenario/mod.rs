@@ -9,13 +9,14 @@ mod source;
 mod validate;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use statite_host::config::{Limits, Tuning};
-use statite_protocol::ClientSettings;
+use statite_protocol::{ClientSettings, HostId};
 use statite_sky::SkyConfig;
 
 pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
@@ -136,6 +137,23 @@ impl Default for LinkQuality {
 pub struct Hosts {
     pub limits: Limits,
     pub protocol: Tuning,
+    /// Hosts that are slow by the same amount on any machine, which a `speed` cannot promise.
+    pub capped: Vec<Cap>,
+}
+
+impl Hosts {
+    pub fn least_turn_time(&self, host: HostId) -> Duration {
+        let caps = self.capped.iter().filter(|cap| cap.hosts.contains(&host.0));
+        caps.map(|cap| Duration::from_secs(1) / cap.turns_per_s.get()).max().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cap {
+    pub hosts: Vec<u32>,
+    /// The most turns that one copy can run or replay in a second.
+    pub turns_per_s: NonZeroU32,
 }
 
 /// Settings for every client.
@@ -144,11 +162,14 @@ pub struct Hosts {
 pub struct Clients {
     /// The least time between two packets of new inputs. The wait counts towards their latency.
     pub batch_ms: f64,
+    /// With this much unacknowledged, the library pushes back on further inputs.
+    pub buffer_kib: usize,
 }
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { batch_ms: ClientSettings::default().batch_interval.as_secs_f64() * 1e3 }
+        let usual = ClientSettings::default();
+        Self { batch_ms: usual.batch_interval.as_secs_f64() * 1e3, buffer_kib: usual.buffer_bytes >> 10 }
     }
 }
 
@@ -164,6 +185,18 @@ pub struct Expect {
     pub faults: u64,
     /// The least number of refusals.
     pub refusals: u64,
+    /// The least number of sessions whose clients are pushed back.
+    pub pushed_back: u64,
+    /// The least number of planned handovers to hosts that are `capped` and yet keep up.
+    pub handovers_to_capped: u64,
+    /// The longest that any projection may take from having its base to being hot.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub catch_up: Option<Duration>,
+    /// The longest from an operator's `move` until the session's clients hear from the new host.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub move_within: Option<Duration>,
     /// No client may be refused, even where the promises would allow it.
     pub no_refusal: bool,
     /// Whether promises about time decide the verdict. They are measured and reported either way.
@@ -178,6 +211,10 @@ impl Default for Expect {
             handovers_per_session: 0,
             faults: 0,
             refusals: 0,
+            pushed_back: 0,
+            handovers_to_capped: 0,
+            catch_up: None,
+            move_within: None,
             no_refusal: false,
             timing: true,
         }

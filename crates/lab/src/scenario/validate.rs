@@ -55,6 +55,7 @@ impl Scenario {
         bounded("warm_up", Some(self.warm_up))?;
         require(!self.duration.is_zero(), "duration", "give a time, such as \"90s\"")?;
         within("clients.batch_ms", self.clients.batch_ms, 0.0..=100.0)?;
+        within("clients.buffer_kib", self.clients.buffer_kib, 1..=1 << 24)?;
         for (name, quality) in [("ground", self.links.ground), ("laser", self.links.laser)] {
             within(&format!("links.{name}.jitter_ms"), quality.jitter_ms, MILLIS)?;
             within(&format!("links.{name}.loss"), quality.loss, SHARE)?;
