@@ -154,6 +154,12 @@ impl Projection {
         self.meter.jumped();
     }
 
+    /// Whether these come next. The ledger is built from outcomes, and no digest would show that they
+    /// had been applied in another order.
+    pub fn expects(&self, outcomes: &[Outcome]) -> bool {
+        outcomes.first().is_none_or(|first| first.position.index == self.done.index.next())
+    }
+
     pub fn on_done(&mut self, outcomes: Vec<Outcome>, usage: Usage) {
         self.orders = self.orders.saturating_sub(1);
         self.state_bytes = usage.state_bytes;

@@ -176,7 +176,13 @@ impl Seat {
         let Some(copy) = &mut self.member.copy else { return };
         match (report, &mut self.source) {
             (CopyReport::Ready { position, ledger }, _) => copy.on_ready(ctx.now, position, ledger),
-            (CopyReport::Replayed { outcomes, usage }, _) => copy.on_done(outcomes, usage),
+            (CopyReport::Replayed { outcomes, usage }, _) if copy.expects(&outcomes) => {
+                copy.on_done(outcomes, usage)
+            }
+            (CopyReport::Replayed { .. }, _) => {
+                ctx.notice(Notice::CopyFailed("its reports came out of order".into()));
+                self.member.drop_copy(ctx);
+            }
             (CopyReport::Ran { ran, usage }, Some(source)) => {
                 source.on_ran(ctx, &mut self.member, ran, usage)
             }

@@ -103,7 +103,9 @@ impl Source {
         let (Some(service), Some(copy)) = (&mut self.service, &mut member.copy) else {
             return member.drop_copy(ctx);
         };
-        if ran.outcome.position != member.consensus.next_position() {
+        if ran.outcome.position != member.consensus.next_position()
+            || !copy.expects(std::slice::from_ref(&ran.outcome))
+        {
             return member.drop_copy(ctx);
         }
         service.on_ran(ctx.now, &mut ran);

@@ -33,7 +33,7 @@ pub enum Harm {
     FullDisk,
     Packets(Meddling, Reach, Way),
     ClockJump,
-    /// The host's copy goes wrong in its next replayed turn.
+    /// The host's copy goes wrong in its next replayed turn, or reports out of order.
     Glitch,
     Drain,
     /// A client is out of touch, and goes on collecting inputs.

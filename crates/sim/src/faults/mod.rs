@@ -226,6 +226,9 @@ impl World {
                 }
             }
             Harm::ClockJump => host.wall_clock_offset = noise,
+            Harm::Glitch if noise % 2 == 0 => {
+                process.copies.entry(session).and_modify(|copy| copy.swaps_reports = true);
+            }
             Harm::Glitch => {
                 let machine = process.copies.get_mut(&session).and_then(|copy| copy.machine.as_mut());
                 machine.into_iter().for_each(|machine| machine.app.glitch = true);

@@ -20,6 +20,8 @@ pub struct LiveCopy {
     pub machine: Option<Machine<Mixer>>,
     /// What the copy waits for before it takes more orders.
     pub(super) awaits: Option<Await>,
+    /// An injected fault: two reports will overtake each other, as a racing thread pool once let them.
+    pub swaps_reports: bool,
     orders: VecDeque<Order>,
     busy_until: Duration,
 }
@@ -48,8 +50,14 @@ impl World {
     pub(super) fn build(&mut self, id: HostId, session: SessionId, copy: CopyId, from: Origin) {
         self.drop_copy(id, session);
         let awaits = Some(if from == Origin::Fetch { Await::Fetch } else { Await::Disk });
-        let live =
-            LiveCopy { id: copy, machine: None, awaits, orders: VecDeque::new(), busy_until: Duration::ZERO };
+        let live = LiveCopy {
+            id: copy,
+            machine: None,
+            awaits,
+            swaps_reports: false,
+            orders: VecDeque::new(),
+            busy_until: Duration::ZERO,
+        };
         self.process(id).map(|process| process.copies.insert(session, live));
         let base = match from {
             Origin::Fetch => return,
@@ -119,7 +127,16 @@ impl World {
                 }
                 Order::Replay(entries) => {
                     match entries.iter().map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
-                        Ok(outcomes) => {
+                        Ok(mut outcomes) => {
+                            if outcomes.len() > 1 && std::mem::take(&mut copy.swaps_reports) {
+                                let outcomes = outcomes.split_off(1);
+                                self.report(
+                                    id,
+                                    session,
+                                    us(5),
+                                    CopyReport::Replayed { outcomes, usage: usage(0) },
+                                );
+                            }
                             let usage = usage(outcomes.iter().map(|outcome| outcome.turns).sum());
                             self.report(id, session, usage.busy, CopyReport::Replayed { outcomes, usage });
                         }
