@@ -17,10 +17,12 @@ pub enum Channel {
     HostToHost,
 }
 
+type Forge = Box<dyn FnMut(&mut Vec<u8>)>;
+
 /// Sees the bytes of each message on one channel, and may put others in their place.
 pub(crate) struct Forger {
     channel: Channel,
-    forge: Box<dyn FnMut(&mut Vec<u8>)>,
+    forge: Forge,
 }
 
 impl Forger {
