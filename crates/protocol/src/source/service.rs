@@ -155,6 +155,10 @@ impl Service {
 
     pub fn on_ran(&mut self, now: Time, ran: &mut Ran) {
         self.running = false;
+        // Clients complain while the first turn builds the state, and no host would have served them.
+        if ran.outcome.steps.first() == Some(&Step::Started) {
+            self.serving_since = self.serving_since.and(Some(now));
+        }
         self.ended |= matches!(ran.outcome.steps.last(), Some(Step::Ended(_)));
         self.next_timer = ran.next_timer.map_or(Time::NEVER, |wait| now + wait);
         for event in ran.left_over.drain(..).rev() {

@@ -143,3 +143,16 @@ fn a_winner_that_is_not_hot_fences_on_to_one_that_is() {
     assert!(took_fence(&stage, 1));
     assert_eq!(stage.refusals, []);
 }
+
+/// The client complains of a source that is still building its state. The followers have yet to
+/// build theirs, so a move would only make it wait as long again.
+#[test]
+fn a_slow_first_turn_moves_nothing() {
+    let mut stage = Stage::founded();
+    stage.hosts[0].copy_stalled = true;
+    stage.run(1200);
+    stage.hosts[0].copy_stalled = false;
+    stage.expect_service();
+    stage.run(1000);
+    assert!(!fenced(&mut stage));
+}

@@ -68,6 +68,15 @@ pub struct Stage {
 impl Stage {
     /// Host 0 is serving, with hosts 1 and 2 as its crew.
     pub fn serving() -> Self {
+        let mut stage = Self::founded();
+        stage.run(1500);
+        assert_eq!(stage.source(), Some(0));
+        stage.worst_wait = 0;
+        stage
+    }
+
+    /// Hosts 0, 1 and 2 have just been told of the session.
+    pub fn founded() -> Self {
         let founders = [0, 1, 2].map(|host| MemberId::new(HostId(host), 0));
         let mut stage = Self {
             now: 0,
@@ -108,9 +117,6 @@ impl Stage {
         (0..3).for_each(|host| {
             assert_eq!(stage.operate(host, Request::Found(stage.charter.clone())), Response::Done)
         });
-        stage.run(1500);
-        assert_eq!(stage.source(), Some(0));
-        stage.worst_wait = 0;
         stage
     }
 
