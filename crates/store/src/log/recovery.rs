@@ -2,11 +2,17 @@
 //! missing or does not verify. Whatever lies beyond is removed, since it would leave a hole.
 
 use std::path::{Path, PathBuf};
+use std::{io, iter, thread};
+
+use crossbeam_channel::bounded;
 
 use super::catalog::Catalog;
 use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
 use crate::disk::{Aligned, Disk};
 use crate::{At, StoreError};
+
+/// One read at a time leaves most of a disk's speed unused, and a host serves nobody until it is done.
+const READERS: usize = 4;
 
 pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, StoreError> {
     disk.create_directory(directory).at(directory)?;
@@ -14,21 +20,22 @@ pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, Stor
     found.sort_by_key(|segment| segment.header.number);
 
     let mut catalog = Catalog::default();
-    let mut buffer = Aligned::default();
-    for segment in found {
-        let Header { number, previous, .. } = segment.header;
+    read_ahead(disk, &found, |segment, contents| {
+        let Header { number, previous, sector, .. } = segment.header;
         let follows = |last: &Segment| {
             let expected = Header::after(Some(last), 0);
             (expected.number, expected.previous) == (number, previous)
         };
         if catalog.segments.back().is_none_or(follows) {
-            let path = segment.path.clone();
-            replay(disk, segment, &mut catalog, &mut buffer).at(&path)?;
+            let frames = segment.header.frames(sector, contents.at(&segment.path)?);
+            catalog.segments.push_back(segment.clone());
+            frames.for_each(|(span, records)| catalog.apply(&span, records));
         } else {
             tracing::warn!(path = %segment.path.display(), "dropping a log segment beyond damage");
-            unwanted.push(segment.path);
+            unwanted.push(segment.path.clone());
         }
-    }
+        Ok(())
+    })?;
 
     for path in &unwanted {
         disk.remove(path).at(path)?;
@@ -63,18 +70,39 @@ fn survey(disk: &dyn Disk, directory: &Path) -> Result<(Vec<Segment>, Vec<PathBu
     Ok((segments, others))
 }
 
-fn replay(
+/// Shows `visit` each segment's frames, in order, while other threads read the next few.
+fn read_ahead(
     disk: &dyn Disk,
-    segment: Segment,
-    catalog: &mut Catalog,
-    buffer: &mut Aligned,
-) -> std::io::Result<()> {
-    let (file, header) = (disk.open(&segment.path)?, segment.header);
-    let size = file.size()?.min(segment::MAX_BYTES);
-    segment::read(&*file, header.sector..size, buffer)?;
-    catalog.segments.push_back(segment);
-    for (span, records) in header.frames(header.sector, buffer) {
-        catalog.apply(&span, records);
-    }
-    Ok(())
+    segments: &[Segment],
+    mut visit: impl FnMut(&Segment, io::Result<&[u8]>) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    thread::scope(|scope| {
+        // Each reader has one buffer, which goes back and forth.
+        let reader = |(first, segment): (usize, &Segment)| {
+            let ((give_back, given_back), (deliver, delivered)) = (bounded(1), bounded(1));
+            let buffers = iter::once(Aligned::default()).chain(given_back);
+            let mut reads = segments[first..].iter().step_by(READERS).zip(buffers);
+            let work = move || {
+                reads.try_for_each(|(segment, mut buffer)| {
+                    deliver.send(read_frames(disk, segment, &mut buffer).map(|()| buffer))
+                })
+            };
+            thread::Builder::new().name("log-opener".into()).spawn_scoped(scope, work).at(&segment.path)?;
+            Ok((give_back, delivered))
+        };
+        let readers = segments.iter().take(READERS).enumerate().map(reader);
+        let readers = readers.collect::<Result<Vec<_>, StoreError>>()?;
+        for (segment, (give_back, delivered)) in segments.iter().zip(readers.iter().cycle()) {
+            let mut buffer = Aligned::default();
+            let read = delivered.recv().expect("a reader delivers each of its segments");
+            visit(segment, read.map(|filled| buffer = filled).map(|()| &buffer[..]))?;
+            give_back.send(buffer).ok();
+        }
+        Ok(())
+    })
+}
+
+fn read_frames(disk: &dyn Disk, segment: &Segment, buffer: &mut Aligned) -> io::Result<()> {
+    let file = disk.open(&segment.path)?;
+    segment::read(&*file, segment.header.sector..file.size()?.min(segment::MAX_BYTES), buffer)
 }
