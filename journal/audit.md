@@ -1,0 +1,125 @@
+# The audit
+
+The project's own checkers share types, a client library and an author's assumptions with the runtime. The programs in
+[`audit/`](../audit) share none of these. They were written from `docs/` by someone who wrote none of Statite: a
+client, an app in C, the same app again in Python, a sink, a packet forwarder, a fault schedule and a checker.
+`audit/test_checker.py` tells 21 kinds of lie and sees each one caught.
+
+The one choice worth recording is that the app **broadcasts every turn** with its host calls' results. A receipt for the sender
+alone would have been lighter, but then no record would hold a whole history. This way the clients' records are enough to run the
+session again outside WebAssembly, and each client witnesses the other. Clients confirm only every 300 ms, so that a
+few hundred outputs are unconfirmed at every fence. That is what exposed finding 1.
+
+Every run has 3 sessions of 8 MiB, each with two clients on different terminals, 1,000 inputs a second of 0 to 65,536
+bytes, and about 13 effects a second. Hosts alternate between Cranelift and Winch, and one rises every 7 s. That is far below
+the reference load. The one machine had 32 cores and a load average of 50 to 145, and the audit ran at low priority, so **its times
+are hints**. A wrong answer is wrong on any machine.
+
+## The promises
+
+| Promise | How it was attacked and judged | Verdict |
+|---|---|---|
+| 1 One emitter | Sources frozen for 0.2 to 12 s, cut off one way and both, and their packets held for 2 s. Each term must have one host for both clients, and never go back | Held, as far as a client can see. The terminal drops stale terms, so a late packet would go unseen |
+| 2 One value | Both clients' copies of every turn are compared, and so are outputs repeated after a terminal's death and effects repeated to the sink | Held in every record, but finding 1 could have broken it |
+| 3 Order | Output numbers, and the turn numbers inside them, through all faults | The same |
+| 4 Acknowledged means kept | Disks emptied, rolled back, corrupted and truncated, also while every host was down; real power cuts. Each input must be the next that its client offered | Held |
+| 5 Effects once | The sink hangs up after applying, answers 503, and stalls for up to 6 s. Its answers are random, and each must reach the app | Held |
+| 6 No divergence | Every turn against the Python model, with floating point, `memory.grow`, timers and a final checksum of all state | Held |
+| 7 Honest refusal | Every disk rolled back; every disk emptied; half of them spoilt. Reasons, `can_reopen` and `saved_through` | No session carried on from older state. One false refusal (finding 1), and one too hopeful (finding 4) |
+| 8 Pause | Only where no fault was near, and without light delay | Not judged. On separate machines, six handovers paused for 6.1 ms at most |
+| 9 No hiding | | Not judged: it needs a quiet machine and a faster client |
+| 10 Abrupt loss | From each fault to a later input's being served, or a refusal | Held after every single fault. Missed after several (finding 3) |
+| 11 Refusal is rare | Any refusal with only single faults near it; sessions must reopen | They always reopened. Broken on a saturated machine (finding 2) |
+| 12 Overhead | The answering host against the audit's own table of passes; every input served | Held, but for finding 1. On one machine the forwarder enforces the windows, so only the run on six tests the first half |
+| 13 Catch-up, 14 flat cost | | Not audited |
+
+The pages in `docs/` promise more.
+
+| Page | Tried, and true | Not tried |
+|---|---|---|
+| Terminal protocol | A working client needs only this page. Resuming at a restarted terminal, also after 15 s away. `closed`, `out_of_step` (both causes), `no_host_in_range`, `lost`, `bad_token`, `bad_message`. Opening never creates | `congested`, `fell_behind`, `too_many_clients`, `displaced`, the limit on connections |
+| App interface, manifest | A working app needs only these. The clock never goes back, and timers are never early. A trap, an endless loop, a stack overflow and exhausted memory each end only their own session, as `app_failed` | WASI, assets, rejected modules, ungranted calls, limits on one turn's output |
+| Operating | Keys, hosts, `create`, `token`, `move`, `close`. SIGTERM drains with no refusal. A saved session replays on all three engines. The service's headers, retries, stale terms and position | Full and slow disks, metrics, HTTPS, rolling upgrades |
+| Protocol, formats | Crews repair themselves. Sessions reopen after every host is killed, with one bad disk. Damaged logs and bases crash nothing | Clocks that jump; the bounds on queues |
+| Wire protocol | 4,000 packets of noise crash nothing and disturb no session | Malformed messages from a peer that has a certificate |
+| Promises | Every test that the page names exists | |
+| Sky, scenarios, fleet, record, console, tutorial | Written passes | The rest: they describe the lab, which the audit avoids |
+
+## Findings
+
+1. **Two clients that were in step were refused for good, at a planned handover** (`e46dd5a`, `disks`, seed 113; once in 179
+   handovers). The new source's digest of their outputs was not theirs. A pool thread scheduled a copy's next job before posting the
+   last one's report, so two reports could swap, and the ledger took outputs in the wrong order. Only the digest in the clients' hellos
+   stood between that and a wrong answer. The simulator could not see it, since the fault was in the host's threads. I first blamed a stale
+   hello, and then the index that a fence inherits. Fixed in `b02a951`.
+2. **Refusals after one fault, or none, on a saturated machine** (seeds 113 to 115). The courier ran at the lowest priority, so
+   fetching 8 MiB took 7 s or timed out, and the source set first. `9520477` gives it the ordinary priority. Seeds 114 and 115 ran at a load of 145, at which leases lapsed too.
+3. **After several faults a client can wait over 2 s with neither new service nor a refusal**, 3.24 s at worst (seeds 103, 111, 112). The library's
+   timer starts again at any acknowledgement, even of an input from before the fault.
+4. **When every disk is emptied, clients are told `unreachable`, with `can_reopen`, for ever** (seed 105). No host is left that knows the session, so none
+   can say `lost`.
+5. The page on the wire protocol said 800 ms where the code has 600, and the one on operating left out the `Statite-Term` of a request for a position.
+
+The audit had a fault too. It reported silences of 9 s in seed 112, for clients whose refusal from the fault before still
+stood. It now follows refusals and reopenings, has a test for both sides of that, and judged the same record again.
+
+## Runs
+
+"Wrong" counts breaches of 1 to 7 and inputs never served; "late" counts those of 10 to 12, for each client. Every run is listed.
+Seeds 104, 105, 108 and 112 destroy data on purpose, so some inputs must go unserved.
+
+### One machine, `25542b1`
+
+| Plan | Seed | Inputs served of offered | Effects | Handovers | Faults | Slowest resumption | Refusals | Wrong | Late |
+|---|---|---|---|---|---|---|---|---|---|
+| `disks` | 101 | 144,428 of 144,428 | 1,871 | 22 | 9 | 1.04 s |  | 0 | 0 |
+| `links` | 102 | 143,377 of 143,377 | 1,874 | 20 | 8 | 1.25 s |  | 0 | 0 |
+| `crews` | 103 | 144,129 of 144,129 | 1,538 | 21 | 12 | 3.24 s | 6 `recovering`, 14 `unreachable` | 0 | 13 |
+| `all-old` | 104 | 9,904 of 15,442 | 164 | 0 | 1 | 1.80 s | 6 `lost` | 0 | 0 |
+| `all-empty` | 105 | 9,874 of 45,105 | 179 | 0 | 1 | 1.85 s | 6 `unreachable` | 0 | 0 |
+| `hostile` | 106 | 89,793 of 89,793 | 1,255 | 6 | 0 |  |  | 0 | 0 |
+| `absences` | 107 | 143,759 of 143,759 | 1,872 | 12 | 3 | 0.61 s |  | 0 | 0 |
+| `gamble` | 108 | 24,846 of 33,976 | 319 | 4 | 10 | 1.99 s | 6 `lost`, 2 `recovering` | 0 | 0 |
+| `empty-sky` | 109 | 144,224 of 144,224 | 1,675 | 7 | 1 | 1.80 s | 6 `no_host_in_range` | 0 | 0 |
+
+A first trial without faults (seed 1, 45,283 inputs) passed. In seed 108, the sessions had ended before most of the faults.
+
+### One machine, `e46dd5a`
+
+| Plan | Seed | Inputs served of offered | Effects | Handovers | Faults | Slowest resumption | Refusals | Wrong | Late |
+|---|---|---|---|---|---|---|---|---|---|
+| `crews` | 111 | 144,090 of 144,090 | 1,426 | 11 | 8 | 2.14 s | 6 `recovering`, 20 `unreachable` | 0 | 4 |
+| `gamble` | 112 | 59,373 of 97,638 | 586 | 5 | 7 | 2.07 s | 19 `unreachable`, 5 `recovering`, 6 `lost` | 0 | 2 |
+| `disks` | 113 | 130,974 of 131,023 | 1,682 | 18 | 9 | 0.80 s | 2 `unreachable`, 2 `out_of_step` | 1 | 4 |
+| `moves` | 114 | 144,047 of 144,047 | 1,648 | 61 | 0 |  | 34 `unreachable` | 0 | 34 |
+| `moves` | 115 | 144,166 of 144,166 | 1,688 | 84 | 0 |  | 12 `unreachable` | 0 | 12 |
+
+### Six machines, `e46dd5a`
+
+Five virtual machines of 2 cores ran a host each, and a sixth the terminals, clients and sink, for 155 s with seed 201. Links had no added delay.
+There were 24 faults: 3 power cuts of all five hosts, after one of which a disk was emptied; 4 power cuts of one host, two with the disk emptied;
+5 partitions (a host from everything, a host from its peers, one way, two hosts from three, and the ground from all); a freeze; and 11 killed terminals.
+A power cut dropped unsynced writes. The machines took 1.9 core-hours.
+
+All 465,242 inputs were served, through 50 handovers, with 6,367 effects and 3,624 repeats compared. Nothing was wrong or late, and the three final
+states matched. All 24 refusals came with faults on several hosts. Median latency was 3.3 ms. The slowest resumption was 1.69 s, counted from
+when a fault was known to have landed, which may be up to 0.8 s after it did. This commit still had finding 1.
+
+## Tests that were changed after they failed
+
+A fault test may be replaced only by one as strict, so each such change was read.
+
+| Change | Verdict |
+|---|---|
+| `44be639`: the removed member's story cuts the source off later | As strict. The assertions are the same, and they now reach the state that they describe |
+| `3624693`: the headset's outputs are checked inside the page | Stricter: it allows no repeat, and demands more inputs |
+| `0aac6db`: a restarted donor keeps its credential | As strict, and what a real restart does. A host with a new credential is no longer covered |
+| `0aac6db`: the throttle's model link drops at 20 ms of queue | **Not as strict**: deep buffers went untested. The throttle passes with caps of 0.1, 0.5 and 1,000 s too, so nothing was hidden |
+| `8ad7e08`: a client with a backlog need only make progress | **Not as strict**: each acknowledgement renewed the excuse, without end |
+| `7cc34a7`: healing speeds up slow hosts | **Not as strict**: a session no longer had to leave a slow host for a capable one |
+| `fb1432a`: a backlog extends the time allowed for healing | **Not as strict**: any session's backlog excused every session's repair |
+| `0a8ebe9`: answers those three | Accepted. Each allowance is now bounded by work that no protocol could avoid, and applies only where that work is |
+| `36cdad7`: the test of a cut behind a leap | As strict, and it now fails where it would have hung |
+| The host's test of a leap | It demands a leap and then the right state. The version that it replaced was never committed, so the two could not be compared |
+
+## Targets missed
