@@ -3,7 +3,7 @@
 The project's own checkers share types, a client library and an author's assumptions with the runtime. The programs in
 [`audit/`](../audit) share none of these. They were written from `docs/` by someone who wrote none of Statite: a
 client, an app in C, the same app again in Python, a sink, a packet forwarder, a fault schedule and a checker.
-`audit/test_checker.py` tells 21 kinds of lie and sees each one caught.
+`audit/test_checker.py` tells 22 kinds of lie and sees each one caught.
 
 The one choice worth recording is that the app **broadcasts every turn** with its host calls' results. A receipt for the sender
 alone would have been lighter, but then no record would hold a whole history. This way the clients' records are enough to run the
@@ -102,7 +102,7 @@ There were 24 faults: 3 power cuts of all five hosts, after one of which a disk 
 A power cut dropped unsynced writes. The machines took 1.9 core-hours.
 
 All 465,242 inputs were served, through 50 handovers, with 6,367 effects and 3,624 repeats compared. Nothing was wrong or late, and the three final
-states matched. All 24 refusals came with faults on several hosts. Median latency was 3.3 ms. The slowest resumption was 1.69 s, counted from
+states matched. All 24 refusals came with a fault that hit several hosts. Median latency was 3.3 ms. The slowest resumption was 1.69 s, counted from
 when a fault was known to have landed, which may be up to 0.8 s after it did. This commit still had finding 1.
 
 ## Tests that were changed after they failed
