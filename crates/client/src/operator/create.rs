@@ -8,8 +8,9 @@ use statite_protocol::{Charter, HostId, MemberId, Needs, SiteId};
 
 use super::{Call, Operator, OperatorError, Reply, done};
 
-/// How many crews are tried before the last one's failure is reported.
-const MAX_CREWS: usize = 8;
+/// How many crews are tried before the last one's failure is reported. Each failure rules out one
+/// host, and over a crowded sea dozens of the nearest may be full.
+const MAX_CREWS: usize = 48;
 
 #[derive(Clone, Debug)]
 pub struct NewSession {
