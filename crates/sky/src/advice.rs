@@ -62,6 +62,8 @@ pub struct Advice {
     pub in_range: Vec<(HostId, Duration)>,
     /// For each host in `crew`, the time within which it needs its base.
     pub seed_within: Vec<(HostId, Duration)>,
+    /// For each host in `crew` that is not a member yet, whom it had best get its base from, best first.
+    pub donors: Vec<(HostId, Vec<HostId>)>,
 }
 
 /// A planned handover.

@@ -274,13 +274,14 @@ impl Source {
             let is_near = matches!(duty, Duty::Successor { near: true, .. });
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
+            let donors = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
             let brief = Brief {
                 term: self.term,
                 stamp: ctx.now,
                 duty,
                 paces_commit: is_near || crew.is_joint() || nearest.is_none_or(|nearest| nearest == follower),
                 trim_through,
-                donors: others.chain(self.service.is_some().then_some(ctx.host.id)).collect(),
+                donors: self.placement.rank_donors(follower.host(), donors),
                 seed_within: self.placement.seed_within(ctx.now, follower.host()),
                 needs: member.needs,
                 turn_rate,

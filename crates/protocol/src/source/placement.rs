@@ -28,6 +28,8 @@ pub(super) struct Placement {
     asked_at: Option<Time>,
     avoiding: Vec<HostId>,
     shunned: BTreeMap<HostId, (Shunned, Time)>,
+    /// The advice on each member's donors, which is given only before it joins.
+    donors: BTreeMap<HostId, Vec<HostId>>,
     request: Option<(Option<HostId>, Time)>,
     /// A successor was chosen for being in range, and must not wait for advice to know it.
     by_fence: bool,
@@ -35,8 +37,17 @@ pub(super) struct Placement {
 
 impl Placement {
     pub fn new(now: Time, by_fence: bool) -> Self {
-        let (avoiding, shunned) = Default::default();
-        Self { advice: None, advised_at: now, asked_at: None, avoiding, shunned, request: None, by_fence }
+        let (avoiding, shunned, donors) = Default::default();
+        Self {
+            advice: None,
+            advised_at: now,
+            asked_at: None,
+            avoiding,
+            shunned,
+            donors,
+            request: None,
+            by_fence,
+        }
     }
 
     pub fn shun(&mut self, ctx: &mut Context, host: HostId, why: Shunned) {
@@ -107,6 +118,8 @@ impl Placement {
                 avoiding: self.avoiding.clone(),
             });
         }
+        self.donors.retain(|host, _| advice.crew.contains(host));
+        self.donors.extend(advice.donors.iter().cloned());
         (self.advice, self.advised_at) = (Some(advice), ctx.now);
     }
 
@@ -148,6 +161,13 @@ impl Placement {
         let deadline =
             self.advice.iter().flat_map(|advice| &advice.seed_within).find(|&&(other, _)| other == host);
         deadline.map_or(SEED_WITHIN, |&(_, within)| self.left(now, within))
+    }
+
+    /// Puts the hosts that could give `receiver` their state in the advised order, if there is one.
+    pub fn rank_donors(&self, receiver: HostId, mut able: Vec<HostId>) -> Vec<HostId> {
+        let advised = self.donors.get(&receiver).map_or(&[][..], Vec::as_slice);
+        able.sort_by_key(|host| advised.iter().position(|donor| donor == host).unwrap_or(usize::MAX));
+        able
     }
 
     pub fn duty(&self, ctx: &Context, member: MemberId, roster: &Roster) -> Duty {

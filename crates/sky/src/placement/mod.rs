@@ -33,7 +33,10 @@ impl Planner<'_> {
         let view = self.view_from(situation.source);
         let handover = self.next_handover(situation, &view);
         let crew = self.crew(situation, &view, handover.as_ref());
+        let newcomers =
+            crew.seats.iter().map(|seat| seat.host).filter(|host| !situation.members.contains(host));
         Advice {
+            donors: newcomers.map(|host| (host, self.donors(situation, host))).collect(),
             next: handover.map(|h| Move {
                 to: h.to.host,
                 after: self.until(h.fence),
@@ -44,6 +47,19 @@ impl Planner<'_> {
             in_range: self.in_range().map(|pass| (pass.host, self.until(pass.set))).collect(),
             seed_within: crew.seats.iter().map(|seat| (seat.host, self.until(seat.base_due))).collect(),
         }
+    }
+
+    /// Members in order of how long their base would occupy the links on its way to `newcomer`.
+    fn donors(&self, situation: &Situation, newcomer: HostId) -> Vec<HostId> {
+        let price = |donor: HostId| {
+            let links = self.geometry.route(donor, newcomer, self.now)?.links;
+            let link_time: f64 = links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum();
+            Some((link_time * if donor == situation.source { cost::SOURCE_AS_DONOR } else { 1.0 }, donor))
+        };
+        let known = situation.members.iter().copied().filter(|member| member.0 < self.geometry.host_count());
+        let mut donors: Vec<_> = known.chain([situation.source]).filter_map(price).collect();
+        donors.sort_by(|a, b| a.0.total_cmp(&b.0));
+        donors.into_iter().map(|(_, donor)| donor).collect()
     }
 
     pub fn first_crew(&self, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {

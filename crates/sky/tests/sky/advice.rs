@@ -212,3 +212,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_base_comes_from_a_projection_unless_its_link_is_much_thinner_than_the_sources() {
+    let donors = |links: &str| {
+        let sky = written(links, &[(0, -100, 100), (1, -10, 200), (2, 140, 400), (3, -10, 195)]);
+        let advice = sky.advise(&on(1, [0, 3]), secs(150.0));
+        advice.donors.into_iter().find(|(newcomer, _)| *newcomer == HostId(2)).unwrap().1
+    };
+    assert_eq!(donors(""), hosts([0, 3, 1]));
+    assert_eq!(donors("links = [{ between = [0, 2], mbit = 1000 }]"), hosts([3, 0, 1]));
+    let thin = "links = [{ between = [0, 2], mbit = 100 }, { between = [3, 2], mbit = 200 }]";
+    assert_eq!(donors(thin), hosts([1, 3, 0]));
+}

@@ -373,6 +373,7 @@ impl Stage {
             self.wanted.iter().map(|&host| HostId(host as u32)).filter(usable).take(2).collect();
         let successor = self.wanted_source.map(|host| HostId(host as u32)).filter(usable);
         Advice {
+            donors: Vec::new(),
             next: successor.map(|to| Move { to, after: Duration::ZERO, latest: Duration::from_secs(60) }),
             standby: crew.first().copied(),
             seed_within: crew.iter().map(|&host| (host, Duration::ZERO)).collect(),
