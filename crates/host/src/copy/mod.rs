@@ -28,8 +28,6 @@ use self::runner::Runner;
 use crate::context::Context;
 use crate::threads::Spawner;
 
-/// A projection that is given no more than this at a time is being kept in step for a fence.
-const IN_STEP_ENTRIES: usize = 4;
 /// What is expected of a job that waits for a disk or another host.
 const LONG: Duration = Duration::from_secs(1);
 
@@ -62,7 +60,10 @@ impl Pools {
 pub(crate) enum Job {
     Build(Blueprint),
     Run(Batch),
-    Replay(Vec<Entry>),
+    Replay {
+        entries: Vec<Entry>,
+        eager: bool,
+    },
     Leap {
         donor: HostId,
     },
@@ -77,7 +78,7 @@ impl Job {
     fn size(&self) -> Option<(usize, u32)> {
         match self {
             Self::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
-            Self::Replay(entries) => Some((1, entries.len().max(1) as u32)),
+            Self::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
             _ => None,
         }
     }
@@ -117,9 +118,9 @@ impl Shared {
         let Pools { urgent, background } = &self.context.pools;
         let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
         let (pool, expected) = match job {
-            Job::Replay(entries) if entries.len() > IN_STEP_ENTRIES => (background, expected),
+            Job::Replay { eager: false, .. } => (background, expected),
             Job::Build(_) | Job::Leap { .. } | Job::Free => (background, Some(LONG)),
-            Job::Run(_) | Job::Replay(_) | Job::BeginCut(_) | Job::FinishCut(..) => (urgent, expected),
+            Job::Run(_) | Job::Replay { .. } | Job::BeginCut(_) | Job::FinishCut(..) => (urgent, expected),
         };
         pool.push(self.clone(), expected.unwrap_or_default());
     }

@@ -47,7 +47,7 @@ impl Runner {
     fn perform_on(&mut self, mut machine: Box<Machine<Wasm>>, job: Job) -> Option<CopyReport> {
         let report = match job {
             Job::Run(batch) => Some(self.run(&mut machine, batch)),
-            Job::Replay(entries) => match self.replay(&mut machine, &entries) {
+            Job::Replay { entries, .. } => match self.replay(&mut machine, &entries) {
                 Ok(report) => Some(report),
                 Err(divergence) => return Some(CopyReport::Diverged(divergence)),
             },

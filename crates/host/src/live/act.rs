@@ -116,7 +116,7 @@ impl Live {
         let Some(copy) = self.copies.get(&session).filter(|copy| copy.id == id) else { return };
         match order {
             Order::Run(batch) => copy.give(Job::Run(batch)),
-            Order::Replay(entries) => copy.give(Job::Replay(entries)),
+            Order::Replay { entries, eager } => copy.give(Job::Replay { entries, eager }),
             Order::Leap { donor } => copy.give(Job::Leap { donor }),
             Order::SaveBase => self.shelf.save(session, copy.cutter()),
         }

@@ -17,6 +17,8 @@ const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
 /// Replay that needs longer than this is worth trying to beat with changed pages.
 const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
+/// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
+const LEAST_LEAP: Duration = Duration::from_millis(150);
 /// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
 /// not the last. This many in a row are.
 const FUTILE_LEAPS: u32 = 3;
@@ -211,7 +213,7 @@ impl Projection {
                 self.feed_at = ctx.now.next_multiple_of(ctx.host.settings.replay_interval);
             }
             self.orders += 1;
-            self.order(ctx, Order::Replay(entries));
+            self.order(ctx, Order::Replay { entries, eager });
         }
     }
 
@@ -220,7 +222,8 @@ impl Projection {
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each leap has fewer pages to fetch than the last, and so should take less time.
         let promising = self.futile_leaps < FUTILE_LEAPS && forecast.replay_needs > self.last_leap * 2;
-        let gains = (promising || forecast.behind > self.last_leap * 5 / 4) && !self.is_hot(ctx.now);
+        let is_far = forecast.behind > LEAST_LEAP && !self.is_hot(ctx.now);
+        let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = self.meter.load(turn_rate).is_some_and(|load| load < 1.0);
         let wanted = match ctx.host.settings.catch_up {

@@ -125,7 +125,7 @@ impl World {
                     let usage = usage(ran.outcome.turns);
                     self.report(id, session, usage.busy, CopyReport::Ran { ran, usage });
                 }
-                Order::Replay(entries) => {
+                Order::Replay { entries, .. } => {
                     match entries.iter().map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
                         Ok(mut outcomes) => {
                             if outcomes.len() > 1 && std::mem::take(&mut copy.swaps_reports) {

@@ -132,7 +132,7 @@ impl Host {
             let usage = Usage::default();
             let report = match order {
                 Order::Run(batch) => CopyReport::Ran { ran: copy.run(batch), usage },
-                Order::Replay(entries) => {
+                Order::Replay { entries, .. } => {
                     let outcomes = entries.iter().map(|entry| copy.replay(entry).expect("no copy diverges"));
                     CopyReport::Replayed { outcomes: outcomes.collect(), usage }
                 }
