@@ -17,6 +17,7 @@ class Client:
         self.connection = self.source = self.last_output = self.ending = None
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
         self.window = self.carried = self.cost = 0
+        self.congested = False
 
     def offer(self, payload, due):
         self.offered += 1
@@ -90,7 +91,9 @@ class Client:
                 self.cost -= len(self.inputs.pop(self.acknowledged)) + INPUT_OVERHEAD
         elif kind != "alive":
             self.record.add(kind, self.number, message)
-            if kind == "error" and message["code"] != "unavailable":
+            if kind == "congested":
+                self.congested = message["congested"]
+            elif kind == "error" and message["code"] != "unavailable":
                 self.ending = message["code"]
             elif kind == "refused" and not message["can_reopen"]:
                 self.ending = message["reason"]

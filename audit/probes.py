@@ -75,6 +75,30 @@ class Probes:
         self.deployment.operate("session", "close", session)
         self.expect("a closed session", self.wait(first).ending, "closed")
 
+    def crowd(self):
+        session, first = self.used_session("crowd")
+        twin = Client(0, first.token, first.terminal, self.record)
+        twin.served, twin.confirmed = True, first.confirmed
+        twin.offered = twin.acknowledged = first.acknowledged
+        self.wait(twin, lambda client: client.source is not None)
+        self.expect("a second connection with one token", self.wait(first).ending, "displaced")
+        crowd = [self.wait(self.client(session, number), lambda client: client.served) for number in range(1, 17)]
+        self.expect("a seventeenth client", [client.ending for client in crowd], [None] * 15 + ["too_many_clients"])
+        self.deployment.operate("session", "close", session)
+
+    def hoarder(self):
+        session, client = self.used_session("hoarder")
+        client.confirm_at = float("inf")
+        for _ in range(40_000):
+            client.offer(b"", time.time())
+        self.wait(client, lambda client: client.latest[0] > 27_000, seconds=15)
+        self.wait(client, seconds=2.5)
+        self.expect("a client that confirms nothing is held back", (client.congested, bool(client.inputs)), (True, True))
+        client.confirm_at = 0
+        self.wait(client, lambda client: not client.inputs, seconds=15)
+        self.expect("and is served once it confirms", (client.acknowledged, client.ending), (40_001, None))
+        self.deployment.operate("session", "close", session)
+
     def replay(self):
         saved = self.ground.out / "saved"
         try:
@@ -103,4 +127,6 @@ def run(ground, addresses, seed):
     probes.replay()
     probes.bad_apps()
     probes.bad_clients()
+    probes.crowd()
+    probes.hoarder()
     probes.record.close()
