@@ -34,12 +34,15 @@ fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
 /// Runs one turn of each kind, as the next entry.
 fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
     let client = ClientId(0);
-    let events = vec![
-        Event::Start { args: Bytes::new() },
+    // A second start would end the session before anything else had run.
+    let start = (!machine.bookmark.ledger.started).then(|| Event::Start { args: Bytes::new() });
+    let effect = machine.bookmark.ledger.effects.settled().next();
+    let others = [
         Event::Joined { client },
         Event::Input { client, payload: Bytes::from_static(b"12345678") },
-        Event::Answer { effect: statite_protocol::Seq(1), status: 200, body: Bytes::new() },
+        Event::Answer { effect, status: 200, body: Bytes::new() },
     ];
+    let events = start.into_iter().chain(others).collect();
     machine.run(Batch { position: after(&machine.bookmark), events, ..Batch::default() }).data
 }
 
@@ -61,7 +64,9 @@ pub fn recording(data: &[u8]) {
 
 pub fn recordings() -> Vec<Vec<u8>> {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
-    vec![[exercise(&mut machine), exercise(&mut machine)].join(SEPARATOR)]
+    let entries = [exercise(&mut machine), exercise(&mut machine)];
+    assert_eq!(machine.bookmark.ledger.ending, None, "the app must survive, or nothing is exercised");
+    vec![entries.join(SEPARATOR)]
 }
 
 /// An image's header and a bookmark, which together make a base, restored and run.

@@ -15,7 +15,7 @@ use crate::{SEPARATOR, pieces};
 const SECTOR: usize = 512;
 const SESSION: SessionId = SessionId([1; 16]);
 
-/// The first piece overwrites the start of a segment's header, and each other is a frame's body. The
+/// The first piece flips bits of a sound header, and each other is a frame's body. The
 /// store opens it, reads it back, writes after it, and a node starts from what it found.
 pub fn segment(data: &[u8]) {
     let mut pieces = pieces(data);
@@ -75,7 +75,7 @@ pub fn segments() -> Vec<Vec<u8>> {
         disk.open(&path).and_then(|from| from.read_at(0, &mut file)).expect("the disk is sound");
         let bodies = file.chunks(SECTOR).skip(1).map(|frame| &frame[12..][..usize::from(frame[8])]);
         let bodies: Vec<_> = bodies.filter(|body| !body.is_empty()).collect();
-        [SEPARATOR, &bodies.join(SEPARATOR)].concat()
+        [&[0; 56], SEPARATOR, &bodies.join(SEPARATOR)].concat()
     };
     disk.list(directory).expect("the disk is sound").into_iter().map(frames).collect()
 }
