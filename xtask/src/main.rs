@@ -1,6 +1,7 @@
 //! The repository's chores.
 
 mod apps;
+mod arm64;
 mod stamp;
 
 use std::{path::Path, process::Command};
@@ -18,12 +19,15 @@ enum Task {
     },
     /// Build every app from its source, and run the tests that need a WebAssembly toolchain
     TestApps,
+    /// Build for ARM64, and move a session to such hosts, under qemu-user, and back
+    Arm64,
 }
 
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Apps { names } => apps::build(&names),
         Task::TestApps => apps::test(),
+        Task::Arm64 => arm64::test(),
     }
 }
 
