@@ -17,6 +17,12 @@ static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
     Program::load(&bundle_of(&modules()[0]), Engine::Winch).expect("the fuzzed app is valid")
 });
 
+/// The app's host calls take their paths from its memory, and would decline blank ones.
+static MEMORY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let image = newborn(&PROGRAM).and_then(|machine| machine.app.into_image().ok());
+    image.expect("there is memory for one page").memory().to_vec()
+});
+
 fn bundle_of(module: &[u8]) -> Bundle {
     let manifest = Manifest::parse(MANIFEST).expect("the manifest is valid");
     let assets = Assets::from([("notes.txt".to_owned(), Bytes::from_static(b"0123456789"))]);
@@ -73,7 +79,8 @@ pub fn recordings() -> Vec<Vec<u8>> {
 pub fn image(data: &[u8]) {
     let mut pieces = pieces(data);
     let (Some(header), Some(bookmark)) = (pieces.next(), pieces.next()) else { return };
-    let Ok(image) = Image::blank(header.to_vec(), 1 << 16) else { return };
+    let Ok(mut image) = Image::blank(header.to_vec(), MEMORY.len()) else { return };
+    image.memory_mut().copy_from_slice(&MEMORY);
     let (Ok(wasm), Ok(bookmark)) = (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(bookmark))
     else {
         return;

@@ -1,4 +1,5 @@
-//! Runs each target on its seeds, and on every input in `found/`, each of which once crashed it.
+//! Runs each target on its seeds, and on the inputs in `found/`. Each of those crashes its decoder when
+//! the check that `unchecked.patch` takes out is missing.
 
 use std::fs;
 use std::path::Path;
@@ -13,7 +14,7 @@ fn every_target_takes_its_seeds() {
 }
 
 #[test]
-fn inputs_that_once_crashed_no_longer_do() {
+fn inputs_that_would_crash_an_unchecked_decoder_do_not() {
     let list = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     for directory in list(&Path::new(env!("CARGO_MANIFEST_DIR")).join("found")) {
         let target = Target::named(directory.file_name().unwrap().to_str().unwrap()).unwrap();
