@@ -1,5 +1,6 @@
 //! One QUIC connection: its streams, its datagrams, and the probes that find its peer again.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -55,6 +56,8 @@ pub(crate) struct Link {
     pub used: bool,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
+    /// Where the peer was at the last flush.
+    address: SocketAddr,
     gauge: Arc<Gauge>,
     watch: Option<Watch>,
     outgoing: Vec<(Lane, StreamId)>,
@@ -79,6 +82,7 @@ impl Link {
     pub fn new(mut quic: Connection, gauge: Arc<Gauge>, stage: Stage, now: Instant) -> Self {
         Self {
             empty_datagram_space: quic.datagrams().send_buffer_space(),
+            address: quic.remote_address(),
             quic,
             stage,
             since: now,
@@ -196,6 +200,17 @@ impl Link {
             }
             self.urgent &= holds_datagrams;
             self.stale &= holds_datagrams;
+        }
+    }
+
+    /// Probes the peer's address if that has changed. This must come before QUIC's timers are run: the
+    /// loss timer outlives the old path, and expects a packet in flight on whichever is current.
+    pub fn follow_peer(&mut self, socket: &mut Socket, now: Instant) {
+        let address = self.quic.remote_address();
+        if std::mem::replace(&mut self.address, address) != address {
+            self.quic.ping();
+            self.urgent = true;
+            self.transmit(socket, now);
         }
     }
 

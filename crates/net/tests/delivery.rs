@@ -117,6 +117,30 @@ fn a_lost_datagram_is_never_sent_again() {
     assert_eq!(pair.caller.datagrams(), [&b"fresh"[..]]);
 }
 
+#[test]
+fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Party::new(config(&key, key.host(B), address, &[]));
+    let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    client.endpoint.connect(B).unwrap();
+    run([&mut client, &mut host], |[_, host]| host.endpoint.is_connected(Peer::Client(GRANT)));
+    run_for([&mut client, &mut host], Duration::from_millis(100));
+
+    client.endpoint.rebind(own_address()).unwrap();
+    host.endpoint.send_datagram(Peer::Client(GRANT), b"lost").unwrap();
+    host.endpoint.flush();
+    client.endpoint.send_datagram(B, b"moved").unwrap();
+    client.endpoint.flush();
+    std::thread::sleep(Duration::from_millis(500));
+    host.endpoint.receive(&mut host.events);
+
+    run([&mut client, &mut host], |[client, host]| {
+        let _ = host.endpoint.send_datagram(Peer::Client(GRANT), b"fresh");
+        !client.datagrams().is_empty()
+    });
+    assert!(!client.was_disconnected() && !host.was_disconnected());
+}
+
 /// QUIC sends little to an address that it has not validated, and would send the rest later.
 #[test]
 fn a_client_changes_address_and_nothing_held_back_meanwhile_leaves_late() {

@@ -34,6 +34,7 @@ impl Endpoint {
         if handshake.is_some_and(|deadline| deadline <= now) || !link.keep_watch(now) {
             return self.end(handle, Ending::Lost, now);
         }
+        link.follow_peer(&mut self.socket, now);
         if link.quic.poll_timeout().is_some_and(|deadline| deadline <= now) {
             link.quic.handle_timeout(now);
             if !self.poll_link(handle, now) {
