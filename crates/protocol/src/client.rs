@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::stream::{Inbound, Outbound};
+use crate::stream::{Inbound, LossGauge, Outbound};
 use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{Digest, Ending, HostId, MAX_PAYLOAD, Seq, Term, Time};
 
@@ -39,6 +39,8 @@ pub struct ClientSettings {
     pub buffer_bytes: usize,
     /// Whether taking an output confirms it. Otherwise call [`Client::confirm`].
     pub confirm_on_delivery: bool,
+    /// Whether inputs and outputs are sent twice while the link keeps losing packets.
+    pub spare_copies: bool,
 }
 
 impl Default for ClientSettings {
@@ -48,6 +50,7 @@ impl Default for ClientSettings {
             batch_interval: Duration::from_micros(500),
             buffer_bytes: 128 << 20,
             confirm_on_delivery: true,
+            spare_copies: true,
         }
     }
 }
@@ -97,6 +100,7 @@ pub struct Client {
     buffered: usize,
     outbound: Outbound,
     congested: bool,
+    loss: LossGauge,
 
     inbound: Inbound,
     digest: Option<Digest>,
@@ -135,6 +139,7 @@ impl Client {
             buffered: 0,
             outbound: Outbound::after(acknowledged),
             congested: false,
+            loss: LossGauge::default(),
             inbound: Inbound::after(outputs),
             digest,
             confirmed: outputs,
@@ -296,6 +301,11 @@ impl Client {
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
 
+        // A source that is congested drops inputs on purpose.
+        let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);
+        if has_gap && !emit.congested && self.settings.spare_copies {
+            self.loss.saw_loss(now);
+        }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
         self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
@@ -353,6 +363,7 @@ impl Client {
         self.hello_at = now + HELLO_INTERVAL;
         let searching = self.is_searching(now);
         let hello = Hello {
+            lossy: self.loss.is_lossy(now),
             term: self.term,
             acknowledged: self.acknowledged,
             outputs: self.inbound.through(),
@@ -369,6 +380,9 @@ impl Client {
 
     fn send_inputs(&mut self, now: Time, source: HostId, out: &mut Vec<(HostId, ClientMessage)>) {
         let fresh = now >= self.send_at && !self.congested;
+        if fresh && self.loss.is_lossy(now) && self.outbound.next_unsent() <= self.offered() {
+            self.outbound.send_spares(now);
+        }
         let input = |number: Seq| {
             self.unacknowledged.get(number.beyond(self.acknowledged.next()) as usize).map(Bytes::as_ref)
         };

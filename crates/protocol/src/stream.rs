@@ -41,10 +41,15 @@ impl Inbound {
         self.through
     }
 
+    /// Whether a message that starts at `first` shows that an earlier one has not come.
+    pub fn skips_to(&self, first: Seq) -> bool {
+        first > self.announced.next()
+    }
+
     /// Takes items numbered from `first`, and delivers those that are now in order.
     pub fn accept(&mut self, now: Time, first: Seq, items: Vec<Bytes>, mut deliver: impl FnMut(Seq, Bytes)) {
         let horizon = self.through + 2 * WINDOW_ITEMS;
-        if first > self.announced.next() {
+        if self.skips_to(first) {
             self.report_by = now;
         } else if !items.is_empty() {
             self.report_by = self.report_by.min(now + REPORT_DELAY);
@@ -99,6 +104,8 @@ struct Flight {
     sent: Time,
     bytes: usize,
     repeated: bool,
+    /// Its next sending is a spare copy, and no sign that it was lost.
+    spare: bool,
 }
 
 /// The sending end. It holds no items, only what it knows of their fate.
@@ -109,13 +116,15 @@ pub(crate) struct Outbound {
     flights: VecDeque<Flight>,
     bytes: usize,
     lost: BTreeSet<Seq>,
+    /// Items up to here have had their spare copy, or will never get one.
+    spared: Seq,
     round_trip: Duration,
 }
 
 impl Outbound {
     pub fn after(through: Seq) -> Self {
         let (flights, lost) = Default::default();
-        Self { through, flights, bytes: 0, lost, round_trip: FIRST_ROUND_TRIP }
+        Self { through, flights, bytes: 0, lost, spared: through, round_trip: FIRST_ROUND_TRIP }
     }
 
     pub fn through(&self) -> Seq {
@@ -160,6 +169,21 @@ impl Outbound {
         }
     }
 
+    /// Has the items that were sent last go once more, ahead of the new ones about to be sent. One
+    /// lost datagram then costs the wait for the next, and not a round trip.
+    pub fn send_spares(&mut self, now: Time) {
+        let from = self.spared.max(self.through).next();
+        for (offset, flight) in
+            self.flights.iter_mut().skip(from.beyond(self.through.next()) as usize).enumerate()
+        {
+            // A copy that is no sooner than a repair would be is wasted.
+            if now.since(flight.sent) < self.round_trip / 2 {
+                flight.spare = self.lost.insert(from + offset as u64);
+            }
+        }
+        self.spared = self.next_unsent() - 1;
+    }
+
     /// When the oldest item is sent again for want of any news of it.
     pub fn deadline(&self) -> Time {
         self.flights
@@ -191,16 +215,89 @@ impl Outbound {
                 break;
             }
             if is_new {
-                self.flights.push_back(Flight { sent: now, bytes, repeated: false });
+                self.flights.push_back(Flight { sent: now, bytes, repeated: false, spare: false });
                 self.bytes += bytes;
             } else {
                 self.lost.remove(&number);
-                self.flights[number.beyond(self.through.next()) as usize] =
-                    Flight { sent: now, bytes, repeated: true };
+                let flight = &mut self.flights[number.beyond(self.through.next()) as usize];
+                if !std::mem::take(&mut flight.spare) {
+                    (flight.sent, flight.repeated) = (now, true);
+                }
             }
             run.push(Bytes::copy_from_slice(payload));
             run_bytes += bytes;
         }
         (!run.is_empty()).then_some((first, run))
+    }
+}
+
+/// Tells a link that keeps losing packets from a single outage or change of host.
+#[derive(Debug, Default)]
+pub(crate) struct LossGauge {
+    /// When the last few separate losses were seen.
+    losses: VecDeque<Time>,
+    lossy_until: Time,
+}
+
+impl LossGauge {
+    const SEPARATE: Duration = Duration::from_millis(100);
+    const LOSSES: usize = 4;
+    const WITHIN: Duration = Duration::from_secs(2);
+    /// Long, because spare copies hide the very losses that call for them.
+    const MEMORY: Duration = Duration::from_secs(60);
+
+    pub fn saw_loss(&mut self, now: Time) {
+        if self.losses.back().is_some_and(|&last| now.since(last) < Self::SEPARATE) {
+            return;
+        }
+        self.losses.retain(|&loss| now.since(loss) < Self::WITHIN);
+        self.losses.push_back(now);
+        if self.losses.len() >= Self::LOSSES {
+            self.lossy_until = now + Self::MEMORY;
+        }
+    }
+
+    pub fn is_lossy(&self, now: Time) -> bool {
+        now < self.lossy_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::at(Duration::from_millis(ms))
+    }
+
+    /// Sends one item a millisecond, loses the second datagram, and never reports back.
+    fn delivered(spares: bool) -> Seq {
+        let (mut sender, mut receiver) = (Outbound::after(Seq(0)), Inbound::after(Seq(0)));
+        for ms in 1..=5 {
+            if spares {
+                sender.send_spares(at(ms));
+            }
+            let (first, run) =
+                sender.next_run(at(ms), 1000, true, |n| (n.0 <= ms).then_some(&b"item"[..])).unwrap();
+            assert!(run.len() <= 2);
+            if ms != 2 {
+                receiver.accept(at(ms), first, run, |_, _| {});
+            }
+        }
+        receiver.through()
+    }
+
+    #[test]
+    fn a_spare_copy_repairs_a_loss_without_a_round_trip() {
+        assert_eq!((delivered(false), delivered(true)), (Seq(1), Seq(5)));
+    }
+
+    #[test]
+    fn one_burst_of_loss_does_not_make_a_link_lossy() {
+        let mut gauge = LossGauge::default();
+        (0..250).for_each(|ms| gauge.saw_loss(at(ms)));
+        assert!(!gauge.is_lossy(at(250)));
+        gauge.saw_loss(at(900));
+        assert!(gauge.is_lossy(at(901)));
     }
 }

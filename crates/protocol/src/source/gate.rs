@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::context::Context;
 use crate::stream::{Inbound, Outbound};
-use crate::wire::{Emit, HostMessage, Inputs};
+use crate::wire::{Emit, Hello, HostMessage, Inputs};
 use crate::{Account, ClientId, Seq, Term, Time};
 
 /// With this much received and not yet run, the client is asked to wait.
@@ -18,6 +18,7 @@ pub(super) struct Gate {
     pub admitted: bool,
     inbound: Inbound,
     outbound: Outbound,
+    lossy: bool,
     queued_bytes: usize,
     confirmed: Seq,
     logged_confirmed: Seq,
@@ -32,6 +33,7 @@ impl Gate {
             admitted: false,
             inbound: Inbound::after(account.inputs),
             outbound: Outbound::after(confirmed),
+            lossy: false,
             queued_bytes: 0,
             confirmed,
             logged_confirmed: confirmed,
@@ -49,9 +51,9 @@ impl Gate {
 
     /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
     /// rest again. A hello that merely came late costs a few repeats.
-    pub fn greet(&mut self, outputs: Seq) {
-        self.told = None;
-        let kept = outputs.max(self.confirmed);
+    pub fn greet(&mut self, hello: &Hello) {
+        (self.told, self.lossy) = (None, hello.lossy);
+        let kept = hello.outputs.max(self.confirmed);
         if kept < self.outbound.through() {
             self.outbound = Outbound::after(kept);
         }
@@ -102,6 +104,9 @@ impl Gate {
         let congested = self.queued_bytes > CONGESTED_BYTES || account.is_braked();
         let news = Some((account.inputs, congested));
         let max_bytes = ctx.host.settings.datagram_bytes;
+        if self.lossy && self.outbound.next_unsent() <= account.outputs.last() {
+            self.outbound.send_spares(ctx.now);
+        }
         loop {
             let (first, outputs) =
                 match self.outbound.next_run(ctx.now, max_bytes, true, |n| account.outputs.get(n)) {

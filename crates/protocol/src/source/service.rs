@@ -248,7 +248,7 @@ impl Service {
         }
         let gate = self.gates.entry(client).or_insert_with(|| Gate::new(account));
         gate.admitted = true;
-        gate.greet(hello.outputs);
+        gate.greet(hello);
         Ok(())
     }
 

@@ -31,6 +31,8 @@ pub struct Hello {
     pub recovery: Term,
     /// The source of `term` has stopped serving this client.
     pub unserved: bool,
+    /// The link keeps losing packets, so outputs should be sent twice.
+    pub lossy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
