@@ -13,11 +13,18 @@ pub(super) struct Queue {
     urgent: VecDeque<Event>,
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
     last_served: ClientId,
+    /// Clients whose inputs must wait, and do not count as work meanwhile.
+    held: Vec<ClientId>,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.urgent.len() + self.inputs.values().map(VecDeque::len).sum::<usize>()
+        let free = self.inputs.iter().filter(|(client, _)| !self.held.contains(client));
+        self.urgent.len() + free.map(|(_, payloads)| payloads.len()).sum::<usize>()
+    }
+
+    pub fn hold(&mut self, must_wait: impl Fn(ClientId) -> bool) {
+        self.held = self.inputs.keys().copied().filter(|&client| must_wait(client)).collect();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,7 +48,10 @@ impl Queue {
 
     pub fn pop_front(&mut self) -> Option<Event> {
         self.urgent.pop_front().or_else(|| {
-            let waiting = self.inputs.iter_mut().filter(|(_, payloads)| !payloads.is_empty());
+            let waiting = self
+                .inputs
+                .iter_mut()
+                .filter(|(client, payloads)| !payloads.is_empty() && !self.held.contains(client));
             let (&client, payloads) = waiting.min_by_key(|(client, _)| **client <= self.last_served)?;
             self.last_served = client;
             Some(Event::Input { client, payload: payloads.pop_front()? })
@@ -59,5 +69,21 @@ impl FromIterator<Event> for Queue {
         let mut queue = Self::default();
         events.into_iter().for_each(|event| queue.push_back(event));
         queue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its queued inputs could otherwise produce enough output to get the client dropped for good.
+    #[test]
+    fn a_held_clients_inputs_wait_while_the_others_run() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let mut queue: Queue = [input(1), input(2)].into_iter().collect();
+        queue.hold(|client| client == ClientId(1));
+        assert_eq!((queue.pop_front(), queue.pop_front(), queue.is_empty()), (Some(input(2)), None, true));
+        queue.hold(|_| false);
+        assert_eq!(queue.pop_front(), Some(input(1)));
     }
 }

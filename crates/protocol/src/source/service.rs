@@ -117,6 +117,7 @@ impl Service {
         if self.ended || too_far_ahead || (matches!(self.trust, Trust::Doubted { .. }) && !closing) {
             return;
         }
+        self.queue.hold(|client| copy.account(client).is_some_and(Account::is_braked));
         let due = if !self.queue.is_empty() || closing || self.trust != Trust::Established {
             ctx.now
         } else if self.gates.values().any(Gate::has_confirmation) {
