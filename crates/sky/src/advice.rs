@@ -56,11 +56,13 @@ pub struct Advice {
     /// The two hosts that should vote beside the source now, most needed first; fewer only if no
     /// more can be reached. The successor appears here once it is time to start seeding it.
     pub crew: Vec<HostId>,
+    /// A host that will be wanted in `crew` so soon that its base should set out now.
+    pub upcoming: Option<HostId>,
     /// The member of `crew` that should take over after abrupt loss.
     pub standby: Option<HostId>,
     /// Every host in range of the site, with the time until it sets.
     pub in_range: Vec<(HostId, Duration)>,
-    /// For each host in `crew`, the time within which it needs its base.
+    /// For each host in `crew` or `upcoming`, the time within which it needs its base.
     pub seed_within: Vec<(HostId, Duration)>,
     /// For each host in `crew` that is not a member yet, whom it had best get its base from, best first.
     pub donors: Vec<(HostId, Vec<HostId>)>,

@@ -146,6 +146,10 @@ impl Placement {
         self.advice.as_ref().map_or(&[], |advice| &advice.crew)
     }
 
+    pub fn upcoming(&self) -> Option<HostId> {
+        self.advice.as_ref()?.upcoming
+    }
+
     /// How much longer `host` stays in range; zero if it is not in range.
     pub fn window(&self, host: HostId, now: Time) -> Duration {
         let in_range =

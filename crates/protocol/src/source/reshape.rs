@@ -14,7 +14,7 @@ use crate::member::Member;
 use crate::wire::{PeerBody, Welcome};
 use crate::{Crew, HostId, Index, MemberId, Shunned, Time};
 
-const MAX_LEARNERS: usize = 2;
+const MAX_LEARNERS: usize = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that has not answered an invitation by then is passed over.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
@@ -77,9 +77,11 @@ impl Reshaper {
             return;
         }
         let wanted = wanted_hosts(member, roster, placement);
-        self.invite(ctx, member, roster, placement, &wanted);
+        // A host that will be wanted soon is seeded as a learner, and takes no seat until then.
+        let expected: Vec<_> = wanted.iter().copied().chain(placement.upcoming()).collect();
+        self.invite(ctx, member, roster, placement, &expected);
         let next = swap(now, member, roster, placement, &wanted)
-            .or_else(|| dismiss(ctx, &crew, roster, placement, &wanted));
+            .or_else(|| dismiss(ctx, &crew, roster, placement, &expected));
         if let Some(next) = next.or_else(|| self.enrol(&crew)) {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);

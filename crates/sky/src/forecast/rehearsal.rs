@@ -147,7 +147,8 @@ impl<'a> Session<'a> {
 
     /// Brings the crew towards the advised one. A voter leaves only when a learner can take its seat.
     fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
-        for dropped in crew.learners.extract_if(.., |learner| !advice.crew.contains(&learner.host)) {
+        let expected = |host| advice.crew.contains(&host) || advice.upcoming == Some(host);
+        for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
             stage.load.release(dropped.host, self.demand);
         }
         let step_s = stage.step.as_secs_f64();
@@ -162,13 +163,16 @@ impl<'a> Session<'a> {
                 stage.forecast.bases += 1;
             }
             if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
-                let paced = learner.missing_mbit / within.as_secs_f64().max(step_s);
+                let paced = learner.missing_mbit.max(0.0) / within.as_secs_f64().max(step_s);
                 let (asked, granted) = stage.load.base_rate(crew.source, host, paced, stage.now);
                 learner.rate_mbit = asked;
                 learner.missing_mbit -= granted * step_s;
             }
         }
-        for seeded in crew.learners.extract_if(.., |learner| learner.missing_mbit < 1e-6) {
+        for seeded in crew
+            .learners
+            .extract_if(.., |learner| learner.missing_mbit < 1e-6 && advice.crew.contains(&learner.host))
+        {
             let source_sets = advice.in_range.iter().find(|&&(host, _)| host == crew.source);
             if crew.successor == Some(seeded.host)
                 && source_sets.is_none_or(|&(_, left)| left < HOT_BEFORE_SET)

@@ -13,6 +13,8 @@ mod timing;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::crew::{Crew, Seat};
+use self::successor::Handover;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
@@ -33,9 +35,15 @@ impl Planner<'_> {
         let view = self.view_from(situation.source);
         let handover = self.next_handover(situation, &view);
         let crew = self.crew(situation, &view, handover.as_ref());
-        let newcomers =
-            crew.seats.iter().map(|seat| seat.host).filter(|host| !situation.members.contains(host));
+        let upcoming = self.upcoming(situation, handover.as_ref(), &crew);
+        let newcomers = crew
+            .seats
+            .iter()
+            .chain(&upcoming)
+            .map(|seat| seat.host)
+            .filter(|host| !situation.members.contains(host));
         Advice {
+            upcoming: upcoming.as_ref().map(|seat| seat.host),
             donors: newcomers.map(|host| (host, self.donors(situation, host))).collect(),
             next: handover.map(|h| Move {
                 to: h.to.host,
@@ -45,7 +53,12 @@ impl Planner<'_> {
             crew: crew.seats.iter().map(|seat| seat.host).collect(),
             standby: crew.standby,
             in_range: self.in_range().map(|pass| (pass.host, self.until(pass.set))).collect(),
-            seed_within: crew.seats.iter().map(|seat| (seat.host, self.until(seat.base_due))).collect(),
+            seed_within: crew
+                .seats
+                .iter()
+                .chain(&upcoming)
+                .map(|seat| (seat.host, self.until(seat.base_due)))
+                .collect(),
         }
     }
 
@@ -60,6 +73,35 @@ impl Planner<'_> {
         let mut donors: Vec<_> = known.chain([situation.source]).filter_map(price).collect();
         donors.sort_by(|a, b| a.0.total_cmp(&b.0));
         donors.into_iter().map(|(_, donor)| donor).collect()
+    }
+
+    /// The next newcomer, found by asking what the advice will be a little later. Both seats are
+    /// usually taken until the last moment, and then every session of a site wants a base on the same
+    /// host at once.
+    fn upcoming(&self, situation: &Situation, handover: Option<&Handover>, crew: &Crew) -> Option<Seat> {
+        if self.timing.foresight <= 0.0 {
+            return None;
+        }
+        let now = self.now + self.timing.foresight;
+        let later = Planner { now, timetable: self.timetable.clone(), ..*self };
+        let present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();
+        let mut then = Situation { pinned: None, ..situation.clone() };
+        match handover {
+            Some(handover) if handover.fence <= now => {
+                (then.source, then.successor) = (handover.to.host, None);
+                then.tenure = self.timing.real(now - handover.fence);
+            }
+            _ => then.tenure += self.timing.real(self.timing.foresight),
+        }
+        then.members.extend(present.iter().filter(|host| !situation.members.contains(host)));
+        then.members.retain(|&host| host != then.source);
+
+        let view = later.view_from(then.source);
+        let seats = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).seats;
+        let is_new = |seat: &Seat| !present.contains(&seat.host) && self.reach_now(seat.host).is_some();
+        // One that is being seeded already keeps its place.
+        let order = |seat: &Seat| (!situation.members.contains(&seat.host), self.until(seat.base_due));
+        seats.into_iter().filter(is_new).min_by_key(order)
     }
 
     pub fn first_crew(&self, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {
