@@ -17,8 +17,9 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const NEAR: Duration = Duration::from_millis(300);
 /// A source with less than this left of its window is about to set.
 const SETTING: Duration = Duration::from_millis(1500);
-/// An operator's request that cannot be met in this time lapses.
-const REQUEST_LIFE: Duration = Duration::from_secs(30);
+/// An operator's request that cannot be met in this time lapses. A base of 256 MiB takes half a
+/// minute on a link of 100 Mbit/s, and giving up part-way wastes all that was sent.
+const REQUEST_LIFE: Duration = Duration::from_secs(120);
 /// For a member that the advice gives no deadline.
 const SEED_WITHIN: Duration = Duration::from_secs(10);
 

@@ -59,7 +59,7 @@ enum Action {
     },
     /// Move a session now, by an ordinary planned handover
     #[command(
-        after_help = "Exits with 1 if it has not arrived when the wait is over. The source tries for 30 s.
+        after_help = "Exits with 1 if it has not arrived when the wait is over. The source tries for two minutes.
 
 Examples:
   statite session move turbine-7
