@@ -71,6 +71,11 @@ impl Path {
         self.capacity * self.throttle.share()
     }
 
+    /// Tells the throttle how many bytes per second the deadlines on this path call for.
+    pub fn need(&mut self, rate: f64) {
+        self.throttle.pressed = rate > self.allowance();
+    }
+
     /// The rate at which the transport spreads out each piece. The pieces' own timing sets the
     /// average, so this must not hold them up; and each step of a slow spread wakes both hosts.
     pub fn burst_rate(&self) -> f64 {

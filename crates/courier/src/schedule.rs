@@ -31,8 +31,23 @@ pub(crate) struct Demand {
 
 /// The rate that sends `remaining` bytes with the slack to spare, out of `whole` time with `left` to go.
 pub(crate) fn needed_rate(remaining: u64, whole: Duration, left: Duration) -> f64 {
+    timely_rate(remaining, whole, left).max(LEAST_RATE)
+}
+
+/// The least rate at which shipments, sent one after another in order of deadline, all keep their
+/// slack. Each is given as for [`needed_rate`].
+pub(crate) fn needed_together(shipments: impl Iterator<Item = (u64, Duration, Duration)>) -> f64 {
+    let mut ahead = 0;
+    let need = |(remaining, whole, left)| {
+        ahead += remaining;
+        timely_rate(ahead, whole, left)
+    };
+    shipments.map(need).fold(0.0, f64::max)
+}
+
+fn timely_rate(bytes: u64, whole: Duration, left: Duration) -> f64 {
     let time = left.as_secs_f64() - SLACK * whole.as_secs_f64();
-    if time > 0.0 { (remaining as f64 / time).max(LEAST_RATE) } else { f64::INFINITY }
+    if time > 0.0 { bytes as f64 / time } else { f64::INFINITY }
 }
 
 /// The rate for each demand. They must come in order of deadline.
@@ -69,6 +84,13 @@ mod tests {
     fn a_stalled_shipment_does_not_starve_later_ones() {
         let stalled = Demand { stalled: true, ..demand(f64::INFINITY, &[1]) };
         assert_eq!(allot(&[stalled, demand(60.0, &[1])]), [100.0, 60.0]);
+    }
+
+    #[test]
+    fn a_later_shipment_must_also_make_up_for_those_ahead_of_it() {
+        let due_in = |seconds| (700, Duration::from_secs(seconds), Duration::from_secs(seconds));
+        assert_eq!(needed_together([due_in(10), due_in(100)].into_iter()), 100.0);
+        assert_eq!(needed_together([due_in(10), due_in(10), due_in(100)].into_iter()), 200.0);
     }
 
     #[test]

@@ -233,6 +233,12 @@ impl Shipments {
             let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
             path.refresh(route, self.settings.link_share, self.unknown_rate, now);
         }
+        for (&to, path) in &mut self.paths {
+            let waiting = self.queue.iter().filter(|s| s.to == to);
+            path.need(schedule::needed_together(
+                waiting.map(|s| (s.remaining(), s.deadline - s.began, s.deadline - now)),
+            ));
+        }
         // While a request waits for room, trickling would spend its time too.
         let crowded =
             self.queue.iter().any(|s| s.worker.is_none()) && !self.queue.iter().any(Shipment::is_cutting);

@@ -8,6 +8,11 @@ use std::time::{Duration, Instant};
 
 /// A standing queue longer than this many seconds means congestion.
 const TOLERATED_QUEUE: f64 = 0.0012;
+/// The same while a deadline is slipping. A session that misses its window waits for seconds, and on
+/// a busy machine or a thin link, late threads and live bursts alone look like the shorter queue.
+const TOLERATED_WHEN_PRESSED: f64 = 0.003;
+/// The least growth in a round while a deadline is slipping. On a thin link rounds are few.
+const PRESSED_BOLDNESS: f64 = 0.02;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
 /// thread or a burst does not.
 const PROBES_PER_ROUND: u32 = 3;
@@ -25,6 +30,8 @@ const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
 
 pub(crate) struct Throttle {
+    /// Whether the present share is too little for the deadlines of what waits to be sent.
+    pub pressed: bool,
     /// The share of the path's capacity that may be used.
     share: f64,
     /// The share at which the queue is expected back, and the rounds spent above it without one.
@@ -56,6 +63,7 @@ impl Throttle {
     pub fn new(now: Instant) -> Self {
         let baselines = [f64::INFINITY; 2];
         Self {
+            pressed: false,
             share: FIRST_SHARE,
             suspect: 0.0,
             rounds_beyond: u32::MAX,
@@ -94,7 +102,7 @@ impl Throttle {
 
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
-        if queue > TOLERATED_QUEUE {
+        if queue > if self.pressed { TOLERATED_WHEN_PRESSED } else { TOLERATED_QUEUE } {
             self.back_off(queue, round_trip, used);
         } else if used >= 0.75 * self.share {
             // A share that is not being used has not been tested, so it does not grow.
@@ -118,6 +126,11 @@ impl Throttle {
     fn advance(&mut self) {
         self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.suspect).into());
         let boldness = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.005;
+        let boldness = if self.pressed && self.last_queue < TOLERATED_QUEUE {
+            boldness.max(PRESSED_BOLDNESS)
+        } else {
+            boldness
+        };
         // The part that is the same for everybody is what evens out the senders' shares.
         let crept = self.share * (1.01 + boldness.min(MOST_BOLDNESS)) + 0.001;
         let regained = (0.85 * self.suspect - self.share).max(0.0) / 4.0;
@@ -134,9 +147,10 @@ mod tests {
 
     /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
     /// link's use and its longest queue in seconds, over the last eight.
-    fn share_a_link(senders: usize, noise: impl Fn(u32) -> f64) -> (f64, f64) {
+    fn share_a_link(senders: usize, pressed: bool, noise: impl Fn(u32) -> f64) -> (f64, f64) {
         let (start, light, step) = (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
-        let mut throttles: Vec<_> = (0..senders).map(|_| Throttle::new(start)).collect();
+        let mut throttles: Vec<_> =
+            (0..senders).map(|_| Throttle { pressed, ..Throttle::new(start) }).collect();
         let (mut queue, mut echoes, mut carried, mut longest) = (0.0_f64, Vec::new(), 0.0, 0.0_f64);
         for tick in 0..10_000 {
             let now = start + step * tick;
@@ -160,14 +174,28 @@ mod tests {
     #[test]
     fn senders_that_know_nothing_of_each_other_fill_a_link_but_not_its_queue() {
         for senders in [2, 5, 16] {
-            let (used, longest) = share_a_link(senders, |_| 0.0);
+            let (used, longest) = share_a_link(senders, false, |_| 0.0);
             assert!(used > 0.85 && longest < 0.005, "{senders} senders: {used}, {longest}");
         }
     }
 
     #[test]
+    fn senders_that_are_pressed_still_keep_the_queue_under_half_full() {
+        for senders in [2, 5, 16] {
+            let (used, longest) = share_a_link(senders, true, |_| 0.0);
+            assert!(used > 0.85 && longest < BUFFER / 2.0, "{senders} senders: {used}, {longest}");
+        }
+    }
+
+    #[test]
+    fn spells_of_late_probes_do_not_starve_a_sender_that_is_pressed() {
+        let (used, _) = share_a_link(1, true, |probe| if probe % 40 < 10 { 0.0025 } else { 0.0 });
+        assert!(used > 0.75, "{used}");
+    }
+
+    #[test]
     fn stray_late_probes_and_a_constant_excess_are_not_a_queue() {
-        let (used, _) = share_a_link(1, |probe| if probe % 4 == 0 { 0.02 } else { 0.005 });
+        let (used, _) = share_a_link(1, false, |probe| if probe % 4 == 0 { 0.02 } else { 0.005 });
         assert!(used > 0.79, "{used}");
     }
 }
