@@ -82,7 +82,9 @@ impl Projection {
     }
 
     pub fn lag(&self, now: Time) -> Option<Duration> {
-        self.meter.lag(now).filter(|_| self.phase == Phase::Running)
+        // An empty log is no sign of being in step: the first turn, which builds the state, is to come.
+        let least = if self.released.started { Duration::ZERO } else { HOT };
+        self.meter.lag(now).filter(|_| self.phase == Phase::Running).map(|lag| lag.max(least))
     }
 
     pub fn is_hot(&self, now: Time) -> bool {
