@@ -50,6 +50,9 @@ pub struct Headset {
     token: String,
     pub sent: u64,
     pub acknowledged: u64,
+    /// The last input sent on an earlier connection. The session may have run it already, but the
+    /// terminal acknowledges it only once it has been sent again.
+    carried_over: u64,
     /// The last input for which the app's receipt has come.
     pub receipts: u64,
     pub hosts: Vec<usize>,
@@ -68,13 +71,24 @@ impl Headset {
     pub fn open(terminal: SocketAddr, token: String) -> Self {
         let mut connection = Connection::open(terminal, &token, Value::Null);
         let hosts = vec![connection.expect("moved")["host"].as_u64().unwrap() as usize];
-        let (sent, acknowledged, receipts, frames, outputs, confirmed) = <_>::default();
-        Self { connection, token, sent, acknowledged, receipts, hosts, frames, outputs, confirmed }
+        let (sent, acknowledged, carried_over, receipts, frames, outputs, confirmed) = <_>::default();
+        Self {
+            connection,
+            token,
+            sent,
+            acknowledged,
+            carried_over,
+            receipts,
+            hosts,
+            frames,
+            outputs,
+            confirmed,
+        }
     }
 
     /// Resumes from the last confirmed output, so those after it must come again with the same bytes.
     pub fn reopen(&mut self, terminal: SocketAddr) {
-        self.outputs = self.confirmed;
+        (self.outputs, self.carried_over) = (self.confirmed, self.sent);
         let last = self.frames[..self.outputs].last();
         let digest = last.map_or(0, |frame| u64::from_be_bytes(frame[8..16].try_into().unwrap()));
         let resume = json!({ "acknowledged": self.acknowledged, "outputs": self.outputs, "digest": format!("{digest:016x}") });
@@ -137,10 +151,9 @@ impl Headset {
         // The app counts inputs itself, so one that ran twice would leave more receipts than inputs.
         if let Kind::Receipt { input, .. } = Output::parse(&frame[16..]).unwrap().kind {
             self.receipts += 1;
-            assert!(
-                input.0 == self.receipts && input.0 <= self.acknowledged,
-                "receipt {input} is out of turn"
-            );
+            assert_eq!(input.0, self.receipts, "a receipt is out of turn");
+            let known = self.acknowledged.max(self.carried_over);
+            assert!(input.0 <= known, "receipt {input} came before its acknowledgement");
         }
     }
 }

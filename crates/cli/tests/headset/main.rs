@@ -37,7 +37,7 @@ fn killing_the_terminal_loses_nothing_even_together_with_the_source() {
         cluster.start_terminal();
         headset.reopen(terminal);
     }
-    headset.work(0, |headset| headset.receipts == headset.sent);
+    headset.work(0, |headset| headset.receipts == headset.sent && headset.acknowledged == headset.sent);
     assert!(headset.hosts.len() >= 3, "{:?}", headset.hosts);
 }
 
