@@ -30,7 +30,7 @@ pub fn test() -> Result<()> {
     let paths = [stamp::MODULE, stamp::STAMP].map(|path| repository().join(path));
     let committed = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     let outcome = build(&[]).and_then(|()| {
-        shell(repository(), "cargo test --locked --package statite-reference")?;
+        shell(repository(), "cargo test --locked --test reference")?;
         shell(repository(), "cargo test --locked --tests -- --ignored wasm_toolchain")
     });
     paths.iter().zip(committed).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
