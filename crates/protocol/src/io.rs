@@ -153,7 +153,7 @@ pub enum Order {
     /// [`Machine::run`](crate::Machine::run); reports `Ran`.
     Run(Batch),
     /// [`Machine::replay`](crate::Machine::replay) each; reports `Replayed` or `Diverged`.
-    /// If `eager`, clients wait for this copy or soon will.
+    /// If `eager`, the copy has no time to lose: a fence is near, or it can only just keep up.
     Replay { entries: Vec<Entry>, eager: bool },
     /// Jump to `donor`'s state by fetching the pages that differ. Reports `Ready`, with the old
     /// position if nothing was changed, or `Failed` if the copy was left half patched.

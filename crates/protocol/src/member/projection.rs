@@ -19,6 +19,8 @@ const ORDERS_IN_FLIGHT: usize = 2;
 const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
+/// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
+const STRAINED: f32 = 0.6;
 /// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
 /// not the last. This many in a row are.
 const FUTILE_LEAPS: u32 = 3;
@@ -50,6 +52,7 @@ pub(crate) struct Projection {
     /// A leap leaves the copy about as far behind as the leap took.
     last_leap: Duration,
     futile_leaps: u32,
+    is_strained: bool,
 }
 
 impl Projection {
@@ -74,6 +77,7 @@ impl Projection {
             cold_since: None,
             last_leap: HOT * 2,
             futile_leaps: 0,
+            is_strained: false,
         }
     }
 
@@ -215,19 +219,21 @@ impl Projection {
                 self.feed_at = ctx.now.next_multiple_of(ctx.host.settings.replay_interval);
             }
             self.orders += 1;
-            self.order(ctx, Order::Replay { entries, eager });
+            self.order(ctx, Order::Replay { entries, eager: eager || self.is_strained });
         }
     }
 
     /// Skips turns by fetching changed pages, when replay would take too long.
     pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, turn_rate: f32) {
+        let load = self.meter.load(turn_rate);
+        self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each leap has fewer pages to fetch than the last, and so should take less time.
         let promising = self.futile_leaps < FUTILE_LEAPS && forecast.replay_needs > self.last_leap * 2;
         let is_far = forecast.behind > LEAST_LEAP && !self.is_hot(ctx.now);
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
-        let can_sustain = self.meter.load(turn_rate).is_some_and(|load| load < 1.0);
+        let can_sustain = load.is_some_and(|load| load < 1.0);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
