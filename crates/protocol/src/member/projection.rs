@@ -17,6 +17,9 @@ const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
 /// Replay that needs longer than this is worth trying to beat with changed pages.
 const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
+/// After a long backlog most of the hot pages have changed, and the link that made it long is still
+/// busy. So replay may take an eighth of the backlog, up to this.
+const LONGEST_REPLAY: Duration = Duration::from_millis(3500);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
@@ -237,7 +240,9 @@ impl Projection {
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
-            CatchUp::Either => forecast.replay_needs > LEAP_IF_REPLAY_NEEDS,
+            CatchUp::Either => {
+                forecast.replay_needs > (forecast.behind / 8).clamp(LEAP_IF_REPLAY_NEEDS, LONGEST_REPLAY)
+            }
         };
         if wanted && gains && can_sustain {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
