@@ -33,6 +33,9 @@ use crate::{HostConfig, HostError};
 /// How often a host that is leaving looks whether it may.
 const DRAIN_CHECK: Duration = Duration::from_millis(50);
 
+/// Every session on the host waits for a round, so one this long is worth a line in the log.
+const SLOW_ROUND: Duration = Duration::from_millis(10);
+
 pub(crate) struct Live {
     context: Arc<Context>,
     node: Node,
@@ -117,6 +120,9 @@ impl Live {
             self.greet_crews(began);
             self.endpoint.flush();
             self.context.metrics.round_seconds.observe(began.elapsed().as_secs_f64());
+            if began.elapsed() > SLOW_ROUND {
+                tracing::warn!(took = ?began.elapsed(), "a round of the live thread was slow");
+            }
             // Nothing can wake this sleep, which also saves every sender the cost of trying.
             std::thread::sleep(self.round_interval.saturating_sub(began.elapsed()));
         }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use statite_protocol::{SessionId, Write};
 
@@ -15,6 +15,8 @@ use crate::disk::{Aligned, File, PIECE};
 
 /// How long a failing disk is left alone between attempts.
 const RETRY: Duration = Duration::from_millis(20);
+/// A sync that takes this long is more than a whole handover may cost, and worth a line in the log.
+const SLOW: Duration = Duration::from_millis(10);
 
 pub(super) struct Writer {
     shared: Arc<Shared>,
@@ -70,7 +72,7 @@ impl Writer {
         if segment::is_empty(&self.frame) {
             return Some(());
         }
-        let shared = &*self.shared;
+        let (shared, began) = (&*self.shared, Instant::now());
         let fits = |head: &Head| {
             head.end + self.frame.len() as u64 <= shared.settings.segment_bytes
                 && (!head.makeshift || shared.spares.is_empty())
@@ -81,8 +83,12 @@ impl Writer {
         };
         let head = self.head.insert(head);
 
+        let opening = began.elapsed();
         head.header.seal(&mut self.frame, head.end);
         write_durably(shared, &*head.file, head.end, &self.frame)?;
+        if began.elapsed() > SLOW {
+            tracing::warn!(took = ?began.elapsed(), ?opening, head.makeshift, "a sync of the log was slow");
+        }
         let bytes = head.end..head.end + self.frame.len() as u64;
         head.end = bytes.end;
 
