@@ -112,8 +112,11 @@ impl<'a> Session<'a> {
         let Some(mut crew) = self.crew.take().or_else(|| self.create(stage)) else { return };
         let advice = loop {
             let advice = stage.sky.advise(&self.situation(&crew, stage.now), stage.now);
-            let mut joining =
-                advice.crew.iter().filter(|&&host| !crew.members().any(|member| member == host));
+            let mut joining = advice
+                .crew
+                .iter()
+                .chain(&advice.upcoming)
+                .filter(|&&host| !crew.members().any(|member| member == host));
             match joining.find(|&&host| !stage.load.has_room(host, self.demand)) {
                 Some(&full) => self.shun(full, stage),
                 None => break advice,

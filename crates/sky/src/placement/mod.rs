@@ -79,9 +79,6 @@ impl Planner<'_> {
     /// usually taken until the last moment, and then every session of a site wants a base on the same
     /// host at once.
     fn upcoming(&self, situation: &Situation, handover: Option<&Handover>, crew: &Crew) -> Option<Seat> {
-        if self.timing.foresight <= 0.0 {
-            return None;
-        }
         let now = self.now + self.timing.foresight;
         let later = Planner { now, timetable: self.timetable.clone(), ..*self };
         let present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();

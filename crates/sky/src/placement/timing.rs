@@ -24,7 +24,7 @@ pub(crate) struct Timing {
     pub seed: f64,
     /// A member is replaced from this long before it stops being of use.
     pub replace: f64,
-    /// How much earlier still a member is seeded, where windows are too short for `replace` to do.
+    /// A newcomer is seeded as a learner from this long before it is wanted as a voter.
     pub foresight: f64,
     /// From having a base to being hot.
     pub catch_up: f64,
@@ -46,7 +46,7 @@ impl Timing {
             spread: margin(40.0, 2.0),
             seed: margin(60.0, 9.0),
             replace: margin(45.0, 4.0),
-            foresight: margin(45.0, 12.0) - margin(45.0, 4.0),
+            foresight: margin(20.0, 5.0),
             catch_up: margin(6.0, 1.5),
             hot_before_set: margin(4.0, 4.0),
             short_notice: margin(0.0, 5.0),
