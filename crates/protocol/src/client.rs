@@ -47,7 +47,7 @@ impl Default for ClientSettings {
     fn default() -> Self {
         Self {
             datagram_bytes: 1380,
-            batch_interval: Duration::from_micros(500),
+            batch_interval: Duration::from_millis(1),
             buffer_bytes: 128 << 20,
             confirm_on_delivery: true,
             spare_copies: true,

@@ -127,9 +127,7 @@ impl Member {
 
         match &mut self.copy {
             Some(_) if !upkeep.wants_copy => self.drop_copy(ctx),
-            Some(copy) => {
-                donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep.turn_rate))
-            }
+            Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
             None if upkeep.wants_copy && ctx.now >= self.rebuild_at => {
                 self.build(ctx, donor, upkeep.seed_within)
             }

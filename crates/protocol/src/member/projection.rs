@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Upkeep;
 use super::consensus::Consensus;
 use super::log::Verdict;
 use super::meter::Meter;
@@ -227,8 +228,8 @@ impl Projection {
     }
 
     /// Skips turns by fetching changed pages, when replay would take too long.
-    pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, turn_rate: f32) {
-        let load = self.meter.load(turn_rate);
+    pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, upkeep: &Upkeep) {
+        let load = self.meter.load(upkeep.turn_rate);
         self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each leap has fewer pages to fetch than the last, and so should take less time.
@@ -240,6 +241,9 @@ impl Projection {
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
+            // A leap costs a donor a cut and the link a burst. A copy with time and speed to spare
+            // troubles nobody by replaying.
+            CatchUp::Either if !self.is_strained && forecast.replay_needs < upkeep.seed_within / 2 => false,
             CatchUp::Either => {
                 forecast.replay_needs > (forecast.behind / 8).clamp(LEAP_IF_REPLAY_NEEDS, LONGEST_REPLAY)
             }
