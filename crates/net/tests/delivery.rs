@@ -117,15 +117,20 @@ fn a_lost_datagram_is_never_sent_again() {
     assert_eq!(pair.caller.datagrams(), [&b"fresh"[..]]);
 }
 
-#[test]
-fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
+/// A client and a host with no path between them, which would hide the client's address.
+fn directly_connected() -> (Party, Party) {
     let (key, address) = (ClusterKey::generate(), own_address());
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
     let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
     client.endpoint.connect(B).unwrap();
     run([&mut client, &mut host], |[_, host]| host.endpoint.is_connected(Peer::Client(GRANT)));
     run_for([&mut client, &mut host], Duration::from_millis(100));
+    (client, host)
+}
 
+#[test]
+fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
+    let (mut client, mut host) = directly_connected();
     client.endpoint.rebind(own_address()).unwrap();
     host.endpoint.send_datagram(Peer::Client(GRANT), b"lost").unwrap();
     host.endpoint.flush();
@@ -144,13 +149,7 @@ fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
 /// QUIC sends little to an address that it has not validated, and would send the rest later.
 #[test]
 fn a_client_changes_address_and_nothing_held_back_meanwhile_leaves_late() {
-    let (key, address) = (ClusterKey::generate(), own_address());
-    let mut host = Party::new(config(&key, key.host(B), address, &[]));
-    let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
-    client.endpoint.connect(B).unwrap();
-    run([&mut client, &mut host], |[_, host]| host.endpoint.is_connected(Peer::Client(GRANT)));
-    run_for([&mut client, &mut host], Duration::from_millis(100));
-
+    let (mut client, mut host) = directly_connected();
     client.endpoint.rebind(own_address()).unwrap();
     client.endpoint.send_datagram(B, b"moved").unwrap();
     client.endpoint.flush();
