@@ -26,7 +26,7 @@ that nobody needed.
 4. **Keep warm memory ready for arriving bases.** We suspected first touches of cold memory, which can cost a second per base.
    But under load the threads that cut and unpack used 0.36 s per base, against 0.8 s in QUIC. Not built.
 
-A copy that has speed to spare now also leaps only if replay would take over half of the time left until it is needed.
+A copy that has speed to spare now also leaps only if replay would take over 3.5 s, or half of the time left until it is needed.
 
 ## What it costs
 
@@ -43,7 +43,9 @@ and median latency 2.3 ms above the floor. The quiet machine's 70 s before it ha
 
 Latency still has stalls of 30 to 130 ms, about twice a minute under a fast sky. Hosts now log any sync over 10 ms, and that showed
 all of them stalling in the same instant, in plain overwrites of prepared files. So it is the one virtual disk that they share.
-We suspect the discards that follow deleted bases, and did not prove it.
+We suspected the discards that follow deleted bases. A small program that syncs 8 KiB while six bases are deleted says that
+they matter, but not that much: p99 3.4 and 4.5 ms with slices of 2 MiB, and 1.2 and 2.1 ms with 512 KiB, which is now the size.
+Its worst sync, 22 ms, came while it was doing nothing else. The long stalls remain unexplained.
 
 ## A scenario that was replaced
 

@@ -243,7 +243,12 @@ impl Projection {
             CatchUp::Pages => true,
             // A leap costs a donor a cut and the link a burst. A copy with time and speed to spare
             // troubles nobody by replaying.
-            CatchUp::Either if !self.is_strained && forecast.replay_needs < upkeep.seed_within / 2 => false,
+            CatchUp::Either
+                if !self.is_strained
+                    && forecast.replay_needs < (upkeep.seed_within / 2).min(LONGEST_REPLAY) =>
+            {
+                false
+            }
             CatchUp::Either => {
                 forecast.replay_needs > (forecast.behind / 8).clamp(LEAP_IF_REPLAY_NEEDS, LONGEST_REPLAY)
             }

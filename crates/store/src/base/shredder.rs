@@ -9,7 +9,7 @@ use crossbeam_channel::{Sender, bounded};
 
 use crate::disk::{Disk, Draft, gently};
 
-const SLICE: u64 = 2 << 20;
+const SLICE: u64 = 512 << 10;
 const MAX_WAITING: usize = 4096;
 
 #[derive(Clone)]
