@@ -20,6 +20,7 @@ pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
 use crate::advice::{Advice, HostId, Move, SiteId, Situation};
 use crate::geometry::{Geometry, Pass, Span};
+use crate::salt::scatter;
 
 /// One site at one instant of orbit time.
 pub(crate) struct Planner<'a> {
@@ -67,7 +68,10 @@ impl Planner<'_> {
         let price = |donor: HostId| {
             let links = self.geometry.route(donor, newcomer, self.now)?.links;
             let link_time: f64 = links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum();
-            Some((link_time * if donor == situation.source { cost::SOURCE_AS_DONOR } else { 1.0 }, donor))
+            let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 1.0 };
+            // A site's sessions move together, and would all pull through one of two equal links.
+            let spread = 1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
+            Some((link_time * disturbance * spread, donor))
         };
         let known = situation.members.iter().copied().filter(|member| member.0 < self.geometry.host_count());
         let mut donors: Vec<_> = known.chain([situation.source]).filter_map(price).collect();
