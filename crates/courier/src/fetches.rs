@@ -151,7 +151,8 @@ impl Fetches {
             let consumed = fetch.reception.consumed.load(Relaxed);
             if fetch.next_pulse <= now || consumed / CREDIT_STEP != fetch.credited / CREDIT_STEP {
                 let within = fetch.deadline.saturating_duration_since(now);
-                Message::Donor(ToDonor::Waiting { id, consumed, within }).send(endpoint, fetch.donor);
+                let vital = fetch.reception.vital.load(Relaxed);
+                Message::Donor(ToDonor::Waiting { id, consumed, within, vital }).send(endpoint, fetch.donor);
                 (fetch.credited, fetch.next_pulse) = (consumed, now + PULSE);
             }
         }

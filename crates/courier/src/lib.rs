@@ -224,6 +224,12 @@ impl Transfer {
         self.pump.send(Command::Hurry(self.id, deadline(within)));
     }
 
+    /// Says that the session cannot go on without this base. Once late, it then goes before those
+    /// that would only give their sessions a spare copy, however late they are.
+    pub fn insist(&self) {
+        self.reception.vital.store(true, Relaxed);
+    }
+
     /// Asks for the base in memory too. It is in time until the first bytes arrive.
     pub fn keep(&self) {
         self.reception.keep.store(true, Relaxed);

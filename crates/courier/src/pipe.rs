@@ -105,6 +105,7 @@ impl Write for Outlet {
 pub(crate) struct Reception {
     pub consumed: AtomicU64,
     pub keep: AtomicBool,
+    pub vital: AtomicBool,
     pub cancelled: AtomicBool,
 }
 

@@ -50,7 +50,7 @@ fn timely_rate(bytes: u64, whole: Duration, left: Duration) -> f64 {
     if time > 0.0 { bytes as f64 / time } else { f64::INFINITY }
 }
 
-/// The rate for each demand. They must come in order of deadline.
+/// The rate for each demand. They must come most pressing first.
 pub(crate) fn allot(demands: &[Demand]) -> Vec<f64> {
     let mut taken = BTreeMap::<Resource, f64>::new();
     let grant = |demand: &Demand| {

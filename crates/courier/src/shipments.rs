@@ -35,6 +35,8 @@ struct Shipment {
     /// When the deadline was set.
     began: Instant,
     deadline: Instant,
+    /// A session waits for this, and not just for a spare copy.
+    vital: bool,
     heard: Instant,
     hashes: (Sender<Bytes>, Receiver<Bytes>),
     /// None while it waits for its turn to be cut. Dropping it stops the worker.
@@ -57,6 +59,11 @@ impl Shipment {
 
     fn remaining(&self) -> u64 {
         self.progress().map_or(0, |progress| progress.remaining.load(Relaxed))
+    }
+
+    /// Whether it is down to its slack.
+    fn is_late(&self, now: Instant) -> bool {
+        schedule::needed_rate(1, self.deadline - self.began, self.deadline - now).is_infinite()
     }
 
     fn is_stalled(&self) -> bool {
@@ -108,7 +115,7 @@ pub(crate) struct Shipments {
     settings: Settings,
     /// The bytes per second of a link that the sky does not describe.
     unknown_rate: u64,
-    /// In order of deadline.
+    /// In order of deadline, except that those which are vital and late come first.
     queue: Vec<Shipment>,
     paths: BTreeMap<HostId, Path>,
 }
@@ -138,6 +145,7 @@ impl Shipments {
                     want,
                     began: now,
                     deadline,
+                    vital: !matches!(want, Want::Base(_)),
                     heard: now,
                     hashes,
                     worker,
@@ -156,10 +164,11 @@ impl Shipments {
                     self.queue[at].hashes.0.try_send(payload).ok();
                 }
             }
-            ToDonor::Waiting { id, consumed, within } => {
+            ToDonor::Waiting { id, consumed, within, vital } => {
                 let Some(at) = find(&self.queue, id) else { return };
                 let shipment = &mut self.queue[at];
                 shipment.heard = now;
+                shipment.vital |= vital;
                 shipment.consumed = shipment.consumed.max(consumed.min(shipment.sent));
                 // Every pulse restates the deadline, blurred by its own time on the way.
                 if deadline(within) + Duration::from_millis(100) < shipment.deadline {
@@ -175,7 +184,7 @@ impl Shipments {
     /// Does all that is due, and says when to come back.
     pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
         self.queue.retain(|shipment| now < shipment.heard + SILENCE);
-        self.queue.sort_by_key(|shipment| shipment.deadline);
+        self.queue.sort_by_key(|shipment| (!(shipment.vital && shipment.is_late(now)), shipment.deadline));
         loop {
             self.admit(endpoint, now);
             self.plan(endpoint, now);
@@ -198,7 +207,7 @@ impl Shipments {
         pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
     }
 
-    /// Starts workers in order of deadline, for as long as there is room for their cuts.
+    /// Starts workers in order, for as long as there is room for their cuts.
     fn admit(&mut self, endpoint: &mut Endpoint, now: Instant) {
         while let Some(at) = self.queue.iter().position(|shipment| shipment.worker.is_none()) {
             let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };

@@ -53,6 +53,7 @@ pub(crate) enum ToDonor {
         id: TransferId,
         consumed: u64,
         within: Duration,
+        vital: bool,
     },
     Cancel(TransferId),
     Echo(u64),

@@ -107,6 +107,8 @@ pub enum Action {
         session: SessionId,
         donor: HostId,
         within: Duration,
+        /// This host is to be the source, so a late base stops the session.
+        vital: bool,
     },
     /// Delete one base.
     DropBase {

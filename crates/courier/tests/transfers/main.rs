@@ -145,6 +145,18 @@ fn a_hurried_fetch_overtakes_one_that_began_earlier() {
 }
 
 #[test]
+fn a_vital_base_overtakes_those_that_are_later_than_it() {
+    let (_world, donor, receiver, disk) = pair(100.0, 0.0, 64);
+    donor.run(session(1), memory(1, 8));
+    let spare = receiver.fetch(session(0), 0, NOW);
+    eventually("writing", || disk.used_bytes() > 0);
+    let vital = receiver.fetch(session(1), 0, NOW);
+    vital.transfer.insist();
+    vital.end().0.unwrap();
+    assert!(spare.outcome.is_empty());
+}
+
+#[test]
 fn cuts_wait_for_memory_by_deadline_and_a_cancelled_one_makes_room() {
     let (world, disk) =
         (World::new(2, SkyConfig { link_mbit: 100.0, ..Default::default() }, 0.0), MemoryDisk::default());

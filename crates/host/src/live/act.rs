@@ -36,7 +36,12 @@ impl Live {
                 }
                 Action::Order { session, copy, order } => self.order(session, copy, order),
                 Action::DropCopy { session } => self.drop_copy(session),
-                Action::FetchBase { session, donor, within } => self.shelf.fetch(session, donor, within),
+                Action::FetchBase { session, donor, within, vital } => {
+                    self.shelf.fetch(session, donor, within);
+                    if vital {
+                        self.shelf.insist(session);
+                    }
+                }
                 Action::DropBase { session, base } => self.shelf.drop_base(session, base),
                 Action::Forget { session } => {
                     self.copies.remove(&session);

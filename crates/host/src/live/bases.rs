@@ -102,6 +102,14 @@ impl Shelf {
         });
     }
 
+    /// Marks the base that is being fetched as one that its session cannot do without.
+    pub fn insist(&mut self, session: SessionId) {
+        if let Some(Errand::Fetch { transfer, .. }) = errand(&mut self.sessions, session) {
+            let transfer = transfer.clone();
+            self.keeper.run(move || transfer.get().into_iter().for_each(Transfer::insist));
+        }
+    }
+
     /// Has the base that is being fetched delivered in memory too, for building a copy from.
     pub fn watch_fetch(&mut self, session: SessionId) -> Receiver<Fetched> {
         let Some(Errand::Fetch { transfer, delivery, .. }) = errand(&mut self.sessions, session) else {

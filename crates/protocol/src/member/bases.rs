@@ -9,9 +9,16 @@ use crate::{Action, HostId, Notice, Position, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
+/// How badly a base is needed.
+#[derive(Clone, Copy)]
+pub(crate) struct Urgency {
+    pub within: Duration,
+    pub vital: bool,
+}
+
 #[derive(Clone, Copy)]
 enum Job {
-    Fetch { donor: HostId, due: Time },
+    Fetch { donor: HostId, due: Time, vital: bool },
     Save,
 }
 
@@ -71,20 +78,23 @@ impl Bases {
         donors.get(self.failures.checked_rem(donors.len())?).copied()
     }
 
-    pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, within: Duration) {
-        self.job = Some(Job::Fetch { donor, due: ctx.now + within });
-        ctx.act(Action::FetchBase { session: ctx.session, donor, within });
-        ctx.notice(Notice::Seeding { donor, within });
+    pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
+        self.ask(ctx, donor, urgency);
+        ctx.notice(Notice::Seeding { donor, within: urgency.within });
     }
 
-    /// Brings a fetch forward, if it is now needed much sooner than it was.
-    pub fn hurry(&mut self, ctx: &mut Context, within: Duration) {
-        if let Some(Job::Fetch { donor, due }) = self.job
-            && due.since(ctx.now) > within * 3 / 2 + RETRY_AFTER
+    /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital.
+    pub fn hurry(&mut self, ctx: &mut Context, urgency: Urgency) {
+        if let Some(Job::Fetch { donor, due, vital }) = self.job
+            && (due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER || (urgency.vital && !vital))
         {
-            self.job = Some(Job::Fetch { donor, due: ctx.now + within });
-            ctx.act(Action::FetchBase { session: ctx.session, donor, within });
+            self.ask(ctx, donor, Urgency { within: urgency.within.min(due.since(ctx.now)), ..urgency });
         }
+    }
+
+    fn ask(&mut self, ctx: &mut Context, donor: HostId, Urgency { within, vital }: Urgency) {
+        self.job = Some(Job::Fetch { donor, due: ctx.now + within, vital });
+        ctx.act(Action::FetchBase { session: ctx.session, donor, within, vital });
     }
 
     pub fn saving(&mut self) {

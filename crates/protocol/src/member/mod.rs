@@ -13,7 +13,7 @@ mod translate;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub(crate) use bases::Bases;
+pub(crate) use bases::{Bases, Urgency};
 pub(crate) use consensus::{Consensus, Papers};
 pub(crate) use log::Verdict;
 pub(crate) use projection::Projection;
@@ -27,7 +27,7 @@ const VISIT: Duration = Duration::from_millis(600);
 const MAX_VISITORS: usize = 64;
 const REBUILD_AFTER: Duration = Duration::from_millis(250);
 /// A base that only lets old log go is in no hurry.
-const RENEW_WITHIN: Duration = Duration::from_secs(30);
+const RENEWAL: Urgency = Urgency { within: Duration::from_secs(30), vital: false };
 
 pub(crate) struct Member {
     pub consensus: Consensus,
@@ -49,7 +49,7 @@ pub(crate) struct Visitor {
 pub(crate) struct Upkeep<'a> {
     pub wants_copy: bool,
     pub donors: &'a [HostId],
-    pub seed_within: Duration,
+    pub urgency: Urgency,
     pub trim_through: Index,
     pub turn_rate: f32,
 }
@@ -128,15 +128,13 @@ impl Member {
         match &mut self.copy {
             Some(_) if !upkeep.wants_copy => self.drop_copy(ctx),
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
-            None if upkeep.wants_copy && ctx.now >= self.rebuild_at => {
-                self.build(ctx, donor, upkeep.seed_within)
-            }
+            None if upkeep.wants_copy && ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
             None => {}
         }
 
         let lacking = held.is_none() && !self.bases.is_ripening(&self.consensus);
         if held.is_none() {
-            self.bases.hurry(ctx, upkeep.seed_within);
+            self.bases.hurry(ctx, upkeep.urgency);
         }
         if self.bases.can_start(ctx)
             && (lacking || self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes))
@@ -147,7 +145,7 @@ impl Member {
                     copy.order(ctx, Order::SaveBase);
                 }
                 (None, Some(donor)) if !upkeep.wants_copy => {
-                    self.bases.fetch(ctx, donor, if lacking { upkeep.seed_within } else { RENEW_WITHIN });
+                    self.bases.fetch(ctx, donor, if lacking { upkeep.urgency } else { RENEWAL });
                 }
                 _ => {}
             }
@@ -159,12 +157,12 @@ impl Member {
         }
     }
 
-    fn build(&mut self, ctx: &mut Context, donor: Option<HostId>, within: Duration) {
+    fn build(&mut self, ctx: &mut Context, donor: Option<HostId>, urgency: Urgency) {
         let origin = match (self.bases.to_build_from(&self.consensus, donor.is_none()), donor) {
             (Some(Position::GENESIS), _) => Origin::Genesis,
             (Some(base), _) => Origin::Base(base),
             (None, Some(donor)) if self.bases.can_start(ctx) && !self.bases.is_ripening(&self.consensus) => {
-                self.bases.fetch(ctx, donor, within);
+                self.bases.fetch(ctx, donor, urgency);
                 Origin::Fetch
             }
             (None, _) => return,

@@ -245,7 +245,7 @@ impl Projection {
             // troubles nobody by replaying.
             CatchUp::Either
                 if !self.is_strained
-                    && forecast.replay_needs < (upkeep.seed_within / 2).min(LONGEST_REPLAY) =>
+                    && forecast.replay_needs < (upkeep.urgency.within / 2).min(LONGEST_REPLAY) =>
             {
                 false
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::inquest::{Finding, Inquest};
 use crate::context::Context;
-use crate::member::{Member, Upkeep};
+use crate::member::{Member, Upkeep, Urgency};
 use crate::source::{Departure, Source};
 use crate::wire::{
     Brief, ClientMessage, Duty, Fence, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
@@ -151,7 +151,10 @@ impl Seat {
         let upkeep = Upkeep {
             wants_copy: brief.duty != Duty::Witness || ctx.host.settings.witness_replays,
             donors: &brief.donors,
-            seed_within: brief.seed_within,
+            urgency: Urgency {
+                within: brief.seed_within,
+                vital: matches!(brief.duty, Duty::Successor { .. }),
+            },
             trim_through: brief.trim_through,
             turn_rate: brief.turn_rate,
         };

@@ -22,7 +22,7 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Member, Upkeep};
+use crate::member::{Member, Upkeep, Urgency};
 use crate::wire::{Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Role, Tombstone};
 use crate::{
     ClientId, Ending, EntryKind, HostId, Index, MemberId, Notice, Ran, ServiceAnswer, Shunned, Term, Time,
@@ -290,10 +290,8 @@ impl Source {
         }
 
         let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
-        member.keep_up(
-            ctx,
-            &Upkeep { wants_copy: true, donors, seed_within: Duration::ZERO, trim_through, turn_rate },
-        );
+        let urgency = Urgency { within: Duration::ZERO, vital: true };
+        member.keep_up(ctx, &Upkeep { wants_copy: true, donors, urgency, trim_through, turn_rate });
     }
 
     fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {

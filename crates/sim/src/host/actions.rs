@@ -55,7 +55,7 @@ impl World {
             Action::Build { session, copy, from, .. } => self.build(id, session, copy, from),
             Action::Order { session, copy, order } => self.order(id, session, copy, order),
             Action::DropCopy { session } => self.drop_copy(id, session),
-            Action::FetchBase { session, donor, within } => self.fetch(id, session, donor, within),
+            Action::FetchBase { session, donor, within, .. } => self.fetch(id, session, donor, within),
             Action::DropBase { session, base } => self.host(id).disk.drop_bases(session, Some(base)),
             Action::Forget { session } => {
                 self.process(id).into_iter().for_each(|process| _ = process.transfers.remove(&session));

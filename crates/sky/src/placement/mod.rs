@@ -70,7 +70,8 @@ impl Planner<'_> {
             let link_time: f64 = links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum();
             let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 1.0 };
             // A site's sessions move together, and would all pull through one of two equal links.
-            let spread = 1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
+            let spread =
+                1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
             Some((link_time * disturbance * spread, donor))
         };
         let known = situation.members.iter().copied().filter(|member| member.0 < self.geometry.host_count());

@@ -220,8 +220,19 @@ fn a_base_comes_from_a_projection_unless_its_link_is_much_thinner_than_the_sourc
         let advice = sky.advise(&on(1, [0, 3]), secs(150.0));
         advice.donors.into_iter().find(|(newcomer, _)| *newcomer == HostId(2)).unwrap().1
     };
-    assert_eq!(donors(""), hosts([0, 3, 1]));
+    assert!([hosts([0, 3, 1]), hosts([3, 0, 1])].contains(&donors("")));
     assert_eq!(donors("links = [{ between = [0, 2], mbit = 1000 }]"), hosts([3, 0, 1]));
     let thin = "links = [{ between = [0, 2], mbit = 100 }, { between = [3, 2], mbit = 200 }]";
     assert_eq!(donors(thin), hosts([1, 3, 0]));
+}
+
+#[test]
+fn sessions_that_move_together_share_the_donors_that_are_equally_good() {
+    let sky = written("", &[(0, -100, 100), (1, -10, 200), (2, 140, 400), (3, -10, 195)]);
+    let donor = |salt| {
+        let advice = sky.advise(&Situation { salt, ..on(1, [0, 3]) }, secs(150.0));
+        advice.donors.into_iter().find(|(newcomer, _)| *newcomer == HostId(2)).unwrap().1[0]
+    };
+    let from = |host| (0..100).filter(|&salt| donor(salt) == HostId(host)).count();
+    assert!(from(0) > 30 && from(3) > 30 && from(1) == 0);
 }
