@@ -143,14 +143,18 @@ impl Source {
         }
     }
 
-    /// A former member may go once the crew no longer needs its vote or its data.
+    /// A former member may go once the crew no longer needs its vote or its data. One that may
+    /// be invited back keeps its base meanwhile, or a short fault would cost a transfer for each session.
     pub fn on_enquiry(&mut self, ctx: &mut Context, member: &Member, enquiry: &Enquiry) {
         let crew = member.consensus.crew();
         if crew.contains(enquiry.member) {
             if !enquiry.alive {
                 self.roster.mark_dead(enquiry.member);
             }
-        } else if crew.since >= enquiry.committed && self.roster.is_self_sufficient(member) {
+        } else if crew.since >= enquiry.committed
+            && self.roster.is_self_sufficient(member)
+            && !self.placement.may_invite(enquiry.member.host())
+        {
             let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None });
             ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
         }

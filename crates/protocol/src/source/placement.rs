@@ -62,6 +62,14 @@ impl Placement {
         self.shunned.contains_key(&host)
     }
 
+    /// Whether `host` is about to be invited, or may be as soon as its silence is forgiven.
+    pub fn may_invite(&self, host: HostId) -> bool {
+        match self.shunned.get(&host) {
+            Some(&(why, _)) => why == Shunned::Silent,
+            None => self.wanted().contains(&host),
+        }
+    }
+
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
         (self.request, self.asked_at) = (Some((to, now + REQUEST_LIFE)), None);
     }

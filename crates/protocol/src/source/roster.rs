@@ -17,6 +17,9 @@ const FRESH: Duration = Duration::from_millis(150);
 const TOO_SLOW: f32 = 0.97;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
 
+/// For this long the log is kept from where a lost member left it, in case its host comes back.
+const RETURN_WITHIN: Duration = Duration::from_secs(8);
+
 /// With this many bases among the voters, no single disk holds the only one.
 pub(super) const SAFE_BASES: usize = 2;
 
@@ -96,6 +99,8 @@ pub(super) struct Roster {
     nearest: Option<(MemberId, Duration)>,
     /// When the followers were last looked at.
     observed: Time,
+    /// Where the log of a member that was lost and removed ends, and until when that matters.
+    left_off: Option<(Index, Time)>,
 }
 
 impl Roster {
@@ -115,7 +120,12 @@ impl Roster {
 
     pub fn observe(&mut self, now: Time, consensus: &Consensus) {
         let crew = consensus.crew();
-        self.followers.retain(|&member, _| crew.contains(member));
+        self.left_off.take_if(|&mut (_, until)| now >= until);
+        for (_, gone) in self.followers.extract_if(.., |&member, _| !crew.contains(member)) {
+            if gone.is_lost(now) {
+                self.left_off.get_or_insert((gone.matched, now + RETURN_WITHIN));
+            }
+        }
         let end = consensus.end().index;
         // Time that this host spent frozen is not held against anyone else.
         let slept = now.since(std::mem::replace(&mut self.observed, now)) > LOST_AFTER / 4;
@@ -218,7 +228,8 @@ impl Roster {
         // A member that has been gone for long is not waited for. It would need a new base anyway.
         let awaited =
             self.followers.values().filter(|f| self.observed.since(f.advanced_at) < 30 * LOST_AFTER);
-        awaited.map(|follower| follower.matched).fold(second_newest, Index::min)
+        let ends = awaited.map(|follower| follower.matched).chain(self.left_off.map(|(end, _)| end));
+        ends.fold(second_newest, Index::min)
     }
 
     /// Whether former members are no longer needed: every voter has applied their removal, and two

@@ -77,6 +77,20 @@ fn a_lost_voter_is_replaced_before_its_replacement_has_a_base() {
     assert!(stage.emissions.iter().all(|&(_, host, term)| (host, term.0) == (0, 1)));
 }
 
+/// Every session on a host loses it at once. If each then sent it a new base, the links would be
+/// full, and the sessions without a standby, for many times as long as the fault.
+#[test]
+fn a_host_that_was_replaced_during_a_short_fault_comes_back_with_its_own_base() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 1, 2, 3];
+    stage.kill(2);
+    stage.run_until("host 3 has replaced host 2", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage.start(2);
+    stage.run_until("host 2 is back", |stage| stage.voters(0) == Some(vec![0, 1, 2]));
+    assert!(!stage.noticed(2, |notice| matches!(notice, Notice::Seeding { .. })));
+    stage.expect_service();
+}
+
 /// A membership change before the term's first commit (copycat issue 23) can overlap one from the
 /// previous term, and leave two majorities that do not meet.
 #[test]
