@@ -76,7 +76,7 @@ impl Node {
     ) {
         if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {
             // A member that was removed and is wanted again comes back under a new identity.
-            if !crew.contains(consensus.me) && crew.since > consensus.crew().since {
+            if !crew.contains(consensus.me) && crew.since >= consensus.crew().since {
                 self.seal(now, session);
             }
             if self.seats.contains_key(&session) {
