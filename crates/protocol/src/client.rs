@@ -110,6 +110,10 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
+    offered_when_served: Seq,
+    /// After an outage: the first input offered since it began, and when it began. Faults in quick
+    /// succession can let older inputs trickle through, and that is not yet service.
+    outage: Option<(Seq, Time)>,
     hello_at: Time,
     send_at: Time,
     /// Whether inputs were waiting for service when last polled.
@@ -146,6 +150,8 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
+            offered_when_served: acknowledged,
+            outage: None,
             hello_at: now,
             send_at: now,
             waiting: false,
@@ -235,7 +241,8 @@ impl Client {
         }
         self.waiting = !self.unacknowledged.is_empty();
         let unserved = now.since(self.served_at);
-        if unserved >= REFUSE_AFTER {
+        if now >= self.refuse_at() {
+            self.outage = None;
             let reason = match &self.rumour {
                 _ if self.in_range.is_empty() => Reason::NoHostInRange,
                 Some((reason, at)) if now.since(*at) < COMPLAIN_AFTER => reason.clone(),
@@ -256,7 +263,7 @@ impl Client {
         if self.final_refusal().is_some() {
             return Time::NEVER;
         }
-        let refuse_at = if self.refusal.is_none() { self.served_at + REFUSE_AFTER } else { Time::NEVER };
+        let refuse_at = if self.refusal.is_none() { self.refuse_at() } else { Time::NEVER };
         let mut deadline = self.hello_at.min(refuse_at);
         if self.source.is_some() {
             deadline = deadline.min(self.outbound.deadline()).min(self.inbound.report_by());
@@ -274,6 +281,10 @@ impl Client {
     /// The refusal that is in force, if any.
     pub fn refusal(&self) -> Option<&Refusal> {
         self.refusal.as_ref()
+    }
+
+    fn refuse_at(&self) -> Time {
+        self.outage.map_or(self.served_at, |(_, began)| began) + REFUSE_AFTER
     }
 
     fn offered(&self) -> Seq {
@@ -295,6 +306,11 @@ impl Client {
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
         }
         if emit.term > self.term {
+            let first_new = self.offered_when_served.next();
+            if self.source.is_some() && self.refusal.is_none() && now.since(self.served_at) >= SEARCH_AFTER {
+                self.outage =
+                    self.outage.or((first_new <= self.offered()).then_some((first_new, self.served_at)));
+            }
             (self.term, self.source) = (emit.term, Some(from));
             // What the old source held in memory went with it.
             self.outbound = Outbound::after(self.acknowledged);
@@ -311,7 +327,8 @@ impl Client {
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let own_fault = emit.congested && self.confirmed < self.inbound.through();
         if saved > 0 || !self.waiting || own_fault {
-            self.served_at = now;
+            (self.served_at, self.offered_when_served) = (now, self.offered());
+            self.outage.take_if(|&mut (first_new, _)| emit.acknowledged >= first_new || own_fault);
             if self.refusal.take().is_some() {
                 self.events.push_back(ClientEvent::Reopened);
             }
@@ -400,5 +417,32 @@ impl Client {
                 Inputs { first, payloads, outputs: self.inbound.report(), confirmed: self.confirmed };
             out.push((source, ClientMessage::Inputs(inputs)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A new source every second, each lost after acknowledging one more of the old inputs.
+    #[test]
+    fn a_trickle_of_old_inputs_does_not_put_off_a_refusal() {
+        let at = |ms| Time::at(Duration::from_millis(ms));
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
+        let serve = |client: &mut Client, second: u64| {
+            let (term, acknowledged) = (Term(second + 1), Seq(second));
+            let (inputs, confirmed, first) = (Received::default(), Seq(0), Seq(1));
+            let emit =
+                Emit { term, acknowledged, inputs, confirmed, congested: false, first, outputs: vec![] };
+            client.handle(at(1000 * second), HostId(0), HostMessage::Emit(emit));
+            client.offer(Bytes::new()).unwrap();
+            client.poll(at(1000 * second), &mut Vec::new());
+        };
+        (0..5).for_each(|_| _ = client.offer(Bytes::new()).unwrap());
+        serve(&mut client, 0);
+        serve(&mut client, 1);
+        assert_eq!(client.refusal(), None);
+        client.poll(at(1900), &mut Vec::new());
+        assert!(client.refusal().is_some_and(Refusal::can_reopen));
     }
 }
