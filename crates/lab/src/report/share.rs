@@ -104,6 +104,16 @@ impl Evidence {
         }
         for fault in other.faults {
             match self.faults.iter_mut().find(|known| known.number == fault.number) {
+                // Each machine of the ground gives the declared outages to the silences that it sees.
+                Some(known)
+                    if known.machine.zip(fault.machine).is_some_and(|(ours, theirs)| ours != theirs) =>
+                {
+                    let problem = format!(
+                        "the ground saw both `{}` and `{}`, where one outage is declared",
+                        known.what, fault.what
+                    );
+                    self.problems.push(problem);
+                }
                 Some(known) => known.absorb(fault),
                 None => self.faults.push(fault),
             }
@@ -135,6 +145,17 @@ mod tests {
         let evidence = Evidence { cpu_s: 1.0, faults, ..Evidence::default() };
         let (name, scenario, last_heard_cpu_s) = (String::new(), Scenario::default(), [(2, 0.5)].into());
         Share { name, scenario, run: 7, machine, machines: 3, evidence, last_heard_cpu_s }
+    }
+
+    #[test]
+    fn a_stall_that_one_machine_took_for_the_outage_is_not_merged_away() {
+        let outage =
+            |machine| FaultRecord { machine: Some(machine), ..FaultRecord::new(0, "cut".into(), false) };
+        let problems = |seen| {
+            let shares = vec![share(0, vec![outage(2)]), share(1, vec![outage(seen)]), share(2, Vec::new())];
+            merge(shares).unwrap().problems.len()
+        };
+        assert_eq!((problems(2), problems(1)), (0, 1));
     }
 
     #[test]
