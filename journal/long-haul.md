@@ -1,0 +1,38 @@
+# The long haul
+
+Nothing may grow with the number of handovers. [`scenarios/long-haul.toml`](../scenarios/long-haul.toml) has four full-size sessions
+go round a ring of eight hosts for 35 minutes, with a stay of 6.3 s and a fresh base for each. The source is killed, and its disk emptied,
+after one minute and after 34.
+
+    statite run scenarios/long-haul.toml [--seed 2]
+
+Each run had a virtual machine with 8 AMD EPYC cores to itself. Hosts used 2.8 of them and the lab 1.4.
+
+| | `a822f8a`, seed 1 | `a822f8a`, seed 2 |
+|---|---|---|
+| Verdict | **Passed** | **Failed** |
+| Handovers per session | 333 to 335 | 299 to 334 |
+| Inputs served | all 33,599,968 | 32,755,854 of 33,599,965 |
+| Pause p50, p95, max, ms | 5.7, 7.6, 20.1 | 6.5, 10.4, 52.6 |
+| Control p95, ms | 6.7 | 11.4 |
+| Longest time to resume | 1.44 s | 1.42 s |
+| Growth of link bytes | 0.999 | 1.169 |
+| of processor time | 0.956 | 1.052 |
+| of memory | 1.002 | 1.010 |
+| of disk | 0.998 | 0.984 |
+| of open files | 0.998 | 0.989 |
+| Rise of pause p95 | 0.23 ms | 0.60 ms |
+
+**The failure.** At 1,889 s, with no fault, one client was refused for good because its outputs were not the session's. That is how
+[the audit](audit.md) met the bug that `b02a951` fixed, in which two reports of one copy could overtake each other; this build had it, and I did
+not trace it further. The session went on moving with no client to count its handovers, which is why bytes per handover seem to grow.
+The pause was over its limit as well, on a machine whose control was too.
+
+**Why a ring.** In a mesh with two hosts in range, a session leads on every second host and needs two bases per handover. On a ring it
+leads on each. A mesh would move twice the bytes at this pace, and was not tried.
+
+**One machine, not three.** In trials of 40 s, pause p95 was 9.1 and 10.9 ms on one machine, and 41.7 ms spread over three, whose network
+made the emulator 8.5 ms late at the 99th percentile. A `round_interval` of 500 µs gave 6.9 ms and a third less cost, but put median
+latency 3.4 ms above the floor, over its limit.
+
+The same question over 100,000 handovers is answered [in the simulator](simulation.md).

@@ -1,0 +1,76 @@
+# A whole plane passes
+
+[`scenarios/plane-pass.toml`](../scenarios/plane-pass.toml) has 200 sessions, 16 of them full size, leave a plane of eight hosts within
+20 s, four times. Eight links of 180 Mbit/s lead to the next plane, and need 27 s for the packed state alone. A host is killed
+while it is being seeded for the third pass.
+
+**It does not pass.** Four fixes took the missed windows from 203 to 25 in 800 handovers. No input was lost or answered wrongly.
+
+Machines were virtual, with 8 AMD EPYC cores and nothing else on them. Every row is one run.
+
+- *Whole* is the scenario as it stands, on eight machines: `--machines … --set fleet.ground_machines=2`. Their network made the
+  emulator late by about 6 ms at the 99th percentile and 0.5 to 1 s at worst, so these pauses say little.
+- *Small* is one machine and one site, with 2 full-size and 30 small sessions, and links of 100 Mbit/s to keep the proportion.
+
+| Commit | Change | Whole: refusals | Pause p50, p95, ms | Small: refusals | Pause p50, p95, ms | Control p95, ms |
+|---|---|---|---|---|---|---|
+| `f35dd25` | Compression and donors, below | 203 | 24.0, 78,115 | 37 | 26.2, 57,560 | 36.5 |
+| `46a6970` | A throttle that minds deadlines | 44 | 19.6, 4,441 | 12 | 8.4, 13,297 | 11.9 |
+| `50bec47` | No leap after a long trickle | 25 | 20.2, 128 | 10 | 6.3, 7,650 | 8.8 |
+
+The last small run, pass by pass. The first has no bases to move, since sessions are founded with their first successors.
+
+| Pass | Refusals | Pause p50, p95, ms |
+|---|---|---|
+| 1 | 0 | 4.6, 8.6 |
+| 2 | 0 | 7.0, 13.8 |
+| 3, with the kill | 10 | 15.8, 15,081 |
+| 4 | 0 | 4.8, 8.0 |
+
+**With the remedy absent** (`--set hosts.protocol.paced_seeding=false --duration 170s`, small, `46a6970`), 18 of 32 sessions missed the second
+pass, against 1 with pacing. Queues dropped 1,095,719 packets in 170 s, against 41,153 in 330 s, and the control's p95 was 42.8 ms
+against 11.9. That run was on a slower machine, which accounts for some of the control.
+
+## What was wrong
+
+**Bases were not being compressed.** LZ4 had to save a third, and the reference state packs to a hair over two thirds. A base took 280 MB
+on any link. An eighth is now enough while the link is what holds a shipment up, which makes it 199 (`748aaab`).
+
+**Donors were tried in order of identity.** A standby would pull its base over a thin link from the plane that had set, with a hot
+projection one fat link away. Placement now ranks them by link time (`b3eb6f0`). The first version of the scenario had three planes, in which
+the one that had set was a short cut to the next; that made the links twice as wide as claimed, so there are now four. Even so it had
+70 refusals whole and 32 small.
+
+**The throttle starved an idle link.** Of two like links, one ran at 93% and the other carried six small bases in 46 s. A few late
+probes halve the share, and on a thin link there are only a few rounds a second in which to win it back. The fluid model shows it
+once it is given spells of probes that are 2.5 ms late. While a deadline is slipping, the throttle now bears a longer queue and grows faster:
+
+| Queue borne, least growth per round | Link used with late probes | Longest queue among 2, 5 or 16 senders |
+|---|---|---|
+| 1.2 ms, none (as before, and still when there is time) | **5.5%** | 4.4 ms |
+| 4 ms, 6% | 80% | **18.5 ms** |
+| 4 ms, 2% | 80% | 12.3 ms |
+| **3 ms, 2%** | 80% | 8.9 ms |
+| 3 ms, none | 80% | 8.1 ms |
+
+80% is all that one sender plans for. The model has many rounds a second, so it cannot show what the growth is for, and I did not try a
+real run without it. Afterwards the thin links ran at 95%, with median latency unchanged and p99 mostly 1 or 2 ms above it.
+
+**A fast host leapt.** A base that had trickled for 30 s left about 2 s of replay, which was over the threshold, and the leap then took 11 s of the
+same full link. Replay may now take an eighth of the backlog, up to 3.5 s.
+
+## What is still wrong
+
+- **Nothing spreads sessions by link load.** Salt deals them to a site's two links. With four full-size sessions on one, they and its
+  small ones need about a minute of what the logs leave, and seeding starts 54 s before it is due.
+- **Seeding starts a minute ahead however thin the link is.** `statite plan` warns of late successors in this scenario, and is right.
+- **A host that is killed loses its bases**, with 35 s left and the other link already full.
+- A session that missed its window sends its backlog at full speed when it reopens, and the log is not paced. The link was then full, and
+  its queue dropped others' packets.
+
+## An alarm that was the network's
+
+The very first whole run, on ten machines, reported 36 packets from an old term arriving 0.1 s to over a second after a newer term's. They came
+in bursts, from several sessions of one host at the same instant, and the emulator was up to 2.3 s late in that run. So the real network
+most likely held them, though the record cannot prove when they were sent. The checker was left as it is. It did not fire in the three later whole
+runs, or on one machine.
