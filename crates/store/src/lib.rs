@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use statite_protocol::Stored;
 
-pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
+pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified, remove_gently};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::Pace;
 pub use disk::{Disk, File, FileReader, MemoryDisk, RealDisk};

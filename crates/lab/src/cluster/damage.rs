@@ -1,11 +1,12 @@
 //! What happens to a dead host's disk. It knows nothing of the files' formats.
 
 use std::fs::{self, File, Metadata};
-use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::{io, thread};
 
 use rand::Rng;
+use statite_store::{RealDisk, remove_gently};
 
 use super::scratch::HostDisk;
 use crate::scenario::Aftermath;
@@ -65,9 +66,25 @@ impl HostDisk {
         Self { log: self.log.with_extension("older"), bases: self.bases.with_extension("older") }
     }
 
+    /// The host finds nothing from this instant on. The space comes back slowly, because freeing
+    /// gigabytes at once would stall the disk under every other host, as no satellite's loss could.
     fn empty(&self) -> io::Result<()> {
-        [&self.log, &self.bases].into_iter().filter(|d| d.exists()).try_for_each(fs::remove_dir_all)
+        for directory in [&self.log, &self.bases].into_iter().filter(|d| d.exists()) {
+            let wreck = directory.with_extension(format!("wreck-{:08x}", rand::random::<u32>()));
+            fs::rename(directory, &wreck)?;
+            thread::Builder::new().name("wrecker".into()).spawn(move || clear_away(&wreck))?;
+        }
+        Ok(())
     }
+}
+
+/// Whatever this leaves goes with the run's directory.
+fn clear_away(wreck: &Path) {
+    // A base with a second name is also on the older disk, and must stay whole there.
+    for (path, _) in files(wreck).iter().filter(|(_, file)| file.nlink() == 1) {
+        remove_gently(&RealDisk, path).ok();
+    }
+    fs::remove_dir_all(wreck).ok();
 }
 
 /// Every file under `directory`. One that a running host removes meanwhile is left out.

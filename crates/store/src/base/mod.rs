@@ -12,6 +12,7 @@ use statite_protocol::{Index, Position, SessionId, Term};
 use crate::disk::{Disk, Draft, FileReader, Pace};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
 use shredder::Shredder;
+pub use shredder::remove_gently;
 
 #[derive(Clone)]
 pub struct Bases {

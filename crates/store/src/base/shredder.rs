@@ -24,9 +24,7 @@ impl Shredder {
         let shredder = Self { disk: disk.clone(), doomed };
         std::thread::Builder::new().name("shredder".into()).spawn(move || {
             for path in paths {
-                // Should this fail, the file goes in one piece.
-                shrink(&*disk, &path).ok();
-                if let Err(error) = disk.remove(&path) {
+                if let Err(error) = remove_gently(&*disk, &path) {
                     tracing::warn!(path = %path.display(), %error, "cannot delete until the next start");
                 }
             }
@@ -44,6 +42,13 @@ impl Shredder {
             Err(_) => self.disk.remove(path),
         }
     }
+}
+
+/// Takes seconds for a base. The file must be under a name that nobody will read again.
+pub fn remove_gently(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    // Should this fail, the file goes in one piece.
+    shrink(disk, path).ok();
+    disk.remove(path)
 }
 
 fn shrink(disk: &dyn Disk, path: &Path) -> io::Result<()> {
