@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use statite_membrane::{Image, page_hash};
+use statite_membrane::{Image, give_way, page_hash};
 use statite_protocol::{Position, SessionId};
 use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BYTES, Preamble};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::pipe::{Inlet, Outlet, Reception};
 use crate::wire::Want;
@@ -114,6 +114,7 @@ fn send_leap(session: SessionId, base: &Base, theirs: &[u8], outlet: &mut Outlet
             None => bytes.iter().any(|&byte| byte != 0),
         })?;
         whole.update(chunk);
+        give_way();
     }
     writer.finish()?.write_all(&whole.digest128().to_le_bytes())
 }
@@ -132,7 +133,9 @@ pub(crate) fn receive_leap(
     let patch = || {
         image.reshape(preamble.header.to_vec(), preamble.memory_len as usize).map_err(io::Error::other)?;
         let whole = u128::from_le_bytes(take(&mut reader.finish(Some(image.memory_mut()))?)?);
-        if whole != xxh3_128_with_seed(image.memory(), seed) {
+        let mut ours = Xxh3::with_seed(seed);
+        image.memory().chunks(CHUNK).inspect(|_| give_way()).for_each(|chunk| ours.update(chunk));
+        if whole != ours.digest128() {
             return Err(invalid("the patched memory differs from the donor's"));
         }
         Ok(())

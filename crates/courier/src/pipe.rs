@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender};
+use statite_membrane::give_way;
 use statite_net::Waker;
 
 use crate::Error;
@@ -68,6 +69,7 @@ impl Outlet {
     }
 
     fn send_piece(&mut self, last: bool) -> io::Result<()> {
+        give_way();
         let head = Message::Receiver(self.id, ToReceiver::Piece { offset: self.offset, last }).encode();
         let message = [&head[..], &self.piece].concat().into();
         self.offset += self.piece.len() as u64;
@@ -129,6 +131,7 @@ impl Inlet {
     /// Waits until there is something to read.
     pub fn fill(&mut self) -> Result<(), Error> {
         if self.piece.is_empty() {
+            give_way();
             self.piece = self.pieces.recv().unwrap_or(Err(Error::Cancelled))?;
             let len = self.piece.len() as u64;
             let before = self.reception.consumed.fetch_add(len, Relaxed);

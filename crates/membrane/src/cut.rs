@@ -12,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    Image, ImageError, PAGE,
+    Image, ImageError, PAGE, give_way,
     load::OVERHANG,
     region::{Lent, Region},
 };
@@ -53,8 +53,14 @@ impl Cut {
         };
         let added = copy.len()..self.source.size();
         copy.resize(added.end)?;
-        self.source.copy_to(copy, added);
-        refresh(&self.source, copy, &mem::take(&mut self.stale));
+        for start in added.clone().step_by(PAGES_IN_STOP * PAGE) {
+            self.source.copy_to(copy, start..added.end.min(start + PAGES_IN_STOP * PAGE));
+            give_way();
+        }
+        for pages in mem::take(&mut self.stale).chunks(PAGES_IN_STOP) {
+            refresh(&self.source, copy, pages);
+            give_way();
+        }
         self.rounds += 1;
         Ok(())
     }

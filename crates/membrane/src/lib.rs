@@ -35,6 +35,6 @@ pub use engine::{Engine, THREAD_STACK};
 pub use image::{Image, ImageError, PAGE, page_hash};
 pub use load::{Program, Reason, Rejection, Summary, check};
 pub use manifest::{Capabilities, Capability, Limits, Manifest, ManifestError};
-pub use slice::{Slices, prefer};
+pub use slice::{Slices, give_way, prefer};
 pub use tape::Reading;
 pub use wasm::Wasm;

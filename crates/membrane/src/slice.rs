@@ -1,6 +1,9 @@
-//! A hint to the scheduler. It lives here because it needs `unsafe`.
+//! Hints to the scheduler. They live here because one needs `unsafe`.
 
 #![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 /// For how long a thread runs at a time. It changes nothing about the thread's share of the processor.
 #[derive(Clone, Copy, Debug)]
@@ -8,6 +11,20 @@ pub enum Slices {
     /// On waking, the thread does not wait milliseconds for one with long slices to finish its turn.
     Short,
     Long,
+}
+
+/// Lets a waiting thread have this core, unless that was offered a moment ago. Call it often in
+/// work that no client is waiting for.
+///
+/// Short slices are not enough. A thread that has lately had more than its share may not preempt
+/// on waking, and Linux then looks again only at its next tick, up to 4 ms later.
+pub fn give_way() {
+    const EVERY: Duration = Duration::from_micros(100);
+    thread_local!(static OFFERED: Cell<Instant> = Cell::new(Instant::now()));
+    if OFFERED.get().elapsed() >= EVERY {
+        std::thread::yield_now();
+        OFFERED.set(Instant::now());
+    }
 }
 
 /// Applies to this thread, and to every thread and process that it starts.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use statite_membrane::{Finish, Wasm};
+use statite_membrane::{Finish, Wasm, give_way};
 use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
 
 use super::Job;
@@ -47,7 +47,7 @@ impl Runner {
     fn perform_on(&mut self, mut machine: Box<Machine<Wasm>>, job: Job) -> Option<CopyReport> {
         let report = match job {
             Job::Run(batch) => Some(self.run(&mut machine, batch)),
-            Job::Replay { entries, .. } => match self.replay(&mut machine, &entries) {
+            Job::Replay { entries, eager } => match self.replay(&mut machine, &entries, eager) {
                 Ok(report) => Some(report),
                 Err(divergence) => return Some(CopyReport::Diverged(divergence)),
             },
@@ -82,9 +82,15 @@ impl Runner {
         CopyReport::Ran { ran, usage }
     }
 
-    fn replay(&mut self, machine: &mut Machine<Wasm>, entries: &[Entry]) -> Result<CopyReport, Divergence> {
+    fn replay(
+        &mut self,
+        machine: &mut Machine<Wasm>,
+        entries: &[Entry],
+        eager: bool,
+    ) -> Result<CopyReport, Divergence> {
         let began = Instant::now();
         let wanted = entries.iter().take_while(|_| !self.is_discarded());
+        let wanted = wanted.inspect(|_| (!eager).then(give_way).unwrap_or_default());
         let outcomes: Vec<_> = wanted.map(|entry| machine.replay(entry)).collect::<Result<_, _>>()?;
         let turns: u32 = outcomes.iter().map(|done| done.turns).sum();
         self.context.metrics.turns_replayed.inc_by(turns.into());

@@ -74,6 +74,7 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
         for (at, event) in events.drain(..) {
             ended |= matches!(event, Event::End { .. });
             checker.observe(at, &event);
+            statite_membrane::give_way();
             export.iter_mut().try_for_each(|export| export.write(at, &event)).doing(&exporting)?;
         }
         checker.tell();
