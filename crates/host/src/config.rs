@@ -71,7 +71,7 @@ pub struct Limits {
 pub struct Tuning {
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
-    /// The least time between two log entries of one session.
+    /// Turns are run at multiples of this, so that all of a host's sessions share each step of the way.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub batch_interval: Duration,
@@ -84,6 +84,10 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub linger: Duration,
+    /// How long entries gather before they are sent to a follower that no client is waiting on.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub gather_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -175,6 +179,7 @@ impl HostConfig {
             },
             datagram_bytes: tuning.datagram_bytes,
             batch_interval: tuning.batch_interval,
+            gather_interval: tuning.gather_interval,
             replay_interval: tuning.replay_interval,
             sync_patience: tuning.sync_patience,
             witness_replays: tuning.witness_replays,
@@ -197,6 +202,7 @@ impl Default for Tuning {
             batch_interval: usual.batch_interval,
             round_interval: Duration::ZERO,
             linger: Duration::ZERO,
+            gather_interval: usual.gather_interval,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,
             witness_replays: usual.witness_replays,

@@ -162,9 +162,9 @@ impl Time {
         Self::ZERO + elapsed
     }
 
-    /// The first later reading that is a whole number of `step`s from the origin.
-    pub(crate) fn next_multiple_of(self, step: Duration) -> Self {
-        Self((self.0 + 1).next_multiple_of((step.as_micros() as u64).max(1)))
+    /// The first reading from this one on that is a whole number of `step`s from the origin.
+    pub(crate) fn round_up(self, step: Duration) -> Self {
+        Self(self.0.next_multiple_of((step.as_micros() as u64).max(1)))
     }
 
     /// The time from `earlier` to this; zero if that is not earlier.

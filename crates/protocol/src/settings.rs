@@ -21,8 +21,10 @@ pub struct Settings {
     pub limits: Limits,
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
-    /// The least time between two log entries of one session.
+    /// Turns are run at multiples of this, so that all of a host's sessions share each step of the way.
     pub batch_interval: Duration,
+    /// How long entries gather before they are sent to a follower that no client is waiting on.
+    pub gather_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
     pub replay_interval: Duration,
     /// How long a sync that no client is waiting for may wait to be shared.
@@ -42,6 +44,7 @@ impl Default for Settings {
             limits: Limits::default(),
             datagram_bytes: 1380,
             batch_interval: Duration::ZERO,
+            gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
             sync_patience: Duration::from_millis(3),
             witness_replays: true,

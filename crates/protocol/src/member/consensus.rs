@@ -12,6 +12,7 @@ use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 use serde::{Deserialize, Serialize};
 
+use super::gather::{Gathering, Prompt};
 use super::lease::Lease;
 use super::log::Log;
 use super::translate;
@@ -62,6 +63,7 @@ pub(crate) struct Consensus {
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
     held: VecDeque<(Ticket, pb::Message)>,
+    gathering: Gathering,
     /// The newest and the committed crew, as the papers on disk have them.
     on_paper: Option<(Position, Position)>,
 }
@@ -85,9 +87,9 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&config, Log::new(log, crew), &logger).expect("the crew is well formed");
-        let (lease, unsynced, held) = Default::default();
+        let (lease, unsynced, held, gathering) = Default::default();
         let mut consensus =
-            Self { me, charter, raft, lease, unsynced, unsynced_bytes: 0, held, on_paper: None };
+            Self { me, charter, raft, lease, unsynced, unsynced_bytes: 0, held, gathering, on_paper: None };
         consensus.write_papers(ctx);
         consensus
     }
@@ -365,19 +367,32 @@ impl Consensus {
     }
 
     /// Sends whatever may leave. Unsynced writes are hurried to within `patience`.
-    pub fn flush(&mut self, ctx: &mut Context, patience: Duration) {
+    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, prompt: Prompt) {
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
             ctx.sync_within(patience);
         }
-        for message in std::mem::take(&mut self.raft.msgs) {
-            let needs_disk =
-                matches!(message.msg_type, MessageType::MsgAppendResponse | MessageType::MsgRequestVote);
-            if needs_disk {
-                self.held.push_back((newest.unwrap_or_default(), message));
-            } else {
-                self.send(ctx, &message);
-            }
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            let ahead = match message.msg_type {
+                MessageType::MsgAppendResponse | MessageType::MsgRequestVote => {
+                    self.held.push_back((newest.unwrap_or_default(), message));
+                    continue;
+                }
+                // On a grid, so that all of a host's sessions share packets and the follower's sync.
+                MessageType::MsgAppend => {
+                    let due = ctx.now.round_up(ctx.host.settings.gather_interval);
+                    [self.gathering.add(message, due), None]
+                }
+                _ => [self.gathering.take_for(message.to), Some(message)],
+            };
+            ahead.iter().flatten().for_each(|message| self.send(ctx, message));
+        }
+        self.raft.msgs = messages;
+        while let Some(append) =
+            self.gathering.take(|to, due| prompt.includes(MemberId(to)) || ctx.is_due(due))
+        {
+            self.send(ctx, &append);
         }
 
         let oldest = self.unsynced.front().map(|write| write.ticket);

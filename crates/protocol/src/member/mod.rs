@@ -4,6 +4,7 @@
 mod bases;
 mod consensus;
 mod fence;
+mod gather;
 mod lease;
 mod log;
 mod meter;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
 pub(crate) use consensus::{Consensus, Papers};
+pub(crate) use gather::Prompt;
 pub(crate) use log::Verdict;
 pub(crate) use projection::Projection;
 

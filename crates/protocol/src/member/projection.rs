@@ -220,7 +220,8 @@ impl Projection {
             self.fed = last.position;
             if self.fed == consensus.end() {
                 // On a grid, so that all of a host's projections are fed in one go.
-                self.feed_at = ctx.now.next_multiple_of(ctx.host.settings.replay_interval);
+                self.feed_at =
+                    (ctx.now + Duration::from_micros(1)).round_up(ctx.host.settings.replay_interval);
             }
             self.orders += 1;
             self.order(ctx, Order::Replay { entries, eager: eager || self.is_strained });
@@ -243,10 +244,7 @@ impl Projection {
             CatchUp::Pages => true,
             // A leap costs a donor a cut and the link a burst. A copy with time and speed to spare
             // troubles nobody by replaying.
-            CatchUp::Either
-                if !self.is_strained
-                    && forecast.replay_needs < (upkeep.urgency.within / 2).min(LONGEST_REPLAY) =>
-            {
+            CatchUp::Either if !self.is_strained && forecast.replay_needs < upkeep.urgency.within / 2 => {
                 false
             }
             CatchUp::Either => {

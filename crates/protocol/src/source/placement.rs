@@ -146,6 +146,10 @@ impl Placement {
         Some(Move { to: next.to, after: self.left(now, next.after), latest: self.left(now, next.latest) })
     }
 
+    pub fn is_fence_near(&self, now: Time) -> bool {
+        self.next(now).is_some_and(|next| next.after < NEAR)
+    }
+
     pub fn standby(&self) -> Option<HostId> {
         self.advice.as_ref()?.standby
     }
@@ -194,7 +198,7 @@ impl Placement {
         let stands_in = !relieved && (has_copy || setting) && !self.window(host, now).is_zero();
         let standby = self.standby() == Some(host) || stands_in;
         match self.next(now) {
-            Some(next) if next.to == host => Duty::Successor { standby, near: next.after < NEAR },
+            Some(next) if next.to == host => Duty::Successor { standby, near: self.is_fence_near(now) },
             _ if standby => Duty::Standby,
             _ => Duty::Witness,
         }

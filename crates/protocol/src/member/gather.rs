@@ -1,0 +1,67 @@
+//! Appends for followers that no client is waiting on. A message costs its sender and its receiver
+//! far more than the entries in it, so these are held back for a moment and joined into one.
+//!
+//! To Raft this is only a slower link.
+
+use raft::eraftpb::{self as pb, MessageType};
+
+use crate::{MemberId, Time};
+
+/// Beyond this, joining saves nothing more and the burst would get in others' way.
+const MOST_BYTES: usize = 32 << 10;
+
+/// Which followers must have each entry at once.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Prompt {
+    All,
+    Only(MemberId),
+}
+
+impl Prompt {
+    pub fn includes(self, member: MemberId) -> bool {
+        self == Self::All || self == Self::Only(member)
+    }
+}
+
+struct Held {
+    message: pb::Message,
+    bytes: usize,
+    due: Time,
+}
+
+/// At most one append for each follower.
+#[derive(Default)]
+pub(super) struct Gathering(Vec<Held>);
+
+impl Gathering {
+    /// Takes an append, to be sent by `due`. Returns an earlier one that it could not be joined to.
+    pub fn add(&mut self, mut message: pb::Message, due: Time) -> Option<pb::Message> {
+        debug_assert_eq!(message.msg_type, MessageType::MsgAppend);
+        let bytes = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let continues = |held: &&mut Held| {
+            let earlier = &held.message;
+            (earlier.to, earlier.term) == (message.to, message.term)
+                && earlier.index + earlier.entries.len() as u64 == message.index
+                && held.bytes < MOST_BYTES
+        };
+        if let Some(held) = self.0.iter_mut().find(continues) {
+            message.take_entries().into_iter().for_each(|entry| held.message.entries.push(entry));
+            (held.message.commit, held.bytes) = (message.commit, held.bytes + bytes);
+            return None;
+        }
+        let earlier = self.take_for(message.to);
+        self.0.push(Held { message, bytes, due });
+        earlier
+    }
+
+    /// What must go ahead of any other message to this follower.
+    pub fn take_for(&mut self, follower: u64) -> Option<pb::Message> {
+        self.take(|to, _| to == follower)
+    }
+
+    /// One append that is `ready`, which is told whom it is for and when it is due.
+    pub fn take(&mut self, mut ready: impl FnMut(u64, Time) -> bool) -> Option<pb::Message> {
+        let place = self.0.iter().position(|held| ready(held.message.to, held.due))?;
+        Some(self.0.swap_remove(place).message)
+    }
+}
