@@ -106,7 +106,8 @@ def main():
             command.add_argument("--sessions", type=int, default=3)
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
-    plans = "calm moves disks links crews absences empty-sky gamble all-old all-empty hostile".split()
+    plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
+    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile"]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--net", type=int, default=201, help="use the addresses 127.NET.*.*")

@@ -17,7 +17,7 @@ class Client:
         self.connection = self.source = self.last_output = self.ending = None
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
         self.window = self.carried = self.cost = 0
-        self.congested = False
+        self.congested, self.abandoned = False, []
 
     def offer(self, payload, due):
         self.offered += 1
@@ -57,6 +57,12 @@ class Client:
             self.connection.socket.close()
             self.record.add("disconnected", self.number, why)
         self.connection, self.connect_at = None, time.time() + for_s
+
+    def roam(self, terminal):
+        """Goes to another terminal without a goodbye, as when a radio link fades."""
+        if terminal != self.terminal:
+            self.abandoned.append(self.connection)
+            self.connection, self.terminal = None, terminal
 
     def say(self, **message):
         self.connection.send(frames.TEXT, json.dumps(message).encode())

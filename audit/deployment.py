@@ -92,7 +92,8 @@ class Program:
         self.start()
 
     def start(self):
-        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log)
+        # Python ignores SIGXFSZ. So must the program, for a limit on files to be a failed write and not a death.
+        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, restore_signals=False)
 
     def kill(self):
         if self.process.poll() is not None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -58,13 +59,13 @@ class Faults:
                     file.seek(self.draw.randrange(size))
                     file.write(self.draw.randbytes(8))
 
-    def restart(self, severity, disks):
+    def restart(self, severity, disks, seconds=(0, 0.3, 1, 2.5)):
         self.note(severity, "kill " + ", ".join(f"{host} ({disk})" for host, disk in disks.items()))
         for host in disks:
             self.hosts[host].kill()
         for host, disk in disks.items():
             self.spoil(host, disk)
-        self.lasting(0, 0.3, 1, 2.5)
+        self.lasting(*seconds)
         for host in disks:
             self.hosts[host].start()
 
@@ -138,6 +139,24 @@ class Faults:
         self.lasting(*seconds)
         self.ground.terminals[index].start()
 
+    def roam(self, frozen):
+        """One client of each session changes terminal. The old one is not told, and may be frozen meanwhile."""
+        client = self.draw.randrange(2)
+        old = self.ground.terminal_of[client]
+        self.note("single", f"client {client} leaves terminal {old}" + ", which freezes" * frozen)
+        if frozen:
+            self.ground.terminals[old].process.send_signal(signal.SIGSTOP)
+            self.ground.terminal_of[1 - client] = 1 - old
+        self.ground.terminal_of[client] = 1 - old
+        self.lasting(1, 3)
+        self.ground.terminals[old].process.send_signal(signal.SIGCONT)
+        # A terminal gives up on a silent client after 10 s.
+        time.sleep(8)
+
+    def black_out(self, disk):
+        """So long that the crews have set by the time they are back."""
+        self.restart("multiple", dict.fromkeys(self.everyone, "kept") | {self.victim(): disk}, (8, 14, 21))
+
     def stall_sink(self):
         self.note("single", "stall the sink")
         self.ground.sink.reachable.clear()
@@ -149,6 +168,35 @@ class Faults:
         for _ in range(5):
             self.restart("multiple", {self.victim(): "kept"})
             self.lasting(0.05, 0.2, 0.5)
+
+    def fail_writes(self, hosts=None):
+        self.note("multiple" if hosts else "single", f"fail the writes of {(hosts := hosts or [self.victim()])}")
+        for limit in (self.draw.choice([0, 100_000]), resource.RLIM_INFINITY):
+            for host in hosts:
+                resource.prlimit(self.hosts[host].process.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+            if limit != resource.RLIM_INFINITY:
+                self.lasting(1, 3)
+
+    def bedlam(self):
+        """Kills and freezes with no rest between, on bad links. Only the first kill spoils a disk."""
+        self.note("multiple", "bedlam")
+        parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        links = [(one, other) for one in parties for other in parties]
+        disks, until = [self.draw.choice(["emptied", "rolled back", "corrupted", "truncated"])], time.time() + 6
+        while time.time() < until:
+            rule = self.draw.choice([{"loss": 1}, {"hold_s": 0.7}, {"loss": 0.1, "repeat": 0.2, "jitter_s": 0.05}])
+            self.forwarder.impose(self.draw.sample(links, len(links) // 6), **rule)
+            host = self.victim()
+            if self.draw.random() < 0.5:
+                self.hosts[host].kill()
+                self.spoil(host, disks.pop() if disks else "kept")
+                self.hosts[host].start()
+            else:
+                self.hosts[host].process.send_signal(signal.SIGSTOP)
+                self.lasting(0.05, 0.35, 0.5)
+                self.hosts[host].process.send_signal(signal.SIGCONT)
+            self.lasting(0.02, 0.1, 0.3, 0.6)
+            self.forwarder.impose(links)
 
     def keep_moving(self, until):
         """Not a fault: an operator asks for one planned handover after another."""
@@ -186,6 +234,10 @@ class Faults:
                 lambda: self.all_links("mangle every link", loss=0.05, repeat=0.2, jitter_s=0.03),
             ],
             "absences": [lambda: self.kill_terminal(15), self.drain, lambda: self.freeze(12)],
+            "roaming": [lambda: self.roam(False), lambda: self.roam(True)],
+            "blackouts": [lambda disk=disk: self.black_out(disk) for disk in disks[:3]],
+            "writes": [self.fail_writes, self.fail_writes, lambda: self.fail_writes(self.everyone)],
+            "bedlam": [self.bedlam],
             "empty-sky": [self.wait_out_the_empty_sky],
             "gamble": [self.gamble],
             "all-old": [lambda: self.destroy("rolled back")],
@@ -196,6 +248,11 @@ class Faults:
         """Deals the plan's faults in a seeded order, again and again while there is time."""
         if plan == "moves":
             return self.keep_moving(until)
+        if plan == "restless":
+            with ThreadPoolExecutor(1) as pool:
+                moving = pool.submit(self.keep_moving, until)
+                self.inflict(self.draw.choice(["disks", "links", "crews"]), until)
+                return moving.result()
         faults = self.plans()[plan]
         while faults:
             for fault in self.draw.sample(faults, len(faults)):

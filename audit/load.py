@@ -40,6 +40,7 @@ class Ground:
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
         self.sources = multiprocessing.Array("i", options.sessions, lock=False)
+        self.terminal_of = multiprocessing.Array("i", [0, 1], lock=False)
         self.sessions, self.drivers = {}, []
 
     def start(self):
@@ -66,6 +67,7 @@ class Ground:
         def step_until(is_done, deadline):
             while not is_done() and time.time() < deadline and not all(client.ending for client in clients):
                 for client in clients:
+                    client.roam(self.addresses[self.terminal_of[client.number]])
                     client.step()
                 self.sources[index] = clients[0].source or 0
                 select.select([each.connection.socket for each in clients if each.connection], [], [], 0.002)
