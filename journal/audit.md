@@ -28,7 +28,7 @@ are hints**. A wrong answer is wrong on any machine.
 | 7 Honest refusal | Every disk rolled back; every disk emptied; half of them spoilt. Reasons, `can_reopen` and `saved_through` | No session carried on from older state. One false refusal (finding 1), and one too hopeful (finding 4) |
 | 8 Pause | Only where no fault was near, and without light delay | Not judged. On separate machines, six handovers paused for 6.1 ms at most |
 | 9 No hiding | | Not judged: it needs a quiet machine and a faster client |
-| 10 Abrupt loss | From each fault to a later input's being served, or a refusal | Held after every single fault. Missed after several (finding 3) |
+| 10 Abrupt loss | From each fault to a later input's being served, or a refusal | Held after every single fault. Missed after several (findings 3 and 6) |
 | 11 Refusal is rare | Any refusal with only single faults near it; sessions must reopen | They always reopened. Broken on a saturated machine (finding 2) |
 | 12 Overhead | The answering host against the audit's own table of passes; every input served | Held, but for finding 1. On one machine the forwarder enforces the windows, so only the run on six tests the first half |
 | 13 Catch-up, 14 flat cost | | Not audited |
@@ -37,9 +37,9 @@ The pages in `docs/` promise more.
 
 | Page | Tried, and true | Not tried |
 |---|---|---|
-| Terminal protocol | A working client needs only this page. Resuming at a restarted terminal, also after 15 s away. `closed`, `out_of_step` (both causes), `no_host_in_range`, `lost`, `bad_token`, `bad_message`. Opening never creates | `congested`, `fell_behind`, `too_many_clients`, `displaced`, the limit on connections |
+| Terminal protocol | A working client needs only this page. Resuming at a restarted terminal, also after 15 s away. `closed`, `out_of_step` (both causes), `no_host_in_range`, `lost`, `bad_token`, `bad_message`, `congested`, `too_many_clients`, `displaced`. Changing terminal without a goodbye. Opening never creates | `fell_behind`, the limit on connections |
 | App interface, manifest | A working app needs only these. The clock never goes back, and timers are never early. A trap, an endless loop, a stack overflow and exhausted memory each end only their own session, as `app_failed` | WASI, assets, rejected modules, ungranted calls, limits on one turn's output |
-| Operating | Keys, hosts, `create`, `token`, `move`, `close`. SIGTERM drains with no refusal. A saved session replays on all three engines. The service's headers, retries, stale terms and position | Full and slow disks, metrics, HTTPS, rolling upgrades |
+| Operating | Keys, hosts, `create`, `token`, `move`, `close`. SIGTERM drains with no refusal. A saved session replays on all three engines. The service's headers, retries, stale terms and position. Writes that fail, and one slow disk | A disk that is really full, metrics, HTTPS, rolling upgrades |
 | Protocol, formats | Crews repair themselves. Sessions reopen after every host is killed, with one bad disk. Damaged logs and bases crash nothing | Clocks that jump; the bounds on queues |
 | Wire protocol | 4,000 packets of noise crash nothing and disturb no session | Malformed messages from a peer that has a certificate |
 | Promises | Every test that the page names exists | |
@@ -59,6 +59,11 @@ The pages in `docs/` promise more.
 4. **When every disk is emptied, clients are told `unreachable`, with `can_reopen`, for ever** (seed 105). No host is left that knows the session, so none
    can say `lost`.
 5. The page on the wire protocol said 800 ms where the code has 600, and the one on operating left out the `Statite-Term` of a request for a position.
+6. **`150e553` did not close finding 3** (`89ef1ae`, the nine seeds in bold below; 2.04 to 3.09 s). The timer still starts again in three cases. The next source
+   acknowledges inputs that were offered just after the last acknowledgement, and they count as new. An old input is acknowledged within the same
+   term. Or inputs are acknowledged, and a second fault keeps their receipts back.
+7. A successor that already has its base can lose its seat just before it must have one, and is invited back at once (seed 701: three swaps in 1.3 s, with no
+   fault near). The planner protects it only from 9 s before the fence. No client noticed.
 
 The audit had a fault too. It reported silences of 9 s in seed 112, for clients whose refusal from the fault before still
 stood. It now follows refusals and reopenings, has a test for both sides of that, and judged the same record again.
@@ -105,6 +110,42 @@ All 465,242 inputs were served, through 50 handovers, with 6,367 effects and 3,6
 states matched. All 24 refusals came with a fault that hit several hosts. Median latency was 3.3 ms. The slowest resumption was 1.69 s, counted from
 when a fault was known to have landed, which may be up to 0.8 s after it did. This commit still had finding 1.
 
+### Four machines, each running audits of its own, `89ef1ae`
+
+Each had 8 cores and ran three audits at a time, with about a quarter of its time idle. A row sums its seeds, and those in bold were late.
+`gamble`, `all-old` and `all-empty` destroy data on purpose. No host crashed or reported a divergence.
+
+| Plan | Seeds | Inputs served of offered | Handovers | Faults | Slowest resumption | Refusals | Wrong | Late |
+|---|---|---|---|---|---|---|---|---|
+| `calm` | 311 327 343 359 | 575,064 of 575,064 | 45 | 0 |  |  | 0 | 0 |
+| `moves` | 305 321 337 353 | 576,302 of 576,302 | 2,987 | 0 |  |  | 0 | 0 |
+| `disks` | 302 310 318 326 334 342 350 358 603 610 616 623 629 642 803 817 831 845 859 872 886 | 3,026,254 of 3,026,254 | 447 | 201 | 0.58 s |  | 0 | 0 |
+| `links` | 303 315 319 331 335 347 351 604 611 617 630 636 643 804 818 832 846 873 887 | 2,738,012 of 2,738,012 | 402 | 150 | 1.24 s |  | 0 | 0 |
+| `crews` | 301 307 313 317 323 329 333 339 345 349 355 602 609 615 622 628 635 **641** 802 813 816 827 830 841 844 855 858 869 883 885 | 4,318,594 of 4,318,594 | 705 | 368 | 2.04 s | 427 | 0 | 1 |
+| `restless` | 401 403 405 407 409 411 412 414 416 **418** 420 422 425 427 429 431 433 435 600 605 607 613 618 620 624 626 631 633 637 639 644 646 801 805 815 819 829 833 843 847 857 860 871 874 884 888 | 6,624,377 of 6,624,377 | 25,562 | 462 | 2.08 s | 185 | 0 | 1 |
+| `absences` | 306 322 338 354 808 822 849 863 877 891 | 1,438,571 of 1,438,571 | 161 | 40 | 0.45 s |  | 0 | 0 |
+| `roaming` | 400 404 408 415 419 423 426 430 434 812 826 840 854 868 882 | 2,161,231 of 2,161,231 | 172 | 56 | 0.24 s |  | 0 | 0 |
+| `blackouts` | 402 406 410 413 417 421 424 428 432 811 824 838 852 866 880 894 | 2,303,891 of 2,303,891 | 170 | 49 | 1.89 s | 295 | 0 | 0 |
+| `writes` | 501 504 507 510 512 515 518 521 526 529 532 535 606 612 619 625 632 638 645 810 837 851 865 879 893 | 3,596,713 of 3,596,713 | 474 | 203 | 1.81 s | 180 | 0 | 0 |
+| `bedlam` | 500 **502** 503 **505** 506 508 509 **511** 513 514 516 517 519 520 522 523 524 **525** 527 528 530 **531** 533 **534** 806 **820** 834 861 875 889 | 4,322,998 of 4,322,998 | 1,222 | 150 | 3.09 s | 480 | 0 | 10 |
+| `empty-sky` | 308 324 340 356 825 839 853 867 881 895 | 1,438,336 of 1,438,336 | 74 | 10 | 1.80 s | 60 | 0 | 0 |
+| `gamble` | 304 314 320 330 336 346 352 601 608 614 621 627 634 640 647 800 809 814 823 828 836 842 850 856 864 870 878 892 | 2,037,072 of 2,190,602 | 293 | 202 | 1.83 s | 382 | 0 | 0 |
+| `all-old` | 309 325 341 357 | 39,869 of 53,842 | 0 | 4 | 1.80 s | 30 | 0 | 0 |
+| `all-empty` | 312 328 344 | 31,344 of 433,154 | 0 | 3 | 1.81 s | 18 | 0 | 0 |
+| `hostile` | 300 316 332 348 807 821 835 848 862 876 890 | 1,585,231 of 1,585,231 | 131 | 0 |  |  | 0 | 0 |
+
+The records of an earlier round, between `e67236a` and `f8e1170`, were lost. It had found something, and what is not known. This round may not have found it again.
+
+### Four machines together, `89ef1ae`
+
+Three machines ran two hosts each, and a fourth the ground, for 130 s with seed 701, while an operator kept two of the sessions moving. There were 15 faults:
+6 power cuts of one machine or all, three with a disk emptied; a partition one way; a disk held to 20 operations a second; and 7 killed terminals.
+All 390,173 inputs were served, through 669 handovers. Nothing was wrong, and the slowest resumption was 1.86 s.
+
+The verdict has two late refusals, during the partition. It was listed as a single fault, but that machine held two of the session's three voters.
+Once, with no fault near, the clients of one host heard nothing from it for 1.0 s. One of its TCP connections to the sink stalled for the same second and another did not.
+That suggests the network between the machines, but does not prove it. The two rounds took 14 core-hours.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -121,5 +162,11 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `0a8ebe9`: answers those three | Accepted. Each allowance is now bounded by work that no protocol could avoid, and applies only where that work is |
 | `36cdad7`: the test of a cut behind a leap | As strict, and it now fails where it would have hung |
 | The host's test of a leap | It demands a leap and then the right state. The version that it replaced was never committed, so the two could not be compared |
+| `0400e2f`: after reopening, a receipt may precede its acknowledgement | Accepted. The old order was never promised, and cannot hold for inputs of an earlier connection. Only those are excused, and all must now be acknowledged in the end |
+| `3cd3ee3`: two tests of a changing address share their set-up | As strict. The lines only moved |
+| `36f6bb8`: `baseline.toml` has a slower sky, longer windows and a ring | **Not as strict**, and its windows are not the reference's. It stands only as a new scenario: the old one, now `crowded.toml`, is a missed target until it passes |
+| `f91a74b`: machines that blame different ones for an outage fail the run | Stricter |
 
 ## Targets missed
+
+Promise 10, after faults in quick succession: 3.09 s against 2 (finding 6).
