@@ -110,8 +110,7 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
-    offered_when_served: Seq,
-    /// After an outage: the first input offered since it began, and when it began. Faults in quick
+    /// An input offered well into an outage, and when that began. Faults in quick
     /// succession can let older inputs trickle through, and that is not yet service.
     outage: Option<(Seq, Time)>,
     hello_at: Time,
@@ -150,7 +149,6 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
-            offered_when_served: acknowledged,
             outage: None,
             hello_at: now,
             send_at: now,
@@ -241,6 +239,9 @@ impl Client {
         }
         self.waiting = !self.unacknowledged.is_empty();
         let unserved = now.since(self.served_at);
+        if self.waiting && self.source.is_some() && self.refusal.is_none() && unserved >= SEARCH_AFTER {
+            self.outage.get_or_insert((self.offered(), self.served_at));
+        }
         if now >= self.refuse_at() {
             self.outage = None;
             let reason = match &self.rumour {
@@ -306,11 +307,6 @@ impl Client {
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
         }
         if emit.term > self.term {
-            let first_new = self.offered_when_served.next();
-            if self.source.is_some() && self.refusal.is_none() && now.since(self.served_at) >= SEARCH_AFTER {
-                self.outage =
-                    self.outage.or((first_new <= self.offered()).then_some((first_new, self.served_at)));
-            }
             (self.term, self.source) = (emit.term, Some(from));
             // What the old source held in memory went with it.
             self.outbound = Outbound::after(self.acknowledged);
@@ -327,8 +323,7 @@ impl Client {
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let own_fault = emit.congested && self.confirmed < self.inbound.through();
         if saved > 0 || !self.waiting || own_fault {
-            (self.served_at, self.offered_when_served) = (now, self.offered());
-            self.outage.take_if(|&mut (first_new, _)| emit.acknowledged >= first_new || own_fault);
+            self.served_at = now;
             if self.refusal.take().is_some() {
                 self.events.push_back(ClientEvent::Reopened);
             }
@@ -352,6 +347,13 @@ impl Client {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
             self.events.push_back(ClientEvent::Output { number, payload });
         });
+        // A source that pushes back has told the client why it waits.
+        let has_served = |input| self.acknowledged >= input && !self.inbound.has_holes();
+        if self.outage.is_some_and(|(input, _)| has_served(input))
+            || (emit.congested && (saved > 0 || own_fault))
+        {
+            self.outage = None;
+        }
     }
 
     fn hear(&mut self, now: Time, reason: Reason) {
@@ -424,25 +426,31 @@ impl Client {
 mod tests {
     use super::*;
 
-    /// A new source every second, each lost after acknowledging one more of the old inputs.
-    #[test]
-    fn a_trickle_of_old_inputs_does_not_put_off_a_refusal() {
+    /// Offers an input every 10 ms. After a first answer at zero, the client hears only `answers`: their
+    /// time, term and acknowledgement, and the first output that they do not hold.
+    fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
         let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
-        let serve = |client: &mut Client, second: u64| {
-            let (term, acknowledged) = (Term(second + 1), Seq(second));
-            let (inputs, confirmed, first) = (Received::default(), Seq(0), Seq(1));
-            let emit =
-                Emit { term, acknowledged, inputs, confirmed, congested: false, first, outputs: vec![] };
-            client.handle(at(1000 * second), HostId(0), HostMessage::Emit(emit));
+        for ms in (0..2000).step_by(10) {
             client.offer(Bytes::new()).unwrap();
-            client.poll(at(1000 * second), &mut Vec::new());
-        };
-        (0..5).for_each(|_| _ = client.offer(Bytes::new()).unwrap());
-        serve(&mut client, 0);
-        serve(&mut client, 1);
-        assert_eq!(client.refusal(), None);
-        client.poll(at(1900), &mut Vec::new());
-        assert!(client.refusal().is_some_and(Refusal::can_reopen));
+            for &(_, term, saved, first) in [(0, 1, 0, 1)].iter().chain(answers).filter(|it| it.0 == ms) {
+                let (term, acknowledged, first) = (Term(term), Seq(saved), Seq(first));
+                let (inputs, confirmed) = (Received::default(), Seq(0));
+                let emit =
+                    Emit { term, acknowledged, inputs, confirmed, congested: false, first, outputs: vec![] };
+                client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
+            }
+            client.poll(at(ms), &mut Vec::new());
+        }
+        client.refusal().is_some_and(Refusal::can_reopen)
+    }
+
+    /// The audit met each of these between faults that came in quick succession.
+    #[test]
+    fn only_service_of_a_new_input_puts_off_a_refusal() {
+        assert!(is_refused_in_time(&[(1000, 2, 3, 1)]), "a new source inherited a few inputs");
+        assert!(is_refused_in_time(&[(1000, 1, 1, 1)]), "an old acknowledgement came late");
+        assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
+        assert!(!is_refused_in_time(&[(1000, 2, 90, 1)]));
     }
 }

@@ -41,6 +41,10 @@ impl Inbound {
         self.through
     }
 
+    pub fn has_holes(&self) -> bool {
+        self.through < self.announced
+    }
+
     /// Whether a message that starts at `first` shows that an earlier one has not come.
     pub fn skips_to(&self, first: Seq) -> bool {
         first > self.announced.next()
