@@ -239,14 +239,15 @@ impl Projection {
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = load.is_some_and(|load| load < 1.0);
+        // One long turn makes a window in which nothing is replayed, and the forecast endless.
+        let has_time =
+            forecast.behind < LEAP_IF_REPLAY_NEEDS || forecast.replay_needs < upkeep.urgency.within / 2;
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             // A leap costs a donor a cut and the link a burst. A copy with time and speed to spare
             // troubles nobody by replaying.
-            CatchUp::Either if !self.is_strained && forecast.replay_needs < upkeep.urgency.within / 2 => {
-                false
-            }
+            CatchUp::Either if !self.is_strained && has_time => false,
             CatchUp::Either => {
                 forecast.replay_needs > (forecast.behind / 8).clamp(LEAP_IF_REPLAY_NEEDS, LONGEST_REPLAY)
             }
