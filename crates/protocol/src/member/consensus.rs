@@ -12,7 +12,7 @@ use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 use serde::{Deserialize, Serialize};
 
-use super::gather::{Gathering, Prompt};
+use super::gather::Gathering;
 use super::lease::Lease;
 use super::log::Log;
 use super::translate;
@@ -366,8 +366,9 @@ impl Consensus {
         }
     }
 
-    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`.
-    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, prompt: Prompt) {
+    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`, and entries for
+    /// `unhurried` followers gather.
+    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, unhurried: &[MemberId]) {
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
             ctx.sync_within(patience);
@@ -390,7 +391,7 @@ impl Consensus {
         }
         self.raft.msgs = messages;
         while let Some(append) =
-            self.gathering.take(|to, due| prompt.includes(MemberId(to)) || ctx.is_due(due))
+            self.gathering.take(|to, due| !unhurried.contains(&MemberId(to)) || ctx.is_due(due))
         {
             self.send(ctx, &append);
         }

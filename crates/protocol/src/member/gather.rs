@@ -5,23 +5,10 @@
 
 use raft::eraftpb::{self as pb, MessageType};
 
-use crate::{MemberId, Time};
+use crate::Time;
 
 /// Beyond this, joining saves nothing more and the burst would get in others' way.
 const MOST_BYTES: usize = 32 << 10;
-
-/// Which followers must have each entry at once.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Prompt {
-    All,
-    Only(MemberId),
-}
-
-impl Prompt {
-    pub fn includes(self, member: MemberId) -> bool {
-        self == Self::All || self == Self::Only(member)
-    }
-}
 
 struct Held {
     message: pb::Message,

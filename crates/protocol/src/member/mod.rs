@@ -16,7 +16,6 @@ use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
 pub(crate) use consensus::{Consensus, Papers};
-pub(crate) use gather::Prompt;
 pub(crate) use log::Verdict;
 pub(crate) use projection::Projection;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::inquest::{Finding, Inquest};
 use crate::context::Context;
-use crate::member::{Member, Prompt, Upkeep, Urgency};
+use crate::member::{Member, Upkeep, Urgency};
 use crate::source::{Departure, Source};
 use crate::wire::{
     Brief, ClientMessage, Duty, Fence, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
@@ -244,8 +244,8 @@ impl Seat {
             }
             (None, _) => Duration::ZERO,
         };
-        let prompt = self.source.as_ref().map_or(Prompt::All, Source::prompt);
-        self.member.consensus.flush(ctx, patience, prompt);
+        let unhurried = self.source.as_ref().map_or(&[][..], Source::unhurried);
+        self.member.consensus.flush(ctx, patience, unhurried);
         exit
     }
 

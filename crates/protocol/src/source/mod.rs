@@ -22,7 +22,7 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Member, Prompt, Upkeep, Urgency};
+use crate::member::{Member, Upkeep, Urgency};
 use crate::wire::{Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Role, Tombstone};
 use crate::{
     ClientId, Ending, EntryKind, HostId, Index, MemberId, Notice, Ran, ServiceAnswer, Shunned, Term, Time,
@@ -48,7 +48,7 @@ pub(crate) struct Source {
     closing: bool,
     ended_at: Option<Time>,
     brief_at: Time,
-    prompt: Prompt,
+    unhurried: Vec<MemberId>,
     /// Something has changed that may call for a fence or a change of crew.
     review: bool,
 }
@@ -82,7 +82,7 @@ impl Source {
             closing: false,
             ended_at: None,
             brief_at: ctx.now,
-            prompt: Prompt::All,
+            unhurried: Vec::new(),
             review: true,
         }
     }
@@ -181,9 +181,9 @@ impl Source {
         self.roster.nearest().map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
     }
 
-    /// The followers that clients are waiting on, or soon will be.
-    pub fn prompt(&self) -> Prompt {
-        self.prompt
+    /// The followers that clients do not wait on, and will not soon.
+    pub fn unhurried(&self) -> &[MemberId] {
+        &self.unhurried
     }
 
     /// Inputs that were received and not run, for the successor.
@@ -258,23 +258,13 @@ impl Source {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
         self.placement.ask_if_due(ctx, &member.consensus, &self.roster, ctx.now.since(self.since));
-        let prompt = self.choose_prompt(ctx, member);
-        let changed = std::mem::replace(&mut self.prompt, prompt) != prompt;
-        if self.placement.has_advice() && (changed || ctx.now >= self.brief_at) {
+        // A change of voters or of source changes whom clients wait on.
+        let crew = member.consensus.log().newest_crew();
+        let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
+        self.unhurried = crew.members().filter(|&it| is_settled && self.roster.is_remote(it, crew)).collect();
+        if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member);
-        }
-    }
-
-    /// The nearest voter sets the commit latency, except while the crew changes or a fence is near.
-    fn choose_prompt(&self, ctx: &Context, member: &Member) -> Prompt {
-        let consensus = &member.consensus;
-        let is_changing = consensus.crew().is_joint() || consensus.log().newest_crew().is_joint();
-        match self.roster.nearest() {
-            Some((nearest, _)) if !is_changing && !self.placement.is_fence_near(ctx.now) => {
-                Prompt::Only(nearest)
-            }
-            _ => Prompt::All,
         }
     }
 
@@ -287,6 +277,7 @@ impl Source {
         }
         let trim_through = self.roster.trim_point(member);
         let hot_followers = self.roster.hot_hosts(ctx.now);
+        let nearest = self.roster.nearest().map(|(nearest, _)| nearest);
         let crew = member.consensus.crew();
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
@@ -295,6 +286,7 @@ impl Source {
                 // Whoever has a copy first will serve.
                 None => Duty::Standby,
             };
+            let is_near = matches!(duty, Duty::Successor { near: true, .. });
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
             let donors = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
@@ -302,7 +294,7 @@ impl Source {
                 term: self.term,
                 stamp: ctx.now,
                 duty,
-                paces_commit: self.prompt.includes(follower),
+                paces_commit: is_near || crew.is_joint() || nearest.is_none_or(|nearest| nearest == follower),
                 trim_through,
                 donors: self.placement.rank_donors(follower.host(), donors),
                 seed_within: self.placement.seed_within(ctx.now, follower.host()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::member::{Consensus, Member};
 use crate::wire::Report;
-use crate::{HOT, HostId, Index, MemberId, Shunned, Time};
+use crate::{Crew, HOT, HostId, Index, MemberId, Shunned, Time};
 
 /// A follower that says nothing, or whose log does not grow, for this long is replaced.
 const LOST_AFTER: Duration = Duration::from_secs(1);
@@ -13,6 +13,7 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 const ROLL_CALL: Duration = Duration::from_millis(300);
 /// A report counts as current for this long beyond the round trip.
 const FRESH: Duration = Duration::from_millis(150);
+const ALSO_NEAR: Duration = Duration::from_millis(5);
 /// A copy with this load cannot be relied on to keep up.
 const TOO_SLOW: f32 = 0.97;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
@@ -182,6 +183,13 @@ impl Roster {
     /// The voter that sets the commit latency, and the round trip to it.
     pub fn nearest(&self) -> Option<(MemberId, Duration)> {
         self.nearest
+    }
+
+    /// Whether this follower's answer would come too late to help any commit. A second voter that is
+    /// about as near as the first is worth its cost, since it hides every short stall of the first.
+    pub fn is_remote(&self, member: MemberId, crew: &Crew) -> bool {
+        let (Some((_, least)), Some(follower)) = (self.nearest, self.get(member)) else { return false };
+        !crew.voters.contains(&member) || follower.round_trip.is_some_and(|trip| trip > least + ALSO_NEAR)
     }
 
     pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {
