@@ -66,7 +66,6 @@ fn send_base(session: SessionId, mut base: Base, outlet: &mut Outlet) -> io::Res
     let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
     for start in (0..len).step_by(CHUNK) {
         let end = len.min(start + CHUNK);
-        writer.bytes_are_dear = progress.short_of_link.load(Relaxed);
         writer.chunk(start / CHUNK, &base.image.memory()[start..end])?;
         progress.remaining.store((len - end) as u64, Relaxed);
         if end.is_multiple_of(RELEASE_STEP) {
@@ -106,8 +105,6 @@ fn send_leap(session: SessionId, base: &Base, theirs: &[u8], outlet: &mut Outlet
     outlet.write_all(&seed.to_le_bytes())?;
     let mut whole = Xxh3::with_seed(seed);
     let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
-    // The receiver stands still until the last page has come.
-    writer.bytes_are_dear = true;
     for (number, chunk) in base.image.memory().chunks(CHUNK).enumerate() {
         writer.pages(number, chunk, |page, bytes| match theirs.get(page) {
             Some(hash) => *hash != page_hash(bytes).to_le_bytes(),

@@ -35,8 +35,6 @@ pub(crate) struct Progress {
     pub has_cut: AtomicBool,
     /// Memory that is not packed yet, and so still held.
     pub remaining: AtomicU64,
-    /// Set by the pump, while the links give this shipment less than it wants.
-    pub short_of_link: AtomicBool,
 }
 
 pub(crate) struct Outlet {

@@ -265,10 +265,7 @@ impl Shipments {
         let rates = schedule::allot(&demands);
 
         let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
-        for ((shipment, demand), rate) in self.queue.iter_mut().zip(&demands).zip(rates) {
-            if let Some(progress) = shipment.progress() {
-                progress.short_of_link.store(rate < demand.rate, Relaxed);
-            }
+        for (shipment, rate) in self.queue.iter_mut().zip(rates) {
             shipment.rate = unscheduled.unwrap_or(rate);
             let path = &self.paths[&shipment.to];
             endpoint.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);

@@ -93,16 +93,11 @@ fn zero_pages_take_no_room_and_repetitive_ones_little() {
 }
 
 #[test]
-fn a_small_saving_is_taken_only_when_bytes_are_dear() {
+fn pages_that_are_mostly_noise_are_still_packed() {
     let (preamble, mut memory) = state(1, CHUNK / PAGE);
     rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut memory);
     memory.chunks_mut(PAGE).for_each(|page| page[..PAGE / 4].fill(7));
-    assert!(encode(&preamble, &memory).len() > memory.len());
-
-    let mut writer = BaseWriter::begin(Vec::new(), &preamble).unwrap();
-    writer.bytes_are_dear = true;
-    writer.chunk(0, &memory).unwrap();
-    let packed = writer.finish().unwrap();
+    let packed = encode(&preamble, &memory);
     assert!(packed.len() < memory.len() * 4 / 5);
     assert_eq!(decode(BaseReader::begin(&packed[..]).unwrap()).unwrap().1, memory);
 }

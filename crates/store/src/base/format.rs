@@ -35,8 +35,6 @@ pub struct Preamble {
 }
 
 pub struct BaseWriter<W> {
-    /// Whether the output is what holds the base up, so that even a small saving is worth its cost.
-    pub bytes_are_dear: bool,
     output: W,
     hasher: blake3::Hasher,
     gathered: Vec<u8>,
@@ -56,7 +54,7 @@ impl<W: Write> BaseWriter<W> {
         // The reader acts on the preamble long before it reaches the end.
         output.write_all(hasher.finalize().as_bytes())?;
         let packed = vec![0; lz4_flex::block::get_maximum_output_size(CHUNK)];
-        Ok(Self { bytes_are_dear: false, output, hasher, gathered: Vec::new(), packed })
+        Ok(Self { output, hasher, gathered: Vec::new(), packed })
     }
 
     /// Adds chunk `number` of the memory, without its zero pages. Numbers must rise.
@@ -86,7 +84,7 @@ impl<W: Write> BaseWriter<W> {
                 &self.gathered
             }
         };
-        let body = compress(plain, &mut self.packed, self.bytes_are_dear).unwrap_or(plain);
+        let body = compress(plain, &mut self.packed).unwrap_or(plain);
         hash_chunk(&mut self.hasher, number as u32, mask, plain);
         self.output.write_all(&(number as u32).to_le_bytes())?;
         self.output.write_all(&mask.to_le_bytes())?;
@@ -101,13 +99,11 @@ impl<W: Write> BaseWriter<W> {
     }
 }
 
-/// Compressing a byte costs about as much as sending and storing it, so small gains are losses
-/// unless there is time to be won.
-fn compress<'a>(plain: &[u8], packed: &'a mut [u8], bytes_are_dear: bool) -> Option<&'a [u8]> {
-    let least_saving = if bytes_are_dear { 8 } else { 3 };
+/// Gives up unless it saves an eighth, which one sample page is usually enough to tell.
+fn compress<'a>(plain: &[u8], packed: &'a mut [u8]) -> Option<&'a [u8]> {
     let mut pack = |bytes: &[u8]| {
         let len = lz4_flex::block::compress_into(bytes, packed).ok()?;
-        (len <= bytes.len() - bytes.len() / least_saving).then_some(len)
+        (len <= bytes.len() - bytes.len() / 8).then_some(len)
     };
     pack(&plain[plain.len() / 2 / SAMPLE * SAMPLE..][..SAMPLE])?;
     let len = pack(plain)?;

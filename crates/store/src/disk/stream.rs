@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Aligned, Disk, File};
 
@@ -25,7 +25,8 @@ pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// Spreads the pieces of all a host's bases evenly over time.
+/// Spreads the pieces of all a host's bases evenly over time, and gives the disk one at a time. If they
+/// could pile up whenever it was slow, each step of a log's sync would wait behind them all.
 #[derive(Clone)]
 pub(crate) struct Pace {
     per_piece: Duration,
@@ -40,15 +41,15 @@ impl Pace {
         }
     }
 
-    fn await_turn(&self) {
+    fn in_turn<T>(&self, piece: impl FnOnce() -> T) -> T {
+        let mut next = self.next.lock();
         let now = Instant::now();
-        let turn = {
-            let mut next = self.next.lock();
-            let turn = now.max(*next);
-            *next = turn + self.per_piece;
-            turn
-        };
+        let turn = now.max(*next);
+        *next = turn + self.per_piece;
         std::thread::sleep(turn - now);
+        let outcome = piece();
+        MutexGuard::unlock_fair(next);
+        outcome
     }
 }
 
@@ -84,9 +85,12 @@ impl Draft {
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        self.pace.await_turn();
-        self.file.write_at(self.written, &self.piece)?;
-        self.written += self.piece.len() as u64;
+        let end = self.written + self.piece.len() as u64;
+        self.pace.in_turn(|| {
+            self.file.write_at(self.written, &self.piece)?;
+            if end.is_multiple_of(UNSYNCED) { self.file.sync() } else { Ok(()) }
+        })?;
+        self.written = end;
         self.piece.resize(0);
         Ok(())
     }
@@ -98,9 +102,6 @@ impl Write for Draft {
         self.piece.extend(&bytes[..taken]);
         if self.piece.len() == PIECE {
             self.write_piece()?;
-            if self.written.is_multiple_of(UNSYNCED) {
-                self.file.sync()?;
-            }
         }
         Ok(taken)
     }
