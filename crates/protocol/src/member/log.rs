@@ -19,6 +19,8 @@ const COLD_LIFE: Duration = Duration::from_secs(2);
 /// Paces a follower's catching up, which shares its link with live traffic.
 const FOLLOWER_READ_INTERVAL: Duration = Duration::from_millis(20);
 const REREAD_AFTER: Duration = Duration::from_millis(250);
+/// The budget falls by a minute of log when a copy gets hot, and freeing that in one go would stall the host.
+const EVICT_AT_ONCE: usize = 256;
 const ENTRY_OVERHEAD: usize = 64;
 
 /// Whether a log contains a position. This alone decides if a copy or a base is valid.
@@ -135,9 +137,9 @@ impl Log {
 
     /// Forgets cached entries beyond `budget`, but only those up to `applied`, which are on disk.
     pub fn evict(&mut self, now: Time, applied: Index, budget: usize) {
-        while self.recent_bytes > budget
-            && let Some(oldest) = self.recent.pop_front_if(|entry| entry.position.index <= applied)
-        {
+        for _ in 0..EVICT_AT_ONCE {
+            let is_spare = |entry: &mut Entry| self.recent_bytes > budget && entry.position.index <= applied;
+            let Some(oldest) = self.recent.pop_front_if(is_spare) else { break };
             self.recent_bytes -= size(&oldest);
         }
         self.cold.retain(|(_, read_at)| now.since(*read_at) < COLD_LIFE);
