@@ -13,11 +13,10 @@ mod story;
 use std::process::ExitCode;
 
 use clap::Parser;
+use statite_membrane::{Heap, Slices};
 
-/// Buffers are made on one thread and freed on another for every batch. The C library's allocator
-/// spent a quarter of the live thread's time on that.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Heap = Heap;
 
 /// Exit status 1 is kept for a check that ran and failed.
 const COULD_NOT_RUN: u8 = 2;
@@ -31,9 +30,22 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    statite_membrane::prefer(statite_membrane::Slices::Short);
+    statite_membrane::prefer(Slices::Short);
+    statite_membrane::sweep_heap_in_background().expect("a new process can start a thread");
+    end_quietly_when_unread();
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("{error:?}");
         ExitCode::from(COULD_NOT_RUN)
     })
+}
+
+/// `println!` panics once the other end of a pipe has gone, as `head` does.
+fn end_quietly_when_unread() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(why) if why.starts_with("failed printing to stdout: Broken pipe") => {
+            std::process::exit(COULD_NOT_RUN.into())
+        }
+        _ => usual(panic),
+    }));
 }

@@ -1,4 +1,4 @@
-//! The mappings that hold apps' memories. This file and `slice.rs` hold all of the runtime's `unsafe` code.
+//! The mappings that hold apps' memories. This file, `heap.rs` and `slice.rs` hold all of the runtime's `unsafe` code.
 //!
 //! A [`Region`] is owned like a `Vec<u8>`. Lending it to Wasmtime turns it into a [`Lent`], from which
 //! bytes can only be copied, until the instance is gone and the region is reclaimed. So an image becomes
@@ -25,6 +25,8 @@ pub(crate) const WASM_PAGE: usize = 64 << 10;
 pub(crate) const ADDRESS_SPACE: usize = 4 << 30;
 /// Unmapped space after the reservation, which catches an address plus a constant offset.
 pub(crate) const GUARD: usize = 32 << 20;
+/// A multiple of any huge page.
+const FREE_STEP: usize = 8 << 20;
 
 /// Zeroed memory at a fixed address, followed by inaccessible space into which it can grow.
 pub(crate) struct Region {
@@ -152,12 +154,13 @@ impl DerefMut for Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        // SAFETY: the mapping is ours and nothing refers to it any more. The pages are freed first because
-        // `munmap` would free them under a lock that stalls every other thread's `mmap`.
-        unsafe {
-            libc::madvise(self.base.cast(), self.size(), libc::MADV_DONTNEED);
-            libc::munmap(self.base.cast(), ADDRESS_SPACE + GUARD);
+        // `munmap` would free the pages under a lock that stalls every other thread's `mmap`.
+        for start in (0..self.size()).step_by(FREE_STEP) {
+            self.release(start..self.size().min(start + FREE_STEP));
+            crate::give_way();
         }
+        // SAFETY: the mapping is ours and nothing refers to it any more.
+        unsafe { libc::munmap(self.base.cast(), ADDRESS_SPACE + GUARD) };
     }
 }
 

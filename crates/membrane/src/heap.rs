@@ -1,0 +1,50 @@
+//! The allocator for a process that hosts apps. It lives here because tuning it needs `unsafe`.
+
+#![allow(unsafe_code)]
+
+use std::time::Duration;
+use std::{io, thread};
+
+use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
+/// Buffers are made on one thread and freed on another for every batch. The C library's allocator
+/// spent a quarter of the live thread's time on that.
+pub use mimalloc::MiMalloc as Heap;
+
+use crate::{Slices, prefer};
+
+/// The bindings have no name for this option, so it is changed only if it has its usual value.
+const PURGE_DELAY: (mi_option_t, libc::c_long) = (15, 1000);
+const NEVER_MS: libc::c_long = 24 * 60 * 60 * 1000;
+const SWEEP_EVERY: Duration = Duration::from_secs(3);
+
+/// Has a thread of its own give free memory back to the system. Left alone, the allocator does that
+/// on whichever thread next allocates, and it can take 20 ms. Call this before starting any other thread.
+pub fn sweep_heap_in_background() -> io::Result<()> {
+    let (option, usual) = PURGE_DELAY;
+    // SAFETY: options may be read and set at any time, so long as only one thread does it.
+    unsafe {
+        if mi_option_get(option) == usual {
+            mi_option_set(option, NEVER_MS);
+        }
+    }
+    let sweep = || {
+        prefer(Slices::Long);
+        loop {
+            thread::sleep(SWEEP_EVERY);
+            // SAFETY: it touches only memory that is free.
+            unsafe { mi_collect(true) };
+        }
+    };
+    thread::Builder::new().name("sweeper".into()).spawn(sweep).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allocator_has_not_renumbered_its_options() {
+        // SAFETY: no other test touches the options.
+        assert_eq!(unsafe { mi_option_get(PURGE_DELAY.0) }, PURGE_DELAY.1);
+    }
+}
