@@ -12,6 +12,8 @@ use crate::Cluster;
 
 /// How far ahead the sky is searched for the next rise or set.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
+/// Well within the time that placement leaves for connecting.
+const LONGEST_RESERVE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -41,6 +43,9 @@ pub(crate) struct Ground {
     site: SiteId,
     origin: Instant,
     sky_changes_at: Instant,
+    /// How long a host that has risen is left alone, if there is another. Otherwise all of a site's
+    /// clients would shake hands at the same instant, and a terminal that drives many would stall.
+    reserve: Duration,
     in_range: Vec<HostId>,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
     greetings: Vec<(HostId, Bytes)>,
@@ -60,6 +65,7 @@ impl Ground {
             site,
             origin,
             sky_changes_at: origin,
+            reserve: LONGEST_RESERVE.mul_f64(rand::random()),
             in_range: Vec::new(),
             greetings: Vec::new(),
             events: Vec::new(),
@@ -127,10 +133,17 @@ impl Ground {
     fn look_up(&mut self, now: Instant) {
         let time = self.cluster.sky_time(now);
         let windows = self.cluster.sky.windows(self.site, time, time + LOOK_AHEAD);
-        let changes = windows.iter().flat_map(|window| [window.rise, window.set]).filter(|at| *at > time);
+        let changes = windows.iter().flat_map(|window| [window.rise, window.rise + self.reserve, window.set]);
+        let changes = changes.filter(|at| *at > time);
         self.sky_changes_at = now + changes.map(|at| at - time).fold(LOOK_AHEAD, Duration::min);
-        let open = windows.iter().filter(|window| (window.rise..window.set).contains(&time));
-        self.in_range = open.map(|window| window.host).collect();
+        let open_for = |least| {
+            let open = windows.iter().filter(|window| (window.rise + least..window.set).contains(&time));
+            open.map(|window| window.host).collect::<Vec<_>>()
+        };
+        self.in_range = open_for(self.reserve);
+        if self.in_range.is_empty() {
+            self.in_range = open_for(Duration::ZERO);
+        }
         self.greetings.retain(|(host, _)| self.in_range.contains(host));
     }
 }
