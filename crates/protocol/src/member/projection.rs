@@ -240,8 +240,8 @@ impl Projection {
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = load.is_some_and(|load| load < 1.0);
         // One long turn makes a window in which nothing is replayed, and the forecast endless.
-        let has_time =
-            forecast.behind < LEAP_IF_REPLAY_NEEDS || forecast.replay_needs < upkeep.urgency.within / 2;
+        let has_time = forecast.behind < LEAP_IF_REPLAY_NEEDS
+            || forecast.replay_needs < (upkeep.urgency.within / 2).min(LONGEST_REPLAY);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
