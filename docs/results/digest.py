@@ -7,6 +7,7 @@ import collections
 import csv
 import json
 import pathlib
+import re
 import sys
 
 out = pathlib.Path(sys.argv[1])
@@ -54,6 +55,14 @@ def name(event):
 
 ROUTINE = {"Duty", "Chose", "CrewProposed", "CrewChanged", "Retired", "SteppedDown", "Hot"}
 print(*(f"{kind}={n}" for kind, n in collections.Counter(map(name, notices)).most_common() if kind not in ROUTINE))
+
+slow = collections.defaultdict(float)
+for log in (out / "hosts").glob("*.log"):
+    for second, what, took in re.findall(r"T(\S{8})\S* .* a (sync|round) .* took=([\d.]+)ms", log.read_text()):
+        slow[what, second] = max(slow[what, second], float(took))
+for what in ("sync", "round"):
+    worst = sorted((took for (kind, _), took in slow.items() if kind == what), reverse=True)
+    print(f"seconds with a slow {what}: {len(worst)}", *(f"{took:.0f}" for took in worst[:8]))
 
 seconds = [e for e in events if e["event"] == "second" and e["latency_ms"]["count"]]
 for second in sorted(seconds, key=lambda e: -e["latency_ms"]["max"])[:3]:
