@@ -96,8 +96,6 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub sync_patience: Duration,
-    /// Whether a voter that is neither successor nor standby keeps a live copy.
-    pub witness_replays: bool,
     pub catch_up: CatchUp,
     /// How much of each log's end is kept in memory.
     pub log_cache_kib: usize,
@@ -182,7 +180,6 @@ impl HostConfig {
             gather_interval: tuning.gather_interval,
             replay_interval: tuning.replay_interval,
             sync_patience: tuning.sync_patience,
-            witness_replays: tuning.witness_replays,
             catch_up: match tuning.catch_up {
                 CatchUp::Replay => protocol::CatchUp::Replay,
                 CatchUp::Pages => protocol::CatchUp::Pages,
@@ -205,7 +202,6 @@ impl Default for Tuning {
             gather_interval: usual.gather_interval,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,
-            witness_replays: usual.witness_replays,
             catch_up: match usual.catch_up {
                 protocol::CatchUp::Replay => CatchUp::Replay,
                 protocol::CatchUp::Pages => CatchUp::Pages,

@@ -29,8 +29,6 @@ pub struct Settings {
     pub replay_interval: Duration,
     /// How long a sync that no client is waiting for may wait to be shared.
     pub sync_patience: Duration,
-    /// Whether a voter that is neither successor nor standby keeps a live copy.
-    pub witness_replays: bool,
     pub catch_up: CatchUp,
     /// How much of the log's end is kept in memory. The rest is read from disk when needed.
     pub log_cache_bytes: usize,
@@ -47,7 +45,6 @@ impl Default for Settings {
             gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
             sync_patience: Duration::from_millis(3),
-            witness_replays: true,
             catch_up: CatchUp::Either,
             log_cache_bytes: 2 << 20,
             least_log_bytes: 16 << 20,

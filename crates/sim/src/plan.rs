@@ -87,7 +87,7 @@ impl Plan {
                 datagram_bytes,
                 batch_interval: us(dice.pick(&[0, 0, 500, 3_000])),
                 replay_interval: ms(dice.pick(&[0, 10, 10])),
-                witness_replays: dice.percent(50),
+                sync_patience: ms(if dice.percent(50) { 3 } else { 0 }),
                 catch_up: dice.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),
                 log_cache_bytes: dice.pick(&[300, 5_000, 2 << 20]),
                 least_log_bytes: dice.pick(&[1_000, 10_000, 16 << 20]),

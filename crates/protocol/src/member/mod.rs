@@ -1,5 +1,5 @@
 //! What every member of a crew has, whether or not it is the source: a Raft node with its log,
-//! bases on disk, and perhaps a live copy.
+//! bases on disk, and a live copy.
 
 mod bases;
 mod consensus;
@@ -27,8 +27,6 @@ use crate::{Action, ClientId, HostId, Index, Needs, Order, Origin, Position, Tim
 const VISIT: Duration = Duration::from_millis(600);
 const MAX_VISITORS: usize = 64;
 const REBUILD_AFTER: Duration = Duration::from_millis(250);
-/// A base that only lets old log go is in no hurry.
-const RENEWAL: Urgency = Urgency { within: Duration::from_secs(30), vital: false };
 
 pub(crate) struct Member {
     pub consensus: Consensus,
@@ -48,7 +46,6 @@ pub(crate) struct Visitor {
 
 /// What a member should hold, and where it can get it.
 pub(crate) struct Upkeep<'a> {
-    pub wants_copy: bool,
     pub donors: &'a [HostId],
     pub urgency: Urgency,
     pub trim_through: Index,
@@ -120,16 +117,15 @@ impl Member {
         }
     }
 
-    /// Makes sure that there is a base, and a copy if one is wanted, and lets old log go.
+    /// Makes sure that there is a base and a copy, and lets old log go.
     pub fn keep_up(&mut self, ctx: &mut Context, upkeep: &Upkeep) {
         self.bases.tidy(ctx, &self.consensus);
         let donor = self.bases.donor(upkeep.donors);
         let held = self.bases.held(&self.consensus);
 
         match &mut self.copy {
-            Some(_) if !upkeep.wants_copy => self.drop_copy(ctx),
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
-            None if upkeep.wants_copy && ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
+            None if ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
             None => {}
         }
 
@@ -139,17 +135,10 @@ impl Member {
         }
         if self.bases.can_start(ctx)
             && (lacking || self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes))
+            && let Some(copy) = self.copy.as_mut().filter(|copy| copy.is_hot(ctx.now))
         {
-            match (&mut self.copy, donor) {
-                (Some(copy), _) if copy.is_hot(ctx.now) => {
-                    self.bases.saving();
-                    copy.order(ctx, Order::SaveBase);
-                }
-                (None, Some(donor)) if !upkeep.wants_copy => {
-                    self.bases.fetch(ctx, donor, if lacking { upkeep.urgency } else { RENEWAL });
-                }
-                _ => {}
-            }
+            self.bases.saving();
+            copy.order(ctx, Order::SaveBase);
         }
 
         if let Some(base) = held {

@@ -149,7 +149,6 @@ impl Seat {
         let member = &mut self.member;
         member.needs = brief.needs;
         let upkeep = Upkeep {
-            wants_copy: brief.duty != Duty::Witness || ctx.host.settings.witness_replays,
             donors: &brief.donors,
             urgency: Urgency {
                 within: brief.seed_within,

@@ -306,7 +306,7 @@ impl Source {
 
         let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
         let urgency = Urgency { within: Duration::ZERO, vital: true };
-        member.keep_up(ctx, &Upkeep { wants_copy: true, donors, urgency, trim_through, turn_rate });
+        member.keep_up(ctx, &Upkeep { donors, urgency, trim_through, turn_rate });
     }
 
     fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {
