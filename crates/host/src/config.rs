@@ -71,19 +71,11 @@ pub struct Limits {
 pub struct Tuning {
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
-    /// Turns are run at multiples of this, so that all of a host's sessions share each step of the way.
-    #[serde(with = "humantime_serde")]
-    #[schemars(with = "String")]
-    pub batch_interval: Duration,
     /// The least time between two rounds of the thread that serves all sessions. Whatever arrives
     /// meanwhile shares one wake-up, one sync and one packet to each peer.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub round_interval: Duration,
-    /// How long a thread on a client's path looks for more work before it sleeps.
-    #[serde(with = "humantime_serde")]
-    #[schemars(with = "String")]
-    pub linger: Duration,
     /// How long entries gather before they are sent to a follower that no client is waiting on.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -176,7 +168,6 @@ impl HostConfig {
                 disk_bytes: bytes(limits.disk_mib),
             },
             datagram_bytes: tuning.datagram_bytes,
-            batch_interval: tuning.batch_interval,
             gather_interval: tuning.gather_interval,
             replay_interval: tuning.replay_interval,
             sync_patience: tuning.sync_patience,
@@ -196,9 +187,7 @@ impl Default for Tuning {
         let usual = Settings::default();
         Self {
             datagram_bytes: usual.datagram_bytes,
-            batch_interval: usual.batch_interval,
             round_interval: Duration::ZERO,
-            linger: Duration::ZERO,
             gather_interval: usual.gather_interval,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,

@@ -110,7 +110,7 @@ impl Host {
             environment,
             clock,
             mailbox: mailbox.clone(),
-            pools: Pools::new(&spawner, config.protocol.linger),
+            pools: Pools::new(&spawner),
             spawner,
             log,
             bases,

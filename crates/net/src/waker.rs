@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::Ordering::AcqRel;
 
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
@@ -35,10 +35,6 @@ impl Waker {
             // Fails only if the counter is full, and then the bell is ringing already.
             let _ = self.0.bell.write(1);
         }
-    }
-
-    pub(crate) fn is_woken(&self) -> bool {
-        self.0.state.load(Acquire) == WOKEN
     }
 
     /// Announces sleep. False if a wake came first, and the thread must stay up.

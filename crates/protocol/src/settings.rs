@@ -21,8 +21,6 @@ pub struct Settings {
     pub limits: Limits,
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
-    /// Turns are run at multiples of this, so that all of a host's sessions share each step of the way.
-    pub batch_interval: Duration,
     /// How long entries gather before they are sent to a follower that no client is waiting on.
     pub gather_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
@@ -41,7 +39,6 @@ impl Default for Settings {
         Self {
             limits: Limits::default(),
             datagram_bytes: 1380,
-            batch_interval: Duration::ZERO,
             gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
             sync_patience: Duration::from_millis(3),

@@ -85,7 +85,7 @@ impl Plan {
             always_standby,
             settings: Settings {
                 datagram_bytes,
-                batch_interval: us(dice.pick(&[0, 0, 500, 3_000])),
+                gather_interval: us(dice.pick(&[0, 5_000, 5_000, 20_000])),
                 replay_interval: ms(dice.pick(&[0, 10, 10])),
                 sync_patience: ms(if dice.percent(50) { 3 } else { 0 }),
                 catch_up: dice.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),

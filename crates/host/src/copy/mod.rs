@@ -37,15 +37,9 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
-    pub fn new(spawner: &Spawner, linger: Duration) -> Self {
-        let urgent =
-            Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250), linger };
-        let background = Temper {
-            name: "replay",
-            slices: Slices::Long,
-            patience: Duration::from_millis(4),
-            linger: Duration::ZERO,
-        };
+    pub fn new(spawner: &Spawner) -> Self {
+        let urgent = Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250) };
+        let background = Temper { name: "replay", slices: Slices::Long, patience: Duration::from_millis(4) };
         Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
     }
 

@@ -28,15 +28,13 @@ pub(crate) struct Temper {
     pub slices: Slices,
     /// How much work may queue for each thread before another is woken.
     pub patience: Duration,
-    /// How long a thread that has run out of work looks for more before it sleeps.
-    pub linger: Duration,
 }
 
 pub(crate) struct Pool {
     temper: Temper,
     spawner: Spawner,
     state: Mutex<State>,
-    /// Lets a lingering thread watch the queue without its lock.
+    /// Spares every round of the live thread the lock.
     has_work: AtomicBool,
 }
 
@@ -45,7 +43,7 @@ struct State {
     /// Each task is here at most once, so the copies on this host bound it.
     queue: VecDeque<(Arc<dyn Task>, Duration)>,
     queued: Duration,
-    /// Threads that will look at the queue in a moment: starting, just woken, or lingering.
+    /// Threads that will look at the queue in a moment: starting, or just woken.
     coming: u32,
     /// Threads at work, with the time by which each should have finished.
     working: Vec<(ThreadId, Instant)>,
@@ -108,24 +106,9 @@ impl Pool {
                 state = self.state.lock();
                 state.working.retain(|&(id, _)| id != me.id());
             }
-            if state.coming == 0 && !self.temper.linger.is_zero() {
-                state.coming += 1;
-                MutexGuard::unlocked(&mut state, || self.linger());
-                if !state.queue.is_empty() {
-                    continue;
-                }
-                state.coming -= 1;
-            }
             if !Self::sleep(&mut state, &me) {
                 return;
             }
-        }
-    }
-
-    fn linger(&self) {
-        let until = Instant::now() + self.temper.linger;
-        while !self.has_work.load(Ordering::Relaxed) && Instant::now() < until {
-            thread::yield_now();
         }
     }
 

@@ -52,7 +52,6 @@ pub(crate) struct Live {
     greet_at: Option<Instant>,
     disk_failing: bool,
     round_interval: Duration,
-    linger: Duration,
     drain_time: Duration,
     leaving: Option<Leaving>,
 }
@@ -82,7 +81,6 @@ impl Live {
             clients: HashMap::new(),
             greet_at: None,
             round_interval: config.protocol.round_interval,
-            linger: config.protocol.linger,
             drain_time: config.drain_time,
             disk_failing: false,
             leaving: None,
@@ -97,8 +95,7 @@ impl Live {
         let (mut events, mut actions) = (Vec::new(), Vec::new());
         while !self.may_leave() {
             let check = self.leaving.map(|leaving| leaving.next_check);
-            self.endpoint.wait_keenly(
-                self.linger,
+            self.endpoint.wait(
                 [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min(),
             );
             let began = Instant::now();

@@ -1,7 +1,7 @@
 //! Sleeping until there is something to do.
 
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::time::TimeSpec;
@@ -13,20 +13,6 @@ impl Endpoint {
     /// It may return early. Follow it with `receive` and `flush`.
     pub fn wait(&mut self, until: Option<Instant>) {
         wait_any(&mut [self], until);
-    }
-
-    /// As `wait`, but stays awake for the first `linger`, which spares both sides a wake-up.
-    pub fn wait_keenly(&mut self, linger: Duration, until: Option<Instant>) {
-        let doze_at =
-            [self.next_deadline(), until].into_iter().flatten().fold(Instant::now() + linger, Instant::min);
-        while Instant::now() < doze_at && !self.waker.is_woken() {
-            let mut socket = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
-            if ppoll(&mut socket, Some(TimeSpec::new(0, 0)), None) != Ok(0) {
-                return self.waker.get_up(false);
-            }
-            std::thread::yield_now();
-        }
-        self.wait(until);
     }
 
     /// As `wait`, but also ends when `readable` can be read or `writable` written.

@@ -51,8 +51,6 @@ pub(super) struct Service {
     running: bool,
     ended: bool,
     last_batch: Time,
-    /// When the batch that is waiting will run.
-    beat: Option<Time>,
     next_timer: Time,
     serving_since: Option<Time>,
     /// Since when every batch has left more waiting.
@@ -73,7 +71,6 @@ impl Service {
             running: false,
             ended: ledger.ending.is_some(),
             last_batch: Time::ZERO,
-            beat: None,
             // Only the copy knows its timers, and it says so with each batch.
             next_timer: now,
             serving_since: None,
@@ -131,12 +128,6 @@ impl Service {
         if !ctx.is_due(due) {
             return;
         }
-        let is_behind = self.flat_out_since.is_some() || self.last_batch == Time::ZERO;
-        let beat = *self.beat.get_or_insert(ctx.now.round_up(ctx.host.settings.batch_interval));
-        if !is_behind && !ctx.is_due(beat) {
-            return;
-        }
-        self.beat = None;
 
         let confirmed =
             self.gates.iter_mut().filter_map(|(&client, gate)| Some((client, gate.take_confirmation()?)));
