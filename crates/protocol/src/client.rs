@@ -39,8 +39,6 @@ pub struct ClientSettings {
     pub buffer_bytes: usize,
     /// Whether taking an output confirms it. Otherwise call [`Client::confirm`].
     pub confirm_on_delivery: bool,
-    /// Whether inputs and outputs are sent twice while the link keeps losing packets.
-    pub spare_copies: bool,
 }
 
 impl Default for ClientSettings {
@@ -50,7 +48,6 @@ impl Default for ClientSettings {
             batch_interval: Duration::from_millis(1),
             buffer_bytes: 128 << 20,
             confirm_on_delivery: true,
-            spare_copies: true,
         }
     }
 }
@@ -315,7 +312,7 @@ impl Client {
 
         // A source that is congested drops inputs on purpose.
         let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);
-        if has_gap && !emit.congested && self.settings.spare_copies {
+        if has_gap && !emit.congested {
             self.loss.saw_loss(now);
         }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());

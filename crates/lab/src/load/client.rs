@@ -71,10 +71,8 @@ impl<'a> Client<'a> {
             outputs => Start::At { acknowledged: self.acknowledged, outputs, digest: Some(self.digest) },
         };
         let batch_interval = millis(self.world.scenario.clients.batch_ms);
-        let spare_copies = self.world.scenario.clients.spare_copies;
         let buffer_bytes = self.world.scenario.clients.buffer_kib << 10;
-        let settings =
-            ClientSettings { batch_interval, buffer_bytes, spare_copies, ..ClientSettings::default() };
+        let settings = ClientSettings { batch_interval, buffer_bytes, ..ClientSettings::default() };
         let bind = Some(testbed.emulator.addresses().bind_terminal(terminals[self.id.0 as usize]));
         let doing = format!("open session {}", plan.name);
         let mut driver =

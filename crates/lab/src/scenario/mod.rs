@@ -164,18 +164,12 @@ pub struct Clients {
     pub batch_ms: f64,
     /// With this much unacknowledged, the library pushes back on further inputs.
     pub buffer_kib: usize,
-    /// Whether inputs and outputs are sent twice while a link keeps losing packets.
-    pub spare_copies: bool,
 }
 
 impl Default for Clients {
     fn default() -> Self {
         let usual = ClientSettings::default();
-        Self {
-            batch_ms: usual.batch_interval.as_secs_f64() * 1e3,
-            buffer_kib: usual.buffer_bytes >> 10,
-            spare_copies: usual.spare_copies,
-        }
+        Self { batch_ms: usual.batch_interval.as_secs_f64() * 1e3, buffer_kib: usual.buffer_bytes >> 10 }
     }
 }
 
