@@ -18,6 +18,9 @@ const PERFECTION: Duration = Duration::from_millis(1500);
 const LAST_CALL: Duration = Duration::from_millis(300);
 /// A complaint must last this long, against a source that was free to serve all the while.
 const COMPLAINT: Duration = Duration::from_millis(300);
+/// A planned fence waits this long for an instant at which the whole log happens to be synced.
+/// Stopping first would add that sync, and the successor's, to the pause.
+const LULL: Duration = Duration::from_millis(40);
 /// A stop that has not become a fence by then is given up.
 const STOP_LIMIT: Duration = Duration::from_millis(250);
 
@@ -25,6 +28,8 @@ const STOP_LIMIT: Duration = Duration::from_millis(250);
 pub(super) struct Handover {
     /// Since when the planned fence has been due and possible.
     possible_since: Option<Time>,
+    /// Since when it has waited only for a lull.
+    poised_since: Option<Time>,
     stop: Option<Stop>,
 }
 
@@ -40,6 +45,11 @@ impl Handover {
         self.stop.is_some()
     }
 
+    /// Whether to [`consider`](Self::consider) again at every chance.
+    pub fn is_poised(&self) -> bool {
+        self.poised_since.is_some()
+    }
+
     pub fn consider(
         &mut self,
         ctx: &mut Context,
@@ -49,6 +59,7 @@ impl Handover {
         service: Option<&Service>,
     ) {
         let (now, consensus) = (ctx.now, &member.consensus);
+        let poised_since = self.poised_since.take().unwrap_or(now);
         if self.stop.is_some() || !placement.has_advice() || !consensus.has_committed_own_term() {
             return;
         }
@@ -58,10 +69,13 @@ impl Handover {
             knows_crew && follower.is_hot(now) && consensus.can_fence_with(successor)
         };
         let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
-        let choice = self
-            .planned(ctx, member, &candidates, placement)
-            .or_else(|| rescue(ctx, member, &candidates, placement, service));
-        if let Some((to, why)) = choice {
+        let planned = self.planned(ctx, member, &candidates, placement);
+        if planned.is_some() && !consensus.is_ready_to_fence() && now < poised_since + LULL {
+            self.poised_since = Some(poised_since);
+            ctx.sync_within(Duration::ZERO);
+        } else if let Some((to, why)) =
+            planned.or_else(|| rescue(ctx, member, &candidates, placement, service))
+        {
             self.stop = Some(Stop { to, why, since: now });
             ctx.sync_within(Duration::ZERO);
         }

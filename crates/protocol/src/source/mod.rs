@@ -176,9 +176,10 @@ impl Source {
         Role::Source { successor, standby: self.placement.standby(), fence_after }
     }
 
-    /// The source's own sync hides behind the round trip to its nearest follower.
+    /// The source's own sync hides behind the round trip to its nearest follower, but a fence needs it done.
     pub fn sync_patience(&self) -> Duration {
-        self.roster.nearest().map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
+        let nearest = self.roster.nearest().filter(|_| !self.handover.is_poised());
+        nearest.map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
     }
 
     /// The followers that clients do not wait on, and will not soon.
@@ -226,9 +227,9 @@ impl Source {
             self.review |= tick;
             return None;
         }
-        if std::mem::take(&mut self.review) || tick {
+        if std::mem::take(&mut self.review) || tick || self.handover.is_poised() {
             self.handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
-            if !self.handover.is_stopping() {
+            if !self.handover.is_stopping() && !self.handover.is_poised() {
                 self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
                 member.advance(ctx, true);
             }
