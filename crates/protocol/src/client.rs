@@ -107,6 +107,8 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
+    /// When service last came back after a gap.
+    resumed_at: Time,
     /// An input offered well into an outage, and when that began. Faults in quick
     /// succession can let older inputs trickle through, and that is not yet service.
     outage: Option<(Seq, Time)>,
@@ -146,6 +148,7 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
+            resumed_at: now,
             outage: None,
             hello_at: now,
             send_at: now,
@@ -320,6 +323,9 @@ impl Client {
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let own_fault = emit.congested && self.confirmed < self.inbound.through();
         if saved > 0 || !self.waiting || own_fault {
+            if now.since(self.served_at) >= SEARCH_AFTER {
+                self.resumed_at = now;
+            }
             self.served_at = now;
             if self.refusal.take().is_some() {
                 self.events.push_back(ClientEvent::Reopened);
@@ -344,13 +350,12 @@ impl Client {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
             self.events.push_back(ClientEvent::Output { number, payload });
         });
-        // A source that pushes back has told the client why it waits.
-        let has_served = |input| self.acknowledged >= input && !self.inbound.has_holes();
-        if self.outage.is_some_and(|(input, _)| has_served(input))
-            || (emit.congested && (saved > 0 || own_fault))
-        {
-            self.outage = None;
-        }
+        // Behind a long backlog a new input is far off, and steady progress must do.
+        let is_steady = saved > 0 && now.since(self.resumed_at) >= SEARCH_AFTER;
+        let is_over = |&mut (input, _): &mut (Seq, Time)| {
+            own_fault || ((self.acknowledged >= input || is_steady) && !self.inbound.has_holes())
+        };
+        self.outage.take_if(is_over);
     }
 
     fn hear(&mut self, now: Time, reason: Reason) {
@@ -449,5 +454,11 @@ mod tests {
         assert!(is_refused_in_time(&[(1000, 1, 1, 1)]), "an old acknowledgement came late");
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 1)]));
+    }
+
+    /// The simulator met this in a client that came back with half a minute of inputs.
+    #[test]
+    fn steady_progress_through_a_backlog_is_service() {
+        assert!(!is_refused_in_time(&[(400, 2, 1, 1), (600, 2, 2, 1), (800, 2, 3, 1)]));
     }
 }
