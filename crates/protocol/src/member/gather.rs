@@ -52,3 +52,23 @@ impl Gathering {
         Some(self.0.swap_remove(place).message)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn append(term: u64, after: u64, entries: u64) -> pb::Message {
+        let entries = (1..=entries).map(|n| pb::Entry { index: after + n, ..Default::default() }).collect();
+        let msg_type = MessageType::MsgAppend;
+        pb::Message { msg_type, to: 2, term, index: after, commit: after, entries, ..Default::default() }
+    }
+
+    #[test]
+    fn only_an_append_that_continues_another_in_the_same_term_is_joined_to_it() {
+        let mut gathering = Gathering::default();
+        let mut add = |message| gathering.add(message, Time::ZERO);
+        assert_eq!((add(append(1, 10, 2)), add(append(1, 12, 1))), (None, None));
+        assert_eq!(add(append(1, 11, 1)), Some(pb::Message { commit: 12, ..append(1, 10, 3) }));
+        assert_eq!(add(append(2, 12, 1)), Some(append(1, 11, 1)));
+    }
+}
