@@ -249,7 +249,13 @@ impl Source {
         self.roster.observe(ctx.now, &member.consensus);
         let load =
             self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
-        if load == Load::CatchingUp {
+        // A slow host in range serves better than a fast one out of it.
+        let is_stranded = self.placement.has_advice() && !self.placement.is_in_range(ctx.host.id, ctx.now);
+        if is_stranded {
+            self.placement.forgive(Shunned::TooSlow);
+        }
+        // A source that is catching up runs turns faster than they arrive, which is no fair test.
+        if load == Load::CatchingUp || self.service.is_none() || is_stranded {
             self.roster.excuse_slowness();
         }
         for (host, why) in self.roster.unfit_hosts(ctx.now) {

@@ -58,6 +58,10 @@ impl Placement {
         }
     }
 
+    pub fn forgive(&mut self, reason: Shunned) {
+        self.shunned.retain(|_, &mut (why, _)| why != reason);
+    }
+
     pub fn is_shunned(&self, host: HostId) -> bool {
         self.shunned.contains_key(&host)
     }
