@@ -183,8 +183,11 @@ fn dismiss(
     wanted: &[HostId],
 ) -> Option<Crew> {
     let now = ctx.now;
+    // While clients wait, whichever host in range is hot first will serve, whatever the advice.
+    let is_stranded = !placement.is_in_range(ctx.host.id, now);
+    let is_of_use = |host| wanted.contains(&host) || (is_stranded && placement.is_in_range(host, now));
     let useless = |(member, follower): &(MemberId, &Follower)| {
-        crew.learners.contains(member) && (follower.is_lost(now) || !wanted.contains(&member.host()))
+        crew.learners.contains(member) && (follower.is_lost(now) || !is_of_use(member.host()))
     };
     let (learner, follower) = roster.iter().find(useless)?;
     if follower.is_silent(now) && !follower.is_dead() {
