@@ -131,7 +131,10 @@ pub(crate) fn receive_leap(
         image.reshape(preamble.header.to_vec(), preamble.memory_len as usize).map_err(io::Error::other)?;
         let whole = u128::from_le_bytes(take(&mut reader.finish(Some(image.memory_mut()))?)?);
         let mut ours = Xxh3::with_seed(seed);
-        image.memory().chunks(CHUNK).inspect(|_| give_way()).for_each(|chunk| ours.update(chunk));
+        for chunk in image.memory().chunks(CHUNK) {
+            ours.update(chunk);
+            give_way();
+        }
         if whole != ours.digest128() {
             return Err(invalid("the patched memory differs from the donor's"));
         }

@@ -89,9 +89,13 @@ impl Runner {
         eager: bool,
     ) -> Result<CopyReport, Divergence> {
         let began = Instant::now();
-        let wanted = entries.iter().take_while(|_| !self.is_discarded());
-        let wanted = wanted.inspect(|_| (!eager).then(give_way).unwrap_or_default());
-        let outcomes: Vec<_> = wanted.map(|entry| machine.replay(entry)).collect::<Result<_, _>>()?;
+        let mut outcomes = Vec::with_capacity(entries.len());
+        for entry in entries.iter().take_while(|_| !self.is_discarded()) {
+            outcomes.push(machine.replay(entry)?);
+            if !eager {
+                give_way();
+            }
+        }
         let turns: u32 = outcomes.iter().map(|done| done.turns).sum();
         self.context.metrics.turns_replayed.inc_by(turns.into());
         let usage = self.usage(began, turns, machine);
