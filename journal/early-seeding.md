@@ -45,7 +45,7 @@ Latency still has stalls of 30 to 130 ms, about twice a minute under a fast sky.
 all of them stalling in the same instant, in plain overwrites of prepared files. So it is the one virtual disk that they share.
 We suspected the discards that follow deleted bases. A small program that syncs 8 KiB while six bases are deleted says that
 they matter, but not that much: p99 3.4 and 4.5 ms with slices of 2 MiB, and 1.2 and 2.1 ms with 512 KiB, which is now the size.
-Its worst sync, 22 ms, came while it was doing nothing else. The long stalls remain unexplained.
+Its worst sync, 22 ms, came while it was doing nothing else. [Tail latency](tail-latency.md) takes the story on from here.
 
 ## A scenario that was replaced
 

@@ -1,6 +1,6 @@
 # Lossy links
 
-[`scenarios/lossy.toml`](../scenarios/lossy.toml) is the baseline with 1% loss and 3 ms of jitter to the ground, and 0.1% loss between hosts.
+[`scenarios/lossy.toml`](../scenarios/lossy.toml) is `crowded.toml` with 1% loss and 3 ms of jitter to the ground, and 0.1% loss between hosts.
 Every input must be served, seeding must keep its deadlines, and pause p95 must be within 10 ms of the control's.
 
 Machines were virtual, with 8 AMD EPYC cores and nothing else on them. Sixteen sessions do not fit one, so the scenario ran with five

@@ -87,3 +87,8 @@ The pause comes first, so the last row was dropped and the choice between the ot
 
 On a busy machine, under the reference sky: 0.6 ms and 90 KiB to build, 8 ms for a site's timetable once in five minutes,
 11 µs for advice. Timetables for all 40 sites take under 5 MiB.
+
+## A change that was not kept
+
+The audit saw a seeded successor lose its seat just before it became mandatory, and be invited straight back. Holding a seated successor's place for 20 s longer looked like
+the cure, but `statite plan` then needed more bases and not fewer: 223 against 218 for the farm, and 7,727 against 7,699 for the fleet.

@@ -69,7 +69,7 @@ both rounds miss it. Keeping one cut's memory warm on each host would trade 256 
 
 - **The file is the stream.** The donor compresses once, and the receiver stores what it gets. The hash is over uncompressed
   pages, so the receiver does decompress, even when it only stores.
-- **LZ4 must save a third**, on one sample page and then on the chunk. Random chunks cost a sixty-fourth of an attempt.
+- **LZ4 must save an eighth**, on one sample page and then on the chunk. It was a third, until [thin links](plane-pass.md) and [the shared disk](tail-latency.md) said otherwise. Random chunks cost a sixty-fourth of an attempt.
 - **A cut is freed as it is sent**, so a trickle holds half a state on average.
 - **A leap ends with a seeded hash of all memory.** Page hashes are 64 bits and unkeyed, and clients choose much of what
   is in the pages. The seed is drawn after the cut. XXH3 is three times as fast as BLAKE3, and the successor is stopped meanwhile.

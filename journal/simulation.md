@@ -149,3 +149,16 @@ session is unreachable rather than lost, which the simulator accepts: no host ca
 
 One race is known and open. If disks are put back to before an *earlier* recovery, a client that knew of
 that one counts as having shut out the old terms when it has not. No seed has shown it.
+
+## A later sweep
+
+After gathered appends, the fence in a lull and a stricter timer in the client, three seeds failed in 150,000. None gave a wrong answer, and each refused a session
+that could have been served.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 24,995 | The client's new timer demanded a new input within 1.8 s, of a source that was steadily working off half a minute of backlog | Steady progress counts too |
+| 39,889 | A source that was replaying from the start told its followers its own turn rate. The only host in range was judged too slow by that, and passed over for 20 s | No verdict while the source is catching up, and none stands once it has set |
+| 92,586 | A source that had set dismissed a learner in range, for a host that had just come back empty | It keeps every learner in range |
+
+The first was new. The other two were old, and 100,000 seeds had missed them. With all three fixed, `statite sim --count 150000` has no failure (`ff997a7`).

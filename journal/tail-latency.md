@@ -1,0 +1,72 @@
+# Where the rest of the pause came from
+
+## The problem
+
+The fence costs one hop, 3.6 ms. Yet the farm's pause p95 was 14.1 ms, and its control, the same figure with no handover
+near, was 15.1 (`c96718f`). A pause is the worst of 4,000 inputs, so whatever stalls a host for 5 ms once in ten seconds sets the
+95th percentile. The work was to find those stalls, and each had a different cause.
+
+Unless it says otherwise, figures are from one virtual machine with 32 Intel cores and a disk that syncs in 0.1 ms, and each is
+a single short run. That is enough to see a cause appear or vanish in a trace, but not to rank two tails.
+
+## 1. Waiting for the scheduler's tick
+
+A trace of the scheduler showed the threads on a client's path waiting over 1 ms for a core in 0.5 to 1% of their wake-ups, and
+often for just 4 ms, on a machine that was half idle. They waited behind replay, and behind the lab's checkers. Short slices
+had been meant to prevent that. But a thread that has lately had more than its share may not preempt on waking, and Linux
+then looks again only at its next tick.
+
+`farm.toml` for 16 s. Waiting is the time spent runnable, summed over the live threads, the log writers and the threads that run turns.
+
+| Checkers | Replay | Waiting, in cores | Control p50, p95, ms |
+|---|---|---|---|
+| Nice 15 | Long slices | 2.45 | 3.7, 8.1 |
+| `SCHED_IDLE` | Long slices | 1.64 | 3.8, 10.1 |
+| `SCHED_IDLE` | **Yields after each entry** | 0.91 | 3.2, 7.2 |
+| `SCHED_IDLE` | Yields, with short slices | 1.07 | 3.5, 9.8 |
+| `SCHED_IDLE` | `SCHED_IDLE` | 0.98 | 3.5, 6.2 |
+
+I expected `SCHED_IDLE` to end the matter. The next trace had an idle-class checker holding a core for milliseconds against a live thread,
+for the same reason as before. It would also starve replay on a full machine, which [had already cost us refusals](host-threads.md). So all
+background work, checkers included, keeps its priority and yields every 0.1 ms (`give_way`). What is left in traces is single
+steps that cannot be split, mostly on the thread that unpacks a base into fresh memory.
+
+## 2. The allocator
+
+Rounds of the live thread sometimes took 8 to 24 ms, with one packet to handle, in no particular phase, and nearly all of it on the
+processor. I blamed a log's cache being freed in one go, and fixed that, and they stayed. It was mimalloc, which returns free memory to the
+system on whichever thread next allocates. With that turned off, no round in 70 s used over 3.2 ms of processor time, but memory rose from 3.76 to 4.01 times the state. It is
+now done by a thread of its own (`membrane/src/heap.rs`).
+
+## 3. Bases on the log's disk
+
+After a kill, syncs on *every* host took 20 to 80 ms. Two things were behind that.
+
+- **The lab's own wipe** freed gigabytes at once on the disk that all hosts share. No satellite's loss does that to another. The directory now
+  vanishes at once and its space comes back slowly.
+- **Pieces of bases piled up.** A host paced them by the clock, so when the disk slowed, every transfer had one waiting, and each of a sync's three
+  or four trips to the device queued behind them all. A host now has one piece outstanding. Bases are also always packed, which is 29% fewer bytes.
+
+| `source-loss.toml`, 90 or 95 s | Pause p95 | Control p95 | Above the floor, p99.9 |
+|---|---|---|---|
+| Before | 12.1 | 24.6 | 55.7 |
+| With yielding and the slow wipe | 30.0 | 15.3 | 14.1 |
+| And one packed piece at a time | 8.7 | 10.6 | 8.9 |
+
+I had expected to have to recycle base files, to spare the disk its discards. A small program that syncs five logs beside 750 MB/s of bases had a p99.9 of
+2.0 ms with fresh files and 1.1 ms with reused ones. That is too little for a scheme in which the host that frees a file is seldom the one that needs one.
+
+## 4. The fence itself
+
+The source used to stop, sync, and then fence, and the successor then synced the last entry too. Now the source syncs eagerly and
+keeps running until an instant at which its log happens to be synced, for 40 ms at most. The fence's conditions are unchanged.
+In `baseline.toml` for 40 s, alternating, pause p50 was 5.71 and 5.90 ms before, and 5.30 and 5.20 after. Every one of the last run's stops took no time at all.
+
+**A failure.** An input waits up to 1 ms at the client to be batched, so I had the source warn its clients of a fence, and had them send unbatched for 50 ms.
+That should have been worth half a millisecond. Pause p50 was 4.81 and 4.69 ms without, and 4.79 and 4.89 with. I do not know why, and it was not kept.
+
+## What is left
+
+The disk under all hosts still stalls for 10 to 100 ms now and then, at moments that match nothing that a host does; on the development machine, some came every
+two minutes to the second. An acknowledgement needs a second disk, and here every second disk is the same one. On a machine whose syncs are slower, or whose
+cores are shared with other tenants, the control alone is over 10 ms. [The results](../docs/results/README.md) have both kinds.
