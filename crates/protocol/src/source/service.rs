@@ -140,7 +140,8 @@ impl Service {
         }
         // The first input of a batch waits for the last, so only a long queue is worth a full one.
         let full = copy.meter.turns_per_order();
-        let most = if self.queue.len() > 2 * full { full } else { full.div_ceil(3) }.min(BATCH_EVENTS);
+        let most =
+            if self.queue.len() > full.saturating_mul(2) { full } else { full.div_ceil(3) }.min(BATCH_EVENTS);
         let (mut events, mut bytes) = (Vec::with_capacity(self.queue.len().min(most)), 0);
         while events.len() < most
             && bytes < BATCH_BYTES
