@@ -65,8 +65,10 @@ def spread(values):
 
 def judge(out):
     run, sink_events = json.loads((out / "run.json").read_text()), record.read(out / "sink.jsonl")
-    happened = sorted(event for path in out.glob("faults*.jsonl") for event in record.read(path))
-    faults = read_faults(happened)
+    lists = [record.read(path) for path in out.glob("faults*.jsonl")]
+    happened = [event for events in lists for event in events]
+    # Faults of different lists overlap, and "healed" ends the last one of its own list.
+    faults = sorted(fault for events in lists for fault in read_faults(events))
     with ProcessPoolExecutor(4) as pool:
         jobs = [
             pool.submit(judge_file, out, name, session, sink_events, faults, run["windows"])
