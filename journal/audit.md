@@ -3,7 +3,7 @@
 The project's own checkers share types, a client library and an author's assumptions with the runtime. The programs in
 [`audit/`](../audit) share none of these. They were written from `docs/` by someone who wrote none of Statite: a
 client, an app in C, the same app again in Python, a sink, a packet forwarder, a fault schedule and a checker.
-`audit/test_checker.py` tells 22 kinds of lie and sees each one caught.
+`audit/test_checker.py` tells each kind of lie and sees it caught.
 
 The one choice worth recording is that the app **broadcasts every turn** with its host calls' results. A receipt for the sender
 alone would have been lighter, but then no record would hold a whole history. This way the clients' records are enough to run the
@@ -17,20 +17,22 @@ are hints**. A wrong answer is wrong on any machine.
 
 ## The promises
 
+The last round, on `ff997a7`, had 162 runs on one machine and two across six. It found nothing wrong and nothing late.
+
 | Promise | How it was attacked and judged | Verdict |
 |---|---|---|
 | 1 One emitter | Sources frozen for 0.2 to 12 s, cut off one way and both, and their packets held for 2 s. Each term must have one host for both clients, and never go back | Held, as far as a client can see. The terminal drops stale terms, so a late packet would go unseen |
-| 2 One value | Both clients' copies of every turn are compared, and so are outputs repeated after a terminal's death and effects repeated to the sink | Held in every record, but finding 1 could have broken it |
+| 2 One value | Both clients' copies of every turn are compared, and so are outputs repeated after a terminal's death and effects repeated to the sink | Held in every record. Finding 1, since fixed, could have broken it |
 | 3 Order | Output numbers, and the turn numbers inside them, through all faults | The same |
 | 4 Acknowledged means kept | Disks emptied, rolled back, corrupted and truncated, also while every host was down; real power cuts. Each input must be the next that its client offered | Held |
 | 5 Effects once | The sink hangs up after applying, answers 503, and stalls for up to 6 s. Its answers are random, and each must reach the app | Held |
 | 6 No divergence | Every turn against the Python model, with floating point, `memory.grow`, timers and a final checksum of all state | Held |
-| 7 Honest refusal | Every disk rolled back; every disk emptied; half of them spoilt. Reasons, `can_reopen` and `saved_through` | No session carried on from older state. One false refusal (finding 1), and one too hopeful (finding 4) |
-| 8 Pause | Only where no fault was near, and without light delay | Not judged. On separate machines, six handovers paused for 6.1 ms at most |
+| 7 Honest refusal | Every disk rolled back; every disk emptied; half of them spoilt. Reasons, `can_reopen` and `saved_through` | No session carried on from older state. One false refusal (finding 1, fixed), and one too hopeful (finding 4) |
+| 8 Pause | Only where no fault was near, and without light delay | Not judged. On separate machines, 32 handovers paused for 6.1 ms at most |
 | 9 No hiding | | Not judged: it needs a quiet machine and a faster client |
-| 10 Abrupt loss | From each fault to a later input's being served, or a refusal | Held after every single fault. Missed after several (findings 3 and 6) |
-| 11 Refusal is rare | Any refusal with only single faults near it; sessions must reopen | They always reopened. Broken on a saturated machine (finding 2) |
-| 12 Overhead | The answering host against the audit's own table of passes; every input served | Held, but for finding 1. On one machine the forwarder enforces the windows, so only the run on six tests the first half |
+| 10 Abrupt loss | From each fault to a later input's being served, or a refusal | Held in the last round, with 1.99 s at worst. Before it, missed after several faults (findings 3 and 6) |
+| 11 Refusal is rare | Any refusal with only single faults near it; sessions must reopen | Held in the last round, and they always reopened. Once broken on a saturated machine (finding 2), which was not tried again |
+| 12 Overhead | The answering host against the audit's own table of passes; every input served | Held, but for finding 1. On one machine the forwarder enforces the windows, so only the runs across machines test the first half |
 | 13 Catch-up, 14 flat cost | | Not audited |
 
 The pages in `docs/` promise more.
@@ -42,8 +44,8 @@ The pages in `docs/` promise more.
 | Operating | Keys, hosts, `create`, `token`, `move`, `close`. SIGTERM drains with no refusal. A saved session replays on all three engines. The service's headers, retries, stale terms and position. Writes that fail, and one slow disk | A disk that is really full, metrics, HTTPS, rolling upgrades |
 | Protocol, formats | Crews repair themselves. Sessions reopen after every host is killed, with one bad disk. Damaged logs and bases crash nothing | Clocks that jump; the bounds on queues |
 | Wire protocol | 4,000 packets of noise crash nothing and disturb no session | Malformed messages from a peer that has a certificate |
-| Promises | Every test that the page names exists | |
-| Sky, scenarios, fleet, record, console, tutorial | Written passes | The rest: they describe the lab, which the audit avoids |
+| Promises | Every test that the page names exists | That memory never shows another session's bytes |
+| Architecture, sky, scenarios, fleet, record, console, tutorial | Written passes | The rest: they describe the code or the lab, which the audit avoids |
 
 ## Findings
 
@@ -55,18 +57,27 @@ The pages in `docs/` promise more.
 2. **Refusals after one fault, or none, on a saturated machine** (seeds 113 to 115). The courier ran at the lowest priority, so
    fetching 8 MiB took 7 s or timed out, and the source set first. `9520477` gives it the ordinary priority. Seeds 114 and 115 ran at a load of 145, at which leases lapsed too.
 3. **After several faults a client can wait over 2 s with neither new service nor a refusal**, 3.24 s at worst (seeds 103, 111, 112). The library's
-   timer starts again at any acknowledgement, even of an input from before the fault.
+   timer started again at any acknowledgement, even of an input from before the fault. See finding 6.
 4. **When every disk is emptied, clients are told `unreachable`, with `can_reopen`, for ever** (seed 105). No host is left that knows the session, so none
-   can say `lost`.
+   can say `lost`. It is still so, and the page of promises now says it.
 5. The page on the wire protocol said 800 ms where the code has 600, and the one on operating left out the `Statite-Term` of a request for a position.
 6. **`150e553` did not close finding 3** (`89ef1ae`, the nine seeds in bold below; 2.04 to 3.09 s). The timer still starts again in three cases. The next source
    acknowledges inputs that were offered just after the last acknowledgement, and they count as new. An old input is acknowledged within the same
-   term. Or inputs are acknowledged, and a second fault keeps their receipts back.
+   term. Or inputs are acknowledged, and a second fault keeps their receipts back. Fixed in `7d2d451`: the nine seeds now pass, and so do 124 fresh ones of the same plans.
 7. A successor that already has its base can lose its seat just before it must have one, and is invited back at once (seed 701: three swaps in 1.3 s, with no
-   fault near). The planner protects it only from 9 s before the fence. No client noticed.
+   fault near). The planner protects it only from 9 s before the fence. No client noticed. It stands: protecting it earlier was tried, and `statite plan`
+   then needed more bases (223 against 218 for the farm).
+8. Since `b4d093d` the library takes 250 ms of steady acknowledgements for service, even of old inputs. Behind a long backlog, a client can
+   therefore wait over 2 s for a new input with no refusal. That is sensible, but promise 10 does not say it. From reading; no run showed it.
+9. The lab's `older` disk holds hard links to bases, and a host cuts a base short before it deletes it. A base that was retired after the copy
+   was taken thus comes back torn, not old. From reading, and as old as the shredder. The audit's own old disks are real copies.
 
 The audit had a fault too. It reported silences of 9 s in seed 112, for clients whose refusal from the fault before still
 stood. It now follows refusals and reopenings, has a test for both sides of that, and judged the same record again.
+
+It had two more in seed 1201. The checker let a killed terminal take the end of a blackout for its own, and so blamed three refusals on a single
+fault while every host was off. It now reads each list of faults apart, and the same record passes. The other stands: a refused client whose terminal is killed hears no
+`reopened`, so its later resumptions go untimed. They were timed by hand there, at 0.42 s or less. No one-machine plan deals both faults.
 
 ## Runs
 
@@ -146,6 +157,45 @@ The verdict has two late refusals, during the partition. It was listed as a sing
 Once, with no fault near, the clients of one host heard nothing from it for 1.0 s. One of its TCP connections to the sink stalled for the same second and another did not.
 That suggests the network between the machines, but does not prove it. The two rounds took 14 core-hours.
 
+### Six machines, each running audits of its own, `ff997a7`
+
+Each had 8 cores and ran three audits at a time. Seeds below 1000 are the nine that were late before. A seed fixes the faults and not
+their interleaving, so the fresh ones are the better evidence. No host crashed or reported a divergence.
+
+| Plan | Seeds | Inputs served of offered | Handovers | Faults | Slowest resumption | Refusals | Wrong | Late |
+|---|---|---|---|---|---|---|---|---|
+| `calm` | 1009 1055 | 288,168 of 288,168 | 22 | 0 |  |  | 0 | 0 |
+| `moves` | 1010 1056 | 287,936 of 287,936 | 1,477 | 0 |  |  | 0 | 0 |
+| `disks` | 1011 1057 1097 | 432,073 of 432,073 | 54 | 31 | 0.47 s |  | 0 | 0 |
+| `links` | 1012 1058 | 288,356 of 288,356 | 39 | 16 | 1.17 s |  | 0 | 0 |
+| `crews` | 641 1001 1004 1007 1023 1026 1029 1032 1035 1038 1041 1044 1069 1072 1075 1078 1081 1084 1087 1090 1093 1101 1105 1108 1112 1115 1119 1122 1126 1129 1133 1136 1140 1143 1147 1150 | 5,184,759 of 5,184,759 | 838 | 448 | 1.87 s | 470 | 0 | 0 |
+| `restless` | 418 1002 1005 1008 1024 1027 1030 1033 1036 1039 1042 1045 1070 1073 1076 1079 1082 1085 1088 1091 1094 1102 1104 1109 1111 1116 1118 1123 1125 1130 1132 1137 1139 1144 1146 1151 1153 | 5,327,920 of 5,327,920 | 18,813 | 381 | 1.90 s | 224 | 0 | 0 |
+| `absences` | 1013 1059 | 287,271 of 287,271 | 36 | 8 | 0.43 s |  | 0 | 0 |
+| `roaming` | 1014 1060 | 288,042 of 288,042 | 21 | 8 | 0.13 s |  | 0 | 0 |
+| `blackouts` | 1015 1061 | 287,908 of 287,908 | 21 | 6 | 1.84 s | 36 | 0 | 0 |
+| `writes` | 1018 1064 1098 | 432,541 of 432,541 | 62 | 22 | 1.80 s | 42 | 0 | 0 |
+| `bedlam` | 502 505 511 525 531 534 820 1000 1003 1006 1022 1025 1028 1031 1034 1037 1040 1043 1046 1047 1048 1049 1050 1051 1052 1053 1054 1068 1071 1074 1077 1080 1083 1086 1089 1092 1095 1100 1103 1106 1107 1110 1113 1114 1117 1120 1121 1124 1127 1128 1131 1134 1135 1138 1141 1142 1145 1148 1149 1152 | 8,642,333 of 8,642,333 | 2,409 | 300 | 1.99 s | 1061 | 0 | 0 |
+| `empty-sky` | 1016 1062 | 287,695 of 287,695 | 16 | 2 | 1.80 s | 12 | 0 | 0 |
+| `gamble` | 1017 1063 1096 | 287,332 of 306,634 | 37 | 29 | 1.90 s | 44 | 0 | 0 |
+| `all-old` | 1019 1065 | 20,858 of 22,738 | 0 | 2 | 0.35 s | 12 | 0 | 0 |
+| `all-empty` | 1020 1066 | 22,113 of 287,671 | 0 | 2 | 1.81 s | 12 | 0 | 0 |
+| `hostile` | 1021 1067 | 287,561 of 287,561 | 22 | 0 |  |  | 0 | 0 |
+
+### Six machines together, `ff997a7`
+
+Five ran a host each and the sixth the ground. Links had no added delay, and packets could be 60,000 bytes. Each host's machine sent the
+ground a packet every 10 ms, and the gaps date the faults, but for two partitions among hosts.
+
+| Seed | Length | Inputs served of offered | Effects | Handovers | Faults | Slowest resumption | Refusals | Wrong | Late |
+|---|---|---|---|---|---|---|---|---|---|
+| 1201 | 160 s | 480,512 of 480,512 | 6,287 | 44 | 31 | 1.81 s | 21 `unreachable` | 0 | 3 at first, by the checker's fault |
+| 1202 | 86 s | 256,892 of 256,892 | 3,618 | 25 | 11 | 1.03 s |  | 0 | 0 |
+
+Seed 1201 had five power cuts of one host, two with the disk emptied; two of all five, 0.4 s apart, one with a disk emptied; five partitions, as in seed 201;
+and 11 killed terminals. Every refusal came while all hosts were off or out of reach. Only one of its single faults struck a source, so seed 1202 aimed at them:
+three power cuts, two with the disk emptied, and three partitions (from everything, one way, and from the ground), besides five killed terminals. Five of the six struck a source.
+It was replaced in 0.44 s, or in 1.03 s when only the ground had lost it. All final states matched. Median latency was 3.8 ms, and 26 handovers away from faults paused for 5.7 ms at most.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -166,6 +216,14 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `3cd3ee3`: two tests of a changing address share their set-up | As strict. The lines only moved |
 | `36f6bb8`: `baseline.toml` has a slower sky, longer windows and a ring | **Not as strict**, and its windows are not the reference's. It stands only as a new scenario: the old one, now `crowded.toml`, is a missed target until it passes |
 | `f91a74b`: machines that blame different ones for an outage fail the run | Stricter |
+| `9242d0d`: a wiped disk is renamed, and freed slowly | Accepted. The host loses the same files, and no later. Gone is a stall of the other hosts' disks, which came from sharing one and was no part of the fault. Latencies from before and after cannot be compared |
+| `7d2d451`: the test of a trickle of old inputs | **Not quite as strict.** The old one had to go, since it skipped the polls that `deadline` asks for, and the new one has more cases. But it allows 1,990 ms where that allowed 1,900, and no longer demands that there is no refusal at 1,000 |
+| `a3bb034`: the test of a small saving | As strict. The bound on size and the round trip are the same. The other assertion went with the mode that it tested |
+| `a8f3771`, `e1667ff`, `be6861f`: the simulator's drawn settings | As strict: faults, limits and the number of draws are the same. Two settings went with their features, and two took their places. Half of the seeds now sync without patience, and any seed may run differently than before |
+| `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
+
+The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
+before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.
 
 ## Targets missed
 
