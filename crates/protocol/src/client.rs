@@ -433,7 +433,7 @@ mod tests {
     fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
         let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
-        for ms in (0..2000).step_by(10) {
+        for ms in (0..=1900).step_by(10) {
             client.offer(Bytes::new()).unwrap();
             for &(_, term, saved, first) in [(0, 1, 0, 1)].iter().chain(answers).filter(|it| it.0 == ms) {
                 let (term, acknowledged, first) = (Term(term), Seq(saved), Seq(first));
@@ -443,6 +443,7 @@ mod tests {
                 client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
             }
             client.poll(at(ms), &mut Vec::new());
+            assert!(ms > 1000 || client.refusal().is_none());
         }
         client.refusal().is_some_and(Refusal::can_reopen)
     }
