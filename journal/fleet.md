@@ -45,3 +45,29 @@ other salts than the layout tried. Hosts' limits are ignored.
 
 167 is what one host over the North Sea is offered by itself, against a mean of 37 for each of 48 machines. No layout can
 help with that; only hosts' limits can, by making it decline.
+
+## The runs
+
+All have 1,600 host processes under the reference sky, with emulated packets of 1,500 bytes carried in datagrams of up to 59,000. Machines were virtual, behind tunnels that use
+their own cores, and differ in speed. Logs were on a file system of 8 GiB that drops unsynced writes at a power cut, and bases on one that does not. No run gave a wrong answer, and **none passed**.
+
+| Commit | Scenario | Machines, cores each | Their round trip, ms | Served | Refusals | Pause p50, p95, ms | Control p95, ms | µs per input |
+|---|---|---|---|---|---|---|---|---|
+| `245cd0b` | `fleet-24`, 200 s | 8, 4 | 0.6 | all 19.2 M | 0 | 41.7, 178 | 90.5 | 104* |
+| `ff997a7` | `fleet-24`, 6 min | 16, 8 | 0.9 | all 34.6 M | 0 | 4.8, 20.3 | 25.9 | 160 |
+| `ff997a7` | `fleet-150`, 15 min | 48, 8 | 1.6 | 604.1 of 610.6 M | 44 | 26.7, 397 | 140 | 102 |
+
+\* Its machines were saturated, which makes batches larger. Some earlier runs were made too, and their records were lost.
+
+**With 24 sessions** on enough cores, the handover is as on one machine, and the tail is not: the emulator's packets were 22 ms late at the 99.9th percentile and 0.5 s at worst, and the control is worse than the pause.
+
+**With 150**, a plane was withdrawn, one machine's power was cut and one was partitioned. Every session that those touched resumed or was refused within 1.56 s. But it was too much for the machines:
+
+- The busiest had load averages of 13 to 17 on 8 cores. `statite plan` had said 4 cores for a host; these machines also run the relay and their tunnels.
+- **The logs' file system filled up on 18 of 36.** Forty copies may hold 10 GiB of log, and I had limited hosts' memory and cores, but not their disk. The limit that exists covers logs and bases together.
+- There were 44 refusals with no fault. Most reopened within a minute. **Five sessions stayed refused until the end, one for six minutes**, and a sixth was refused shortly before it. I believe that two of their three logs were on full disks,
+  which [cannot free themselves](log-store.md), since a trim must be written first. The hosts' logs were not kept, so that is not shown.
+
+**The 600 were not run.** `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
+the largest machine that we could have has 8 cores and 32 GiB of disk. More machines do not help, since one host is one process. Holding hosts to 5 cores makes the plan fail instead: a source is in range for 83% of the time, and p95 of the hop is 20 ms.
+A host that large would also need more than one live thread, which is full at about 25 sources.

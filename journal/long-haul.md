@@ -36,3 +36,12 @@ made the emulator 8.5 ms late at the 99th percentile. A `round_interval` of 500 
 latency 3.4 ms above the floor, over its limit.
 
 The same question over 100,000 handovers is answered [in the simulator](simulation.md).
+
+## After bases were always packed
+
+At `ff997a7`, seed 1, on the same kind of machine, the scenario **fails**. All 33,599,968 inputs were served through 333 or 334 handovers each, pause p95 was 9.2 ms, and both crashes
+took half a second. But link bytes grew by 1.19, disk by 1.17 and processor time by 1.15, and pause p95 rose by 2.9 ms. Memory and open files stayed at 1.01 and 1.00.
+
+The likely cause is not the handovers. The app scatters noise over its state for 35 minutes, so the state packs less and less well. While bases went unpacked that could not show,
+and now a base starts 29% smaller and creeps back. I did not confirm this with a run. Unpacking them again should flatten the ratio, by making every early handover dearer and the
+[disk's stalls](tail-latency.md) worse, so I left it. The promise as written is missed.

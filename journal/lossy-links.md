@@ -23,3 +23,7 @@ that I cannot subtract.
 **The remedy absent.** What keeps seeding alive under loss is that the transport does not take loss for congestion. There is no switch for
 that in a host, so the comparison is the transport's own, in [its journal](transport.md): Cubic carried 0.019 Gbit/s at 1% loss, against
 2.15. This scenario was not run with Cubic.
+
+## The whole scenario
+
+With [spare copies](spare-copies.md), all sixteen sessions pass on one machine with 32 cores: at `ff997a7` pause p95 was 16.4 ms beside a control of 18.3, and at `37d6c91` 30.5 beside 23.7.

@@ -74,3 +74,9 @@ The very first whole run, on ten machines, reported 36 packets from an old term 
 in bursts, from several sessions of one host at the same instant, and the emulator was up to 2.3 s late in that run. So the real network
 most likely held them, though the record cannot prove when they were sent. The checker was left as it is. It did not fire in the three later whole
 runs, or on one machine.
+
+## The last runs
+
+With bases always packed, the small version had no refusal in 128 handovers and a pause p95 of 10.06 ms (`245cd0b`). **The whole does not follow.** On one machine with 32 cores, at `ff997a7`, it
+had 120 refusals in 783 handovers, a pause p95 of 24 s, and 343,000 packets dropped from full queues. Nothing was answered wrongly, but 1.3% of the inputs were still unserved at the end.
+That is worse than the 25 refusals on eight machines at `50bec47`. I have no run that says whether the machine or a later change is to blame. The list of what is still wrong stands.

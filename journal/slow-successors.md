@@ -90,3 +90,8 @@ whether that one is faster. Each move cost some 20 ms beside seconds of backlog,
 
 The first run failed for another reason: it asked for five moves in a minute of orbit time, and the promise about hiding allows one. The
 scenario's sky now runs six times as fast, with the same real times.
+
+## The last run
+
+All sixteen sessions on one machine with 32 cores, at `ff997a7`: no refusal in 72 handovers, pause p95 10.24 ms beside a control of 9.4, median latency 3.67 ms above the floor, and catch-up of up to 12.4 s.
+So it still fails, on three counts. Eight sessions leap over one link at once, which probably makes each leap too long for a host with 15% to spare.

@@ -1,0 +1,19 @@
+# Every kind of fault, at full size
+
+[`scenarios/faults.toml`](../scenarios/faults.toml) injects 46 faults in 14 minutes, in an order drawn from the seed. No run has given a wrong answer or lost an acknowledged input, and every
+session has resumed or been refused within 2 s. **At full size it does not pass.**
+
+| Commit | Sessions, cores | Seed | Verdict | Slowest to resume, s | Pause p95, control p95, ms | What failed |
+|---|---|---|---|---|---|---|
+| `245cd0b` | 4, 8 | 11 | Failed | 1.81 | 10.6, 9.7 | Pause |
+| `245cd0b` | 4, 8 | 12 | Failed | 1.81 | 15.0, 14.9 | Pause |
+| `245cd0b` | 4, 8 | 13 | Passed | 1.81 | 7.4, 7.1 | |
+| `245cd0b` | 4, 8 | 14 | Passed | 1.81 | 8.5, 7.4 | |
+| `57f5b54` | 16, 32 | 1 | Failed | 1.81 | 9.3, 10.7 | Nine sessions took 11 to 12 s to reopen after every host lost power; the backlog then broke p99.9, and two successors were late |
+
+## Reopening is slow
+
+In seed 1, crews were refounded within a second of the hosts' return. But the first copies were hot 7 s later, and the last after 20. All 48 members load a base and read back their logs at the same moment, here from one disk,
+and a log that is shared by a host's sessions is read whole by each of them. Only 16 of those copies are needed to serve.
+
+The next thing to try is to have followers wait until their source is serving, unless it is out of range, and to read a log once for all of the sessions that want it. Neither is built.
