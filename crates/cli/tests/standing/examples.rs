@@ -1,0 +1,95 @@
+//! SQLite and a JPEG decoder, which know nothing of Statite, on real hosts that move them and are killed.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use jpeg_encoder::{ColorType, Encoder};
+use serde_json::{Value, json};
+use statite_client::{ClientEvent, Cluster, Options, Session};
+
+use crate::keyboard::{Keyboard, PATIENCE, Running};
+
+struct Job {
+    session: Session,
+    /// Every host that has served it, in order.
+    hosts: Vec<String>,
+    console: String,
+    _cluster: Running,
+    _keyboard: Keyboard,
+}
+
+impl Job {
+    fn start(example: &str) -> Self {
+        let mut keyboard = Keyboard::new();
+        let mut up = keyboard
+            .start("statite up scenarios/dev.toml --set sky.speedup=10 --dir fleet --console 127.0.0.1:0");
+        let announcement = up.await_line("http://");
+        let console = announcement.split("http://").nth(1).unwrap().trim_end_matches(['/', '.']).to_owned();
+        keyboard.run(&up.await_line("export STATITE_CLUSTER"));
+        let created = keyboard.run(&format!("statite session create job --app apps/{example} --json"));
+        let created: Value = serde_json::from_str(&created).unwrap();
+        let token = keyboard.run(&format!("statite token {} --client 0", created["id"]));
+        let cluster = Cluster::load(&keyboard.directory().join("fleet/cluster.toml")).unwrap();
+        let session = Session::open(&cluster, token.trim().parse().unwrap(), Options::default()).unwrap();
+        Self { session, hosts: Vec::new(), console, _cluster: up, _keyboard: keyboard }
+    }
+
+    fn ask(&mut self, payload: impl Into<Vec<u8>>) -> Value {
+        self.session.send(payload.into()).unwrap();
+        loop {
+            match self.session.next_event_within(PATIENCE).expect("the session has gone silent") {
+                ClientEvent::Output { payload, .. } => return serde_json::from_slice(&payload).unwrap(),
+                ClientEvent::Moved { host, .. } => self.hosts.push(host.to_string()),
+                _ => {}
+            }
+        }
+    }
+
+    /// Presses the console's button. A handover may have come first, so another host may be hit.
+    fn kill_source(&self) -> bool {
+        let (mut stream, mut answer) = (TcpStream::connect(&self.console).unwrap(), String::new());
+        let headers = format!("Host: {}\r\nStatite-Console: kill\r\nContent-Length: 0", self.console);
+        write!(stream, "POST /kill HTTP/1.0\r\n{headers}\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer.contains(&format!("Killed {} ", self.hosts.last().unwrap()))
+    }
+
+    /// Repeats `work` through two handovers, the loss of the source with its disk, and two more moves.
+    fn endure(&mut self, mut work: impl FnMut(&mut Self)) {
+        let (began, mut killed_after) = (Instant::now(), None);
+        while killed_after.is_none_or(|moves| self.hosts.len() < moves + 2) {
+            assert!(began.elapsed() < 3 * PATIENCE, "it was only ever on {:?}", self.hosts);
+            work(self);
+            if killed_after.is_none() && self.hosts.len() >= 3 && self.kill_source() {
+                killed_after = Some(self.hosts.len());
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_sqlite_keeps_its_database_on_a_running_cluster() {
+    let (mut job, mut entries) = (Job::start("logbook"), 0);
+    job.endure(|job| {
+        entries += 1;
+        assert_eq!(job.ask(format!("add T{} bolt {entries} tightened", entries % 7))["number"], entries);
+    });
+    assert_eq!(job.ask("check"), json!({ "entries": entries, "integrity": "ok" }));
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_jpeg_decoder_keeps_counting_frames_on_a_running_cluster() {
+    let mut grey = Vec::new();
+    Encoder::new(&mut grey, 85).encode(&[60; 320 * 240 * 3], 320, 240, ColorType::Rgb).unwrap();
+    let (mut job, mut frames) = (Job::start("camera"), 0);
+    job.endure(|job| {
+        frames += 1;
+        let seen = job.ask(grey.clone());
+        assert_eq!((&seen["frame"], &seen["brightness"]), (&json!(frames), &json!(60)));
+    });
+}
