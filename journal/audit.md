@@ -217,7 +217,8 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `36f6bb8`: `baseline.toml` has a slower sky, longer windows and a ring | **Not as strict**, and its windows are not the reference's. It stands only as a new scenario: the old one, now `crowded.toml`, is a missed target until it passes |
 | `f91a74b`: machines that blame different ones for an outage fail the run | Stricter |
 | `9242d0d`: a wiped disk is renamed, and freed slowly | Accepted. The host loses the same files, and no later. Gone is a stall of the other hosts' disks, which came from sharing one and was no part of the fault. Latencies from before and after cannot be compared |
-| `7d2d451`: the test of a trickle of old inputs | **Not quite as strict.** The old one had to go, since it skipped the polls that `deadline` asks for, and the new one has more cases. But it allows 1,990 ms where that allowed 1,900, and no longer demands that there is no refusal at 1,000 |
+| `7d2d451`: the test of a trickle of old inputs | **Not quite as strict.** The old one had to go, since it skipped the polls that `deadline` asks for, and the new one has more cases. But it allows 1,990 ms where that allowed 1,900, and no longer demands that there is no refusal at 1,000. Both have since been put back |
+| `7be1752`: the audit's own checker ends each fault within its own list | Accepted, by the runtime's author. One list's "healed" had been ending another list's fault |
 | `a3bb034`: the test of a small saving | As strict. The bound on size and the round trip are the same. The other assertion went with the mode that it tested |
 | `a8f3771`, `e1667ff`, `be6861f`: the simulator's drawn settings | As strict: faults, limits and the number of draws are the same. Two settings went with their features, and two took their places. Half of the seeds now sync without patience, and any seed may run differently than before |
 | `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
@@ -227,4 +228,25 @@ before any other message to that follower, so Raft sees only a slower link. Wait
 
 ## Targets missed
 
-Promise 10, after faults in quick succession: 3.09 s against 2 (finding 6).
+The runs are in [the results](../docs/results/README.md). After the audit's last round the product changed by one line, `57f5b54`, which keeps a multiplication from overflowing.
+
+| Target | Limit | Reached |
+|---|---|---|
+| `farm.toml` passes every check | Pause p95 10 ms, p99.9 20 ms, median 3 ms | On one machine 8.9, 25.4 and 2.19 ms; on another 12.0, 21.2 and just over 3.00 |
+| The farm's pause | p95 6.5 ms, p99 10 ms | p95 8.9 and 12.0 ms, p99 20.1 and 14.1 |
+| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | p50 2.19 and 3.00 ms, p99.9 25.4 and 21.2 |
+| Cost with no compute | 20 µs | 74 µs |
+| Memory on the farm | 3.5 states | 3.53 |
+| `source-loss.toml` passes | Pause p95 10 ms | 18.8 ms. Every session did resume within 0.55 s |
+| `faults.toml` passes with three seeds | | Neither of two did: [recovery is slow](faults.md) |
+| `crowded.toml`, the first baseline | Pause p95 10 ms | 18.9 ms |
+| `slow-successor.toml` passes | Catch-up 4 s, pause p95 10 ms, median 3 ms | 12.4 s, 10.24 ms, 3.67 ms |
+| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 120 refusals, 24 s |
+| `long-haul.toml` passes | Growth 1.10, pause 2 ms | 1.19 in link bytes, 1.17 in disk, 1.15 in processor time; 2.9 ms |
+| The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 had 44 refusals |
+| Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
+| A host of speed 1.3 | | Runs at 1 |
+
+**The bottleneck** for the pause is now whatever delays a sync: the fence adds little beyond its hop, and the control is about as bad as the pause. On one machine that is the disk which all hosts share
+with each other's bases, at 1.8 bases for each handover. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.

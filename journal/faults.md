@@ -10,6 +10,9 @@ session has resumed or been refused within 2 s. **At full size it does not pass.
 | `245cd0b` | 4, 8 | 13 | Passed | 1.81 | 7.4, 7.1 | |
 | `245cd0b` | 4, 8 | 14 | Passed | 1.81 | 8.5, 7.4 | |
 | `57f5b54` | 16, 32 | 1 | Failed | 1.81 | 9.3, 10.7 | Nine sessions took 11 to 12 s to reopen after every host lost power; the backlog then broke p99.9, and two successors were late |
+| `57f5b54` | 16, 32 | 2 | Failed | 1.80 | 15.3, 12.8 | Two of a crew were killed, and the copies were still being rebuilt when the next two faults came: 15 refusals that a single fault does not excuse. Also pause, p99.9 and one late successor |
+
+A third seed was stopped in its first minute, since these two had settled the matter.
 
 ## Reopening is slow
 
