@@ -64,7 +64,7 @@ their own cores, and differ in speed. Logs were on a file system of 8 GiB that d
 **With 150**, a plane was withdrawn, one machine's power was cut and one was partitioned. Every session that those touched resumed or was refused within 1.56 s. But it was too much for the machines:
 
 - The busiest had load averages of 13 to 17 on 8 cores. `statite plan` had said 4 cores for a host; these machines also run the relay and their tunnels.
-- **The logs' file system filled up on 18 of 36.** Forty copies may hold 10 GiB of log, and I had limited hosts' memory and cores, but not their disk. The limit that exists covers logs and bases together.
+- **The logs' file system filled up on 17 of 36.** Forty copies may hold 10 GiB of log, and I had limited hosts' memory and cores, but not their disk. The limit that exists covers logs and bases together.
 - There were 44 refusals with no fault. Most reopened within a minute. **Five sessions stayed refused until the end, one for six minutes**, and a sixth was refused shortly before it. I believe that two of their three logs were on full disks,
   which [cannot free themselves](log-store.md), since a trim must be written first. The hosts' logs were not kept, so that is not shown.
 
