@@ -221,6 +221,9 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `7be1752`: the audit's own checker ends each fault within its own list | Accepted, by the runtime's author. One list's "healed" had been ending another list's fault |
 | `a3bb034`: the test of a small saving | As strict. The bound on size and the round trip are the same. The other assertion went with the mode that it tested |
 | `a8f3771`, `e1667ff`, `be6861f`: the simulator's drawn settings | As strict: faults, limits and the number of draws are the same. Two settings went with their features, and two took their places. Half of the seeds now sync without patience, and any seed may run differently than before |
+| `02561d6`: `faults.toml` lasts 14 minutes and not 12 | As strict on faults, and **slightly looser overall**: quiet time dilutes the percentiles by up to a seventh. The least number of handovers had not grown with it, and now has; every recorded run exceeds it |
+| `806d96c`, `6adc080`, `f3c650f`: `fleet-150.toml` is longer, with other limits on hosts | As strict as its first version, except that two outages weigh less in 15 minutes than in 5. `6adc080` by itself **loosened** hosts' memory, from 8,000 to 12,800 MiB. It fails all the same |
+| `6adc080`: `fleet-24.toml` is twice as long | Stricter |
 | `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
