@@ -3,16 +3,17 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result};
-use statite_client::{Cluster, Operator, read_secret};
+use statite_client::Operator;
 use statite_protocol::HostId;
 
+use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, load_cluster, read_credential};
 use crate::output;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct OperatorArgs {
     /// The cluster file
-    #[arg(long, global = true, env = "STATITE_CLUSTER", default_value = "cluster.toml", value_name = "FILE")]
+    #[arg(long, global = true, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
     /// An operator's credential [default: operator.credential beside the cluster file]
     #[arg(long, global = true, env = "STATITE_CREDENTIAL", value_name = "FILE")]
@@ -24,12 +25,9 @@ pub struct OperatorArgs {
 
 impl OperatorArgs {
     pub fn connect(&self) -> Result<Operator> {
-        let help =
-            |flag| move |error| miette::miette!(help = format!("name the file with {flag}"), "{error}");
-        let cluster = Cluster::load(&self.cluster).map_err(help("--cluster or STATITE_CLUSTER"))?;
-        let path =
-            self.credential.clone().unwrap_or_else(|| self.cluster.with_file_name("operator.credential"));
-        let credential = read_secret(&path).map_err(help("--credential or STATITE_CREDENTIAL"))?;
+        let cluster = load_cluster(&self.cluster)?;
+        let path = self.credential.clone().unwrap_or_else(|| self.cluster.with_file_name(CREDENTIAL_FILE));
+        let credential = read_credential(&path)?;
         Operator::new(&cluster, credential, None).into_diagnostic()
     }
 

@@ -11,14 +11,12 @@ use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options};
 
-use crate::commands::KEY_FILE;
+use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
 use crate::console::{self, Console};
 use crate::progress::{self, Detail};
 
 /// The longest that a scenario may last.
 pub const UNTIL_STOPPED: Duration = Duration::from_secs(366 * 24 * 3600);
-pub const CLUSTER_FILE: &str = "cluster.toml";
-const CREDENTIAL_FILE: &str = "operator.credential";
 
 pub struct Standing<'a> {
     pub lab: Lab,

@@ -14,11 +14,12 @@ use statite_membrane::Bundle;
 use statite_protocol::{Notice, SiteId};
 
 use super::deploy::movable_bundle;
+use crate::cluster_files::CLUSTER_FILE;
 use crate::console::ConsoleArgs;
 use crate::output::{print, printable};
 use crate::project;
 use crate::scenario_args::Overrides;
-use crate::standing::{CLUSTER_FILE, Standing, UNTIL_STOPPED};
+use crate::standing::{Standing, UNTIL_STOPPED};
 
 const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
 /// Longer outputs are cut short.

@@ -7,11 +7,11 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
-use statite_client::{ClusterFile, ClusterKey, read_secret, write_secret};
+use statite_client::{ClusterFile, ClusterKey, write_secret};
 use statite_net::{AddressBook, HostAddress, HostId};
 use statite_sky::{SkyConfig, Train};
 
-pub const KEY_FILE: &str = "cluster.key";
+use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_key};
 
 /// Make a cluster's key and cluster file, and credentials for its hosts and operators
 #[derive(clap::Args)]
@@ -71,11 +71,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn read_key(path: &Path) -> Result<ClusterKey> {
-    read_secret(path)
-        .map_err(|error| miette!(help = "name the cluster's key with --key or STATITE_KEY", "{error}"))
-}
-
 fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()> {
     let key_path = directory.join(KEY_FILE);
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
@@ -90,13 +85,13 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
         .into_diagnostic()
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write_secret(&key_path, &key).into_diagnostic()?;
-    write_secret(&directory.join("operator.credential"), &key.operator()).into_diagnostic()?;
+    write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
     for host in book.host_ids() {
         write_secret(&directory.join(format!("host-{}.credential", host.0)), &key.host(host))
             .into_diagnostic()?;
     }
     let file = ClusterFile::new(key.authority(), SystemTime::now(), book, sky);
-    file.save(&directory.join("cluster.toml")).into_diagnostic()?;
+    file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
     println!(
         "Wrote to {}:
   cluster.toml         for every host, terminal and operator; it holds no secret

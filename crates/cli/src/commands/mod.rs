@@ -23,8 +23,6 @@ mod up;
 
 use std::process::ExitCode;
 
-pub use self::keys::KEY_FILE;
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     Plan(plan::Args),

@@ -1,14 +1,13 @@
 //! `statite terminal`: a site's sessions at one fixed WebSocket address.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use miette::{IntoDiagnostic, Result, miette};
-use statite_client::Cluster;
+use miette::{IntoDiagnostic, Result};
 use statite_terminal::{Settings, Terminal};
 
-use super::token::site_named;
+use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
 
 /// Offer sessions to headsets and browsers at one fixed WebSocket address, and serve the headset page
 #[derive(clap::Args)]
@@ -19,7 +18,7 @@ use super::token::site_named;
 The terminal holds no credential and stores nothing. Each headset brings its own token.")]
 pub struct Args {
     /// The cluster file
-    #[arg(long, env = "STATITE_CLUSTER", default_value = "cluster.toml", value_name = "FILE")]
+    #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
     /// Where headsets connect. Tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
     #[arg(long, default_value = "127.0.0.1:7300", value_name = "IP:PORT")]
@@ -34,16 +33,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
-    let site = args.site.map(|name| site_named(&cluster, &name)).transpose()?;
+    let site = args.site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?;
     let settings = Settings { listen: args.listen, site, bind: args.bind.map(|ip| (ip, 0).into()) };
     let terminal = Terminal::bind(cluster, settings).into_diagnostic()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let address = terminal.address();
     println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
     terminal.serve()
-}
-
-pub fn load_cluster(path: &Path) -> Result<Cluster> {
-    Cluster::load(path)
-        .map_err(|error| miette!(help = "name the file with --cluster or STATITE_CLUSTER", "{error}"))
 }

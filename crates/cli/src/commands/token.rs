@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use miette::{Result, ensure, miette};
-use statite_client::{Cluster, Grant};
-use statite_protocol::{SessionId, SiteId};
+use miette::{Result, ensure};
+use statite_client::Grant;
+use statite_protocol::SessionId;
 
-use super::keys::{KEY_FILE, read_key};
+use crate::cluster_files::{CLUSTER_FILE, KEY_FILE, choose_site, load_cluster, read_key};
 
 /// Print a token that opens one session as one client. No host is asked
 #[derive(clap::Args)]
@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
     /// The cluster file
-    #[arg(long, env = "STATITE_CLUSTER", default_value = "cluster.toml", value_name = "FILE")]
+    #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
     /// The cluster's key [default: cluster.key beside the cluster file]
     #[arg(long, env = "STATITE_KEY", value_name = "FILE")]
@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let cluster = super::terminal::load_cluster(&args.cluster)?;
+    let cluster = load_cluster(&args.cluster)?;
     let key_path = args.key.unwrap_or_else(|| args.cluster.with_file_name(KEY_FILE));
     let key = read_key(&key_path)?;
     ensure!(
@@ -41,17 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         key_path.display(),
         args.cluster.display()
     );
-    let site = match args.site {
-        None if cluster.sky.site_count() == 1 => SiteId(0),
-        name => site_named(&cluster, name.as_deref().unwrap_or_default())?,
-    };
+    let site = choose_site(&cluster.sky, args.site.as_deref())?;
     println!("{}", key.token(Grant { session: args.session.0, client: args.client, site }));
     Ok(ExitCode::SUCCESS)
-}
-
-pub fn site_named(cluster: &Cluster, name: &str) -> Result<SiteId> {
-    cluster.sky.site_named(name).ok_or_else(|| {
-        let names: Vec<_> = cluster.sky.sites().filter_map(|site| cluster.sky.site_name(site)).collect();
-        miette!("--site must name one of the cluster's sites: {}", names.join(", "))
-    })
 }

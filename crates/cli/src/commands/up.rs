@@ -5,9 +5,10 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
 
+use crate::cluster_files::CLUSTER_FILE;
 use crate::console::ConsoleArgs;
 use crate::scenario_args::ScenarioArgs;
-use crate::standing::{CLUSTER_FILE, Standing, UNTIL_STOPPED};
+use crate::standing::{Standing, UNTIL_STOPPED};
 
 /// Start a scenario's hosts under its sky, and leave them running for real clients until Ctrl-C
 #[derive(clap::Args)]

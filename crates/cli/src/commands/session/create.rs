@@ -12,6 +12,7 @@ use statite_client::operator::{Call, NewSession, Reply};
 use statite_protocol::{HostId, MemberId};
 
 use super::within;
+use crate::cluster_files::choose_site;
 use crate::commands::deploy::movable_bundle;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -39,13 +40,7 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let sky = operator.cluster().sky.clone();
-    let site = match &args.site {
-        Some(name) => sky.site_named(name),
-        None => sky.sites().next().filter(|_| sky.site_count() == 1),
-    };
-    let Some(site) = site else {
-        bail!("--site must be one of: {}", list(sky.sites().filter_map(|site| sky.site_name(site))));
-    };
+    let site = choose_site(&sky, args.site.as_deref())?;
     let survey = operator.survey().into_diagnostic()?;
     if let Some(taken) =
         survey.sessions().iter().find(|held| held.is_open() && held.status().name == args.name)

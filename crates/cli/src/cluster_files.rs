@@ -1,0 +1,41 @@
+//! The files that describe a cluster and let one in, and what commands look up in them.
+
+use std::path::Path;
+
+use miette::{Result, miette};
+use statite_client::{Cluster, ClusterKey, Credential, read_secret};
+use statite_protocol::SiteId;
+use statite_sky::Sky;
+
+use crate::output::list;
+
+pub const CLUSTER_FILE: &str = "cluster.toml";
+pub const KEY_FILE: &str = "cluster.key";
+pub const CREDENTIAL_FILE: &str = "operator.credential";
+
+pub fn load_cluster(path: &Path) -> Result<Cluster> {
+    Cluster::load(path)
+        .map_err(|error| miette!(help = "name the file with --cluster or STATITE_CLUSTER", "{error}"))
+}
+
+pub fn read_key(path: &Path) -> Result<ClusterKey> {
+    read_secret(path)
+        .map_err(|error| miette!(help = "name the cluster's key with --key or STATITE_KEY", "{error}"))
+}
+
+pub fn read_credential(path: &Path) -> Result<Credential> {
+    read_secret(path)
+        .map_err(|error| miette!(help = "name the file with --credential or STATITE_CREDENTIAL", "{error}"))
+}
+
+/// The site that `--site` names. It may be left out if the sky has only one.
+pub fn choose_site(sky: &Sky, name: Option<&str>) -> Result<SiteId> {
+    let site = match name {
+        Some(name) => sky.site_named(name),
+        None => (sky.site_count() == 1).then_some(SiteId(0)),
+    };
+    site.ok_or_else(|| {
+        let names = list(sky.sites().filter_map(|site| sky.site_name(site)));
+        miette!("--site must name one of the cluster's sites: {names}")
+    })
+}
