@@ -3,6 +3,7 @@
 mod cluster_files;
 mod commands;
 mod console;
+mod exit;
 mod operator_args;
 mod output;
 mod progress;
@@ -16,11 +17,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use statite_membrane::{Heap, Slices};
 
+use crate::exit::COULD_NOT_RUN;
+
 #[global_allocator]
 static ALLOCATOR: Heap = Heap;
-
-/// Exit status 1 is kept for a check that ran and failed.
-const COULD_NOT_RUN: u8 = 2;
 
 /// Keeps a running application above one place while the satellites that host it fly past.
 #[derive(Parser)]

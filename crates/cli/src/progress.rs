@@ -1,5 +1,6 @@
 //! Runs a lab and shows it on standard error: a line for each event, under a bar if that is a terminal.
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::thread;
 
@@ -11,7 +12,9 @@ use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::report::Report;
 use statite_lab::{Handle, Lab};
 
-use crate::COULD_NOT_RUN;
+use crate::console;
+use crate::exit::{self, COULD_NOT_RUN};
+use crate::output::list;
 
 /// Without a terminal, the figures get a line of their own this often.
 const PLAIN_EVERY_S: u64 = 10;
@@ -57,12 +60,12 @@ pub fn follow<T>(
     })
 }
 
-pub fn exit_code(report: &Report) -> ExitCode {
-    match report {
-        Report { passed: true, .. } => ExitCode::SUCCESS,
-        Report { stopped_early: true, .. } => ExitCode::from(COULD_NOT_RUN),
-        _ => ExitCode::FAILURE,
-    }
+/// Adds the page to the report in `out`, prints the summary, and returns the run's exit status.
+pub fn conclude(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> miette::Result<ExitCode> {
+    console::write_report(report, out, machines)?;
+    println!("The report is in {}.\n{report}", out.display());
+    let cut_short = report.stopped_early && !report.passed;
+    Ok(if cut_short { ExitCode::from(COULD_NOT_RUN) } else { exit::verdict(report.passed) })
 }
 
 struct Screen<'a> {
@@ -113,9 +116,7 @@ impl<'a> Screen<'a> {
                 let on = match &hosts[..] {
                     [] => String::new(),
                     [_, _, _, _, _, ..] => format!(" on {} hosts", hosts.len()),
-                    few => {
-                        format!(" on {}", few.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))
-                    }
+                    few => format!(" on {}", list(few)),
                 };
                 format!("fault {number}: {what}{on}; sessions hit: {}", sessions.len())
             }

@@ -13,6 +13,7 @@ use statite_lab::{Lab, Options};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
 use crate::console::{self, Console};
+use crate::exit;
 use crate::progress::{self, Detail};
 
 /// The longest that a scenario may last.
@@ -64,7 +65,7 @@ impl<'a> Standing<'a> {
         }
         let report = report?;
         console::write_report(&report, self.directory, &[self.directory])?;
-        Ok(if is_safe(&report) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(exit::verdict(is_safe(&report)))
     }
 }
 

@@ -10,6 +10,8 @@ use miette::{IntoDiagnostic, WrapErr, miette};
 use serde_json::json;
 use statite_membrane::{Assets, Bundle, BundleError, Engine, Manifest, Program, Rejection, Summary};
 
+use crate::exit;
+
 /// Say whether an app can be moved, and if not, why
 ///
 /// Exits with 0 if every kind of host would load it, and 1 if one would not.
@@ -68,7 +70,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         (Ok(summary), false) => print_summary(&args.path, &bundle, summary),
         (Err(rejection), false) => println!("{}: {rejection}", args.path.display()),
     }
-    Ok(if verdict.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(verdict.is_ok()))
 }
 
 fn read(path: &Path) -> miette::Result<Bundle> {

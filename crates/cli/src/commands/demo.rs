@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use statite_lab::scenario::Source;
 use statite_lab::{Lab, Options};
 
-use crate::console::{self, ConsoleArgs};
+use crate::console::ConsoleArgs;
 use crate::progress::{self, Detail};
 use crate::scenario_args::Overrides;
 
@@ -38,7 +38,6 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let lab = Lab::start(scenario, Options::new("demo", &args.out)?)?;
     console.serve("demo", &lab, None)?;
     let report = progress::run(lab, Detail::Handovers)?;
-    console::write_report(&report, &args.out, &[&args.out])?;
-    println!("\nThe report is in {}.\n{report}", args.out.display());
-    Ok(progress::exit_code(&report))
+    println!();
+    progress::conclude(&report, &args.out, &[&args.out])
 }

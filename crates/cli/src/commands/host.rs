@@ -17,6 +17,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 use crate::output::list;
 
@@ -146,5 +147,5 @@ fn drain(args: &Drain) -> Result<ExitCode> {
         }
     };
     args.operator.print(json!({ "host": host, "draining": true, "remaining": ids }), &text);
-    Ok(if remaining.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(remaining.is_empty()))
 }

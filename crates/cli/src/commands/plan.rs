@@ -9,6 +9,7 @@ use statite_lab::scenario::{Scenario, SessionPlan};
 use statite_sky::Sky;
 use statite_sky::forecast::{Demand, Resources, SessionDemand};
 
+use crate::exit;
 use crate::scenario_args::ScenarioArgs;
 
 const MIB: f64 = (1 << 20) as f64;
@@ -63,7 +64,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     println!("The tables and the picture are in {}", args.out.display());
 
     let possible = forecast.verdicts().iter().all(|verdict| verdict.can_be_met);
-    Ok(if possible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(possible))
 }
 
 fn demand(scenario: &Scenario, sky: &Sky, runtime_us: f64) -> Demand {

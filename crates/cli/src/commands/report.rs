@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use statite_lab::report::Share;
 
-use crate::{console, progress};
+use crate::progress;
 
 /// Merge the results of a run on several machines, check every promise, and write the report
 #[derive(clap::Args)]
@@ -32,7 +32,5 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     }
     let shares = finished.into_iter().map(|directory| Share::load(directory)).collect::<Result<_, _>>()?;
     let report = Share::report(shares, &args.out)?;
-    console::write_report(&report, &args.out, &args.directories)?;
-    println!("The report is in {}.\n{report}", args.out.display());
-    Ok(progress::exit_code(&report))
+    progress::conclude(&report, &args.out, &args.directories)
 }

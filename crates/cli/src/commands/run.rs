@@ -6,8 +6,7 @@ use std::process::ExitCode;
 use statite_lab::report::Share;
 use statite_lab::{Lab, Options, Place};
 
-use crate::COULD_NOT_RUN;
-use crate::console;
+use crate::exit::{self, COULD_NOT_RUN};
 use crate::progress::{self, Detail};
 use crate::scenario_args::ScenarioArgs;
 
@@ -52,20 +51,19 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let detail = if args.verbose { Detail::Handovers } else { Detail::Incidents };
     let lab = Lab::start(scenario, options)?;
     if args.machine.is_some() {
-        return Ok(conclude(&progress::follow(lab, detail, Lab::run_share)?, &args.out));
+        return Ok(conclude_share(&progress::follow(lab, detail, Lab::run_share)?, &args.out));
     }
     let report = progress::run(lab, detail)?;
-    console::write_report(&report, &args.out, &[&args.out])?;
-    println!("\nThe report is in {}.\n{report}", args.out.display());
-    Ok(progress::exit_code(&report))
+    println!();
+    progress::conclude(&report, &args.out, &[&args.out])
 }
 
-fn conclude(share: &Share, out: &Path) -> ExitCode {
+fn conclude_share(share: &Share, out: &Path) -> ExitCode {
     let complaints = share.complaints();
     complaints.iter().for_each(|complaint| println!("BROKEN: {complaint}"));
     println!("This machine's results are in {}. `statite report` judges the whole run.", out.display());
     match share.evidence.stopped {
         true => ExitCode::from(COULD_NOT_RUN),
-        false => ExitCode::from(u8::from(!complaints.is_empty())),
+        false => exit::verdict(complaints.is_empty()),
     }
 }

@@ -9,6 +9,8 @@ use std::time::Instant;
 
 use statite_sim::{Detail, Report, Trace};
 
+use crate::exit;
+
 /// More failures than this are counted and not printed.
 const FAILURES_SHOWN: usize = 20;
 const SEEDS_PER_PROGRESS_LINE: u64 = 10_000;
@@ -45,7 +47,7 @@ enum Level {
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let passed = if args.count.get() == 1 { run_one(args.seed, args.trace) } else { run_many(&args) };
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(passed))
 }
 
 /// Traces are often piped into `head`, and a closed pipe is no reason to panic.

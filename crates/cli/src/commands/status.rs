@@ -11,6 +11,7 @@ use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role};
 use statite_sky::{Sky, SkyTime};
 
+use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{list, mib};
 
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let without_source: Vec<_> = unserved.iter().map(|session| session.id().to_string()).collect();
     let json = json!({ "hosts": rows, "open_sessions": open.len(), "without_source": without_source });
     args.operator.print(json, &text);
-    Ok(if unserved.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(unserved.is_empty()))
 }
 
 impl<'a> Row<'a> {

@@ -15,6 +15,7 @@ use statite_client::operator::{Reader, Sighting, Topic, handovers};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::HostId;
 
+use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 use crate::output;
 use crate::story;
@@ -148,7 +149,7 @@ fn hand_over(
         None => format!("{name} has not moved yet; `statite logs {name} --notices` shows what it waits for"),
     };
     out.print(json!({ "id": id.to_string(), "from": from, "to": arrived }), &text);
-    Ok(if arrived.is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(arrived.is_some()))
 }
 
 fn save(operator: &mut Operator, out: &OperatorArgs, name: &str, directory: &Path) -> Result<ExitCode> {
@@ -177,7 +178,7 @@ fn close(operator: &mut Operator, out: &OperatorArgs, name: &str) -> Result<Exit
     let text =
         format!("{name} {}", if closed.is_some() { "is closed" } else { "is not closed yet; try again" });
     out.print(json!({ "id": id.to_string(), "closed": closed.is_some() }), &text);
-    Ok(if closed.is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit::verdict(closed.is_some()))
 }
 
 fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {
