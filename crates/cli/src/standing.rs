@@ -16,8 +16,7 @@ use crate::console::{self, Console};
 use crate::exit;
 use crate::progress::{self, Detail};
 
-/// The longest that a scenario may last.
-pub const UNTIL_STOPPED: Duration = Duration::from_secs(366 * 24 * 3600);
+pub const UNTIL_STOPPED: Duration = Scenario::LONGEST;
 
 pub struct Standing<'a> {
     pub lab: Lab,

@@ -15,6 +15,8 @@ use statite_protocol::{ClientId, HostId, Notice, SessionId};
 use crate::clock::Clock;
 use crate::cluster::Usage;
 
+/// Where a run keeps its events, in its output directory.
+pub const EVENTS_FILE: &str = "events.jsonl";
 /// A subscriber that falls this far behind misses events.
 const BACKLOG: usize = 16_384;
 

@@ -16,7 +16,7 @@ use statite_sky::Sky;
 use crate::clock::Clock;
 use crate::cluster::{Blueprint, Testbed};
 use crate::error::{Doing, Error};
-use crate::feed::{Event, Feed, Stage, Stamped};
+use crate::feed::{EVENTS_FILE, Event, Feed, Stage, Stamped};
 use crate::fleet::{Fleet, Layout, Meeting, Milestone, Place};
 use crate::hearsay::Hearsay;
 use crate::load::Period;
@@ -103,7 +103,7 @@ impl Lab {
             _ => Meeting::attend(place, &scenario)?,
         };
         let (clock, period) = (meeting.clock, Arc::new(Period::new()));
-        let feed = Arc::new(Feed::new(clock, &out.join("events.jsonl")).doing(&writing)?);
+        let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE)).doing(&writing)?);
         let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
         let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
 

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
-use statite_lab::feed::{Event, Stamped};
+use statite_lab::feed::{EVENTS_FILE, Event, Stamped};
 use statite_lab::report::{Evidence, Report};
 
 use super::chronicle::Chronicle;
@@ -27,7 +27,7 @@ pub fn write_report(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) 
 }
 
 fn view(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> Result<View> {
-    let evidence = fs::read(out.join("evidence.json")).into_diagnostic()?;
+    let evidence = fs::read(out.join(Evidence::FILE)).into_diagnostic()?;
     let Evidence { findings, .. } = serde_json::from_slice(&evidence).into_diagnostic()?;
     let sky = report.scenario.sky.build().into_diagnostic()?;
     let chronicle = || Chronicle::new(&report.name, &report.scenario, &sky, usize::MAX);
@@ -63,7 +63,7 @@ fn view(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> Result<Vi
 
 /// A machine that died leaves part of its events or none, and the verdict does not rest on them.
 fn read_events(directory: &Path) -> impl Iterator<Item = Stamped> {
-    let file = File::open(directory.join("events.jsonl")).into_iter();
+    let file = File::open(directory.join(EVENTS_FILE)).into_iter();
     let lines = file.flat_map(|file| BufReader::new(file).lines().map_while(Result::ok));
     lines.filter_map(|line| serde_json::from_str(&line).ok())
 }

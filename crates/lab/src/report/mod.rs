@@ -20,9 +20,9 @@ use crate::faults::FaultRecord;
 use crate::scenario::Scenario;
 
 const MIB: f64 = (1 << 20) as f64;
-const FILES: [&str; 3] = ["report.json", "handovers.csv", "evidence.json"];
+const FILES: [&str; 3] = ["report.json", "handovers.csv", Evidence::FILE];
 
-/// All that a report is made from. It is small, and is kept as `evidence.json`.
+/// All that a report is made from. It is small, and is kept as [`Evidence::FILE`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Evidence {
     pub machines: u32,
@@ -44,6 +44,10 @@ pub struct Evidence {
     pub load_lateness: Distribution,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
+}
+
+impl Evidence {
+    pub const FILE: &str = "evidence.json";
 }
 
 /// `report.json`. `docs/scenarios.md` explains each key.

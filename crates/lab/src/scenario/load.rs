@@ -60,6 +60,7 @@ pub struct Load {
 
 impl Default for Load {
     fn default() -> Self {
+        let app = statite_reference::Settings::default();
         Self {
             video_rate: 500.0,
             video_bytes: 1200,
@@ -70,19 +71,19 @@ impl Default for Load {
             telemetry_bytes: 80,
             clients: 1,
             guest_rate: 60.0,
-            state_mib: 256,
-            incompressible: 0.65,
-            ring_mib: 32,
-            writes: 2,
-            hot_mib: 8,
-            hot_share: 0.9,
-            compute_us: 10.0,
-            clock_rate: 200.0,
-            random_rate: 50.0,
-            probe_rate: 10.0,
-            effect_rate: 2.0,
-            overlay_rate: 60.0,
-            overlay_bytes: 1000,
+            state_mib: app.state_mib,
+            incompressible: app.incompressible,
+            ring_mib: app.ring_mib,
+            writes: app.writes,
+            hot_mib: app.hot_mib,
+            hot_share: app.hot_share,
+            compute_us: app.compute_us,
+            clock_rate: app.clock_rate,
+            random_rate: app.random_rate,
+            probe_rate: app.probe_rate,
+            effect_rate: app.effect_rate,
+            overlay_rate: app.overlay_rate,
+            overlay_bytes: app.overlay_bytes,
         }
     }
 }

@@ -79,6 +79,9 @@ impl Default for Scenario {
 }
 
 impl Scenario {
+    /// The longest that a scenario, or any time in it, may last.
+    pub const LONGEST: Duration = Duration::from_secs(366 * 24 * 3600);
+
     pub fn json_schema() -> schemars::Schema {
         schemars::schema_for!(Self)
     }

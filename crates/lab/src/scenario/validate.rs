@@ -12,7 +12,6 @@ use super::{Aftermath, Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Ta
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
 const MILLIS: RangeInclusive<f64> = 0.0..=60_000.0;
-const LONGEST: Duration = Duration::from_secs(366 * 24 * 3600);
 
 /// A wrong value, and the path of its key.
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +43,7 @@ fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>
 }
 
 fn bounded(key: &str, time: Option<Duration>) -> Checked {
-    require(time.is_none_or(|time| time <= LONGEST), key, "this is more than a year; give less")
+    require(time.is_none_or(|time| time <= Scenario::LONGEST), key, "this is more than a year; give less")
 }
 
 impl Scenario {
