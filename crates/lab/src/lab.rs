@@ -79,6 +79,18 @@ impl Options {
             place: None,
         })
     }
+
+    /// Makes the output directory, without any earlier report. Returns the one for raw records, if they are wanted.
+    fn prepare_out(&self) -> Result<Option<PathBuf>, Error> {
+        let records = self.record.then(|| self.out.join("record"));
+        fs::create_dir_all(records.as_ref().unwrap_or(&self.out)).doing(self.writing())?;
+        Report::remove_from(&self.out);
+        Ok(records)
+    }
+
+    fn writing(&self) -> String {
+        format!("write to {}", self.out.display())
+    }
 }
 
 impl Lab {
@@ -93,17 +105,10 @@ impl Lab {
             Layout::new(place.machines.len(), place.ground(&scenario)?, &sky, &plans, scenario.duration);
         preflight::check(&scenario, &plans, &layout, place.this)?;
 
-        let (out, writing) = (&options.out, format!("write to {}", options.out.display()));
-        let records = options.record.then(|| out.join("record"));
-        fs::create_dir_all(records.as_ref().unwrap_or(out)).doing(&writing)?;
-        Report::remove_from(out);
-        let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(&plans, &layout, &place));
-        let meeting = match place.this {
-            0 => Meeting::call(place, &scenario, layout, setup + scenario.warm_up)?,
-            _ => Meeting::attend(place, &scenario)?,
-        };
+        let (out, records) = (&options.out, options.prepare_out()?);
+        let meeting = meet(place, &scenario, &plans, layout)?;
         let (clock, period) = (meeting.clock, Arc::new(Period::new()));
-        let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE)).doing(&writing)?);
+        let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE)).doing(options.writing())?);
         let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
         let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
 
@@ -170,7 +175,7 @@ impl Lab {
     pub fn run(mut self) -> Result<Report, Error> {
         let evidence = self.gather_evidence()?;
         let report = Report::new(&self.options.name, &self.world.scenario, &self.handle.sky, &evidence);
-        report.write(&evidence, &self.handle.sky, &self.options.out).doing(self.writing())?;
+        report.write(&evidence, &self.handle.sky, &self.options.out).doing(self.options.writing())?;
         self.finish().map(|()| report)
     }
 
@@ -212,11 +217,7 @@ impl Lab {
 
     fn finish(&self) -> Result<(), Error> {
         self.world.feed.publish(Event::Stage { stage: Stage::Finished });
-        self.world.feed.close().doing(self.writing())
-    }
-
-    fn writing(&self) -> String {
-        format!("write to {}", self.options.out.display())
+        self.world.feed.close().doing(self.options.writing())
     }
 }
 
@@ -247,6 +248,15 @@ impl Handle {
     pub fn stop(&self) {
         self.fleet.stop("it was told to stop");
     }
+}
+
+/// The first machine decides when the sky begins to move, and the others take its word and its layout.
+fn meet(place: Place, scenario: &Scenario, plans: &[SessionPlan], layout: Layout) -> Result<Meeting, Error> {
+    if place.this != 0 {
+        return Meeting::attend(place, scenario);
+    }
+    let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(plans, &layout, &place));
+    Meeting::call(place, scenario, layout, setup + scenario.warm_up)
 }
 
 /// First a wire for each machine's operator, then every session's clients.

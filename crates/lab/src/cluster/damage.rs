@@ -59,7 +59,8 @@ impl HostDisk {
             Aftermath::CorruptBase => bases.iter().try_for_each(|file| flip_bits(file, random))?,
         }
         let of_bases = matches!(aftermath, Aftermath::TornBase | Aftermath::CorruptBase);
-        Ok(!if of_bases { bases } else { logs }.is_empty())
+        let targets = if of_bases { bases } else { logs };
+        Ok(!targets.is_empty())
     }
 
     fn older(&self) -> Self {

@@ -237,12 +237,11 @@ impl Fleet {
             machine >= self.layout.ground && state.passed.contains_key(&Milestone::SessionsAnswering);
         let harmless = done || expendable || state.passed.contains_key(&Milestone::Drained);
         drop(state);
-        let stop = Message::Stop { why: format!("machine {machine}: {error}") };
-        match () {
-            () if harmless => {}
-            () if self.is_first() => self.route(0, stop),
-            () => self.heed(stop),
+        if harmless {
+            return;
         }
+        let stop = Message::Stop { why: format!("machine {machine}: {error}") };
+        if self.is_first() { self.route(0, stop) } else { self.heed(stop) }
     }
 }
 

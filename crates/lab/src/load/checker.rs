@@ -57,8 +57,15 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
         &world.testbed.cluster.sky,
     );
     let check = SessionCheck::new(subject, sky.clone(), world.scenario.limits(), oracle);
-    let mut checker =
-        Checker { world, gauges, check, latencies: Vec::new(), told: (0, 0), faults: Vec::new() };
+    let mut checker = Checker {
+        world,
+        gauges,
+        check,
+        latencies: Vec::new(),
+        handovers_told: 0,
+        violations_told: 0,
+        faults: Vec::new(),
+    };
 
     let exporting = format!("export the record of {}", plan.name);
     let create = |path| Writer::new(BufWriter::new(File::create(path)?), subject);
@@ -100,7 +107,8 @@ struct Checker<'a, O> {
     check: SessionCheck<O>,
     latencies: Vec<Duration>,
     /// How many handovers and violations the feed has had.
-    told: (usize, usize),
+    handovers_told: usize,
+    violations_told: usize,
     /// The times that are put down to faults.
     faults: Vec<(SkyTime, SkyTime)>,
 }
@@ -125,12 +133,12 @@ impl<O: Oracle> Checker<'_, O> {
 
         let (handovers, violations, feed) =
             (self.check.handovers(), self.check.violations(), &self.world.feed);
-        for handover in handovers[self.told.0..].iter().cloned() {
+        for handover in handovers[self.handovers_told..].iter().cloned() {
             feed.publish(feed::Event::Handover { handover });
         }
-        for violation in violations[self.told.1..].iter().cloned() {
+        for violation in violations[self.violations_told..].iter().cloned() {
             feed.publish(feed::Event::Violation { violation });
         }
-        self.told = (handovers.len(), violations.len());
+        (self.handovers_told, self.violations_told) = (handovers.len(), violations.len());
     }
 }

@@ -8,7 +8,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 use std::{fs, thread};
 
 use parking_lot::{Mutex, RwLock};
@@ -20,8 +19,7 @@ pub(super) struct RiggedDisk(Arc<Shared>);
 
 struct Shared {
     volatile: bool,
-    /// Whether it is full, and how much longer a sync takes.
-    ailments: Mutex<(bool, Duration)>,
+    conditions: Mutex<Conditions>,
     felt: AtomicBool,
     on_felt: Box<dyn Fn() + Send + Sync>,
     /// Every change to the real disk holds this for reading. A power loss takes it for writing.
@@ -53,7 +51,7 @@ impl RiggedDisk {
     pub fn new(volatile: bool, on_felt: impl Fn() + Send + Sync + 'static) -> Self {
         Self(Arc::new(Shared {
             volatile,
-            ailments: Mutex::default(),
+            conditions: Mutex::default(),
             felt: AtomicBool::new(false),
             on_felt: Box::new(on_felt),
             power: RwLock::new(()),
@@ -63,7 +61,7 @@ impl RiggedDisk {
     }
 
     pub fn set(&self, conditions: &Conditions) {
-        *self.0.ailments.lock() = (conditions.disk_full, conditions.sync_delay);
+        *self.0.conditions.lock() = *conditions;
         self.0.felt.store(false, Relaxed);
     }
 
@@ -114,7 +112,7 @@ impl RiggedDisk {
 
 impl Shared {
     fn demand_space(&self) -> io::Result<()> {
-        if !self.ailments.lock().0 {
+        if !self.conditions.lock().disk_full {
             return Ok(());
         }
         self.feel();
@@ -122,7 +120,7 @@ impl Shared {
     }
 
     fn dawdle(&self) {
-        let delay = self.ailments.lock().1;
+        let delay = self.conditions.lock().sync_delay;
         if !delay.is_zero() {
             self.feel();
             thread::sleep(delay);
