@@ -4,8 +4,6 @@
 //! keeps a few seconds of them, and ends in small [`Findings`]. Those of all sessions and machines
 //! merge into one, which [`Findings::judge`] turns into the run's [`Verdict`].
 //!
-//! [`Safety`] is the first seven promises alone. It needs no sky, and the simulator uses it too.
-//!
 //! This crate must not believe what a host says of itself. The one exception is when a successor
 //! became hot ([`Seeding`]), which nothing outside a host can see.
 
@@ -24,7 +22,7 @@ mod violation;
 pub use event::{Event, Fault, Severity};
 pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
-pub use safety::{Oracle, Safety};
+pub use safety::Oracle;
 pub use service::{Growth, Handover, Latencies, Seeding, Usage};
 pub use session::{SessionCheck, Subject};
 pub use statistics::{Distribution, Spread};

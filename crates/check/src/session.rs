@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use statite_protocol::{ClientId, HostId, Seq, SiteId, Term};
 use statite_sky::{Sky, SkyTime};
 
+use crate::safety::Safety;
 use crate::service::abrupt_loss::{self, AbruptLoss};
 use crate::service::floor::Floor;
 use crate::service::latency::{Sample, Waiting};
@@ -16,7 +17,7 @@ use crate::service::overhead::{self, Overhead};
 use crate::service::pause::Pauses;
 use crate::service::rare_refusal::RareRefusal;
 use crate::statistics::millis;
-use crate::{Event, Findings, Handover, Limits, Oracle, Promise, Safety, SessionFindings, Violation};
+use crate::{Event, Findings, Handover, Limits, Oracle, Promise, SessionFindings, Violation};
 
 /// How often finished spans are measured and old samples let go.
 const SWEEP: Duration = Duration::from_millis(100);

@@ -1,11 +1,10 @@
 //! A client that its caller's loop drives: wait, receive, take events and offer inputs, flush.
 
-use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::time::Instant;
 
 use bytes::Bytes;
-use statite_net::{BindError, Credential, PathStats, Waker};
+use statite_net::Credential;
 use statite_protocol::wire::HostMessage;
 use statite_protocol::{Client, ClientEvent, HostId, OfferError, Seq};
 
@@ -77,19 +76,6 @@ impl Driver {
     pub fn deadline(&self) -> Instant {
         let own = self.ground.deadline(&self.client);
         self.ground.endpoint.next_deadline().map_or(own, |transport| transport.min(own))
-    }
-
-    /// Carries on from another local address.
-    pub fn rebind(&mut self, address: SocketAddr) -> Result<(), BindError> {
-        self.ground.endpoint.rebind(address)
-    }
-
-    pub fn waker(&self) -> Waker {
-        self.ground.endpoint.waker()
-    }
-
-    pub fn path(&self, host: HostId) -> Option<PathStats> {
-        self.ground.endpoint.path(host)
     }
 
     /// Why hosts turn the token down, if they do. The events then say only that none is reachable.

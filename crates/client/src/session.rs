@@ -66,13 +66,6 @@ impl Session {
         }
     }
 
-    /// As `send`, but fails with [`OfferError::Full`] instead of blocking.
-    pub fn try_send(&self, payload: impl Into<Bytes>) -> Result<Seq, OfferError> {
-        let offered = self.shared.state.lock().client.offer(payload.into());
-        self.waker.wake();
-        offered
-    }
-
     /// Blocks until inputs up to `number` can no longer be lost, or the session is refused.
     /// After a refusal that can reopen they are still kept, and this can be called again.
     pub fn wait_until_saved(&self, number: Seq) -> Result<(), Refused> {

@@ -28,7 +28,6 @@ pub struct Rule {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Parties {
     All,
-    Hosts,
     /// Every terminal, the lab's own wires included.
     Terminals,
     Only(BTreeSet<Party>),
@@ -72,7 +71,6 @@ impl Parties {
     fn include(&self, party: Party) -> bool {
         match self {
             Self::All => true,
-            Self::Hosts => matches!(party, Party::Host(_)),
             Self::Terminals => matches!(party, Party::Terminal(_)),
             Self::Only(parties) => parties.contains(&party),
             Self::AllBut(parties) => !parties.contains(&party),

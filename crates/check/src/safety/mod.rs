@@ -29,7 +29,7 @@ use crate::violation::Violations;
 use crate::{Event, Promise, Violation};
 
 /// The safety checkers of one session.
-pub struct Safety<O> {
+pub(crate) struct Safety<O> {
     complete: Complete,
     emitter: OneEmitter,
     clients: BTreeMap<ClientId, Client>,

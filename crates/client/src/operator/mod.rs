@@ -84,13 +84,6 @@ impl Operator {
         hosts.iter().zip(replies).map(status).collect()
     }
 
-    /// Asks every host in the address book.
-    pub fn status(&mut self) -> Vec<(HostId, Result<HostStatus, OperatorError>)> {
-        let hosts = self.cluster.file.book.host_ids();
-        let answers = self.status_of(&hosts);
-        hosts.into_iter().zip(answers).collect()
-    }
-
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));

@@ -30,15 +30,17 @@ pub enum NameError {
 }
 
 impl Operator {
-    /// Fails only if no host answers.
+    /// Asks every host in the address book. Fails only if none answers.
     pub fn survey(&mut self) -> Result<Survey, OperatorError> {
-        let mut hosts = self.status();
+        let ids = self.cluster.file.book.host_ids();
+        let hosts: Vec<_> = ids.iter().copied().zip(self.status_of(&ids)).collect();
         if hosts.iter().any(|(_, status)| status.is_ok()) {
             return Ok(Survey { hosts });
         }
-        let telling = hosts.drain(..).filter_map(|(_, status)| status.err());
-        let mut telling = telling.filter(|error| !matches!(error, OperatorError::Unreachable(_)));
-        Err(telling.next().unwrap_or(OperatorError::NoHostAnswers))
+        // Any other error says more than silence does.
+        let mut errors = hosts.into_iter().filter_map(|(_, status)| status.err());
+        let telling = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
+        Err(telling.unwrap_or(OperatorError::NoHostAnswers))
     }
 }
 
