@@ -15,7 +15,7 @@ impl Endpoint {
         self.links.touch_due(now);
         self.flush_links(now);
         // Handshakes are slow, so they come after whatever is waiting to leave.
-        if self.next_dial.is_some_and(|due| due <= now) {
+        if self.calling.due.is_some_and(|due| due <= now) {
             self.keep_calling(now);
         }
         self.admit(now);

@@ -32,6 +32,22 @@ const CALLING_TIME: Duration = Duration::from_secs(1);
 const CROSSING_TIME: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
+/// The hosts being called, which `flush` visits when `due` has come.
+#[derive(Default)]
+pub(super) struct Calling {
+    hosts: Vec<HostId>,
+    pub due: Option<Instant>,
+}
+
+impl Calling {
+    fn add(&mut self, host: HostId, due: Instant) {
+        if !self.hosts.contains(&host) {
+            self.hosts.push(host);
+        }
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+    }
+}
+
 pub(super) enum Ending {
     Lost,
     Rejected(String),
@@ -76,20 +92,15 @@ impl Endpoint {
         };
         if let (None, Peer::Host(host)) = (route.current(), peer) {
             route.wanted_at = Instant::now();
-            if !self.calling.contains(&host) {
-                self.calling.push(host);
-            }
-            self.next_dial = self.next_dial.into_iter().chain([route.dial_after]).min();
+            self.calling.add(host, route.dial_after);
         }
         Ok(route)
     }
 
     pub(super) fn keep_calling(&mut self, now: Instant) {
-        self.next_dial = None;
-        for host in std::mem::take(&mut self.calling) {
+        for host in std::mem::take(&mut self.calling).hosts {
             if let Some(again) = self.call(host, now) {
-                self.calling.push(host);
-                self.next_dial = self.next_dial.into_iter().chain([again]).min();
+                self.calling.add(host, again);
             }
         }
     }
@@ -195,10 +206,7 @@ impl Endpoint {
             _ if !route.open.is_empty() => {}
             // The route remembers the last call, so that a host that rejects us is not called in a loop.
             Peer::Host(host) if now < route.dial_after => {
-                if !self.calling.contains(&host) {
-                    self.calling.push(host);
-                }
-                self.next_dial = self.next_dial.into_iter().chain([route.dial_after]).min();
+                self.calling.add(host, route.dial_after);
             }
             _ => drop(self.routes.remove(&peer)),
         }

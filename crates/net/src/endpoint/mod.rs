@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use statite_sky::HostId;
 
 use self::door::Door;
+use self::lifecycle::Calling;
 use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
@@ -106,9 +107,7 @@ pub struct Endpoint {
     door: Option<Door>,
     links: Table,
     routes: FxHashMap<Peer, Route>,
-    /// The hosts being called, which `flush` visits when `next_dial` has come.
-    calling: Vec<HostId>,
-    next_dial: Option<Instant>,
+    calling: Calling,
     handshakes: usize,
     operators: u64,
     events: Vec<Event>,
@@ -142,8 +141,7 @@ impl Endpoint {
             door,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
-            calling: Vec::new(),
-            next_dial: None,
+            calling: Calling::default(),
             handshakes: 0,
             operators: 0,
             events: Vec::new(),
