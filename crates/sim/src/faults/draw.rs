@@ -184,33 +184,20 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
     if plan.weather == Weather::Disaster {
         harms.extend([Harm::wreck(dice), Harm::wreck(dice)]);
     }
-    let aims = [
-        Source, Source, Source, Successor, Standby, Voter, AnyHost, Herald, Herald, TwoVoters, Crew, Plane,
-        EveryHost,
-    ];
-    let phases = [
-        Seeding,
-        Leaping,
-        CrewProposed,
-        Joint,
-        Fence,
-        Fence,
-        TakingOver,
-        Retiring,
-        Sealing,
-        Refounding,
-        Refounding,
-    ];
-    let (aims, phases) = if rough { (&aims[..], &phases[..]) } else { (&aims[..9], &phases[..8]) };
-
+    let mut aims = vec![Source, Source, Source, Successor, Standby, Voter, AnyHost, Herald, Herald];
+    let mut phases = vec![Seeding, Leaping, CrewProposed, Joint, Fence, Fence, TakingOver, Retiring];
+    if rough {
+        aims.extend([TwoVoters, Crew, Plane, EveryHost]);
+        phases.extend([Sealing, Refounding, Refounding]);
+    }
     let fault = |_| {
         let (delay, usual) = (ms(dice.pick(&[0, 0, 4, 12, 60])), dice.pick(&[30, 300, 600, 1_500, 4_000]));
         let lasts = ms(if dice.below(10 * count as usize) == 0 { 45_000 } else { usual });
         Fault {
             session: dice.below(plan.sessions),
             harm: dice.pick(&harms),
-            aim: dice.pick(aims),
-            trap: dice.percent(50).then(|| (dice.pick(phases), dice.span(Duration::ZERO, delay))),
+            aim: dice.pick(&aims),
+            trap: dice.percent(50).then(|| (dice.pick(&phases), dice.span(Duration::ZERO, delay))),
             lasts: dice.span(lasts / 3, lasts),
         }
     };

@@ -122,22 +122,28 @@ impl World {
             fault.lasts
         );
         if let Harm::Packets(meddling, reach, way) = fault.harm {
-            let ours = Ends::of(victims.iter().copied().map(End::Host));
-            let others: Vec<_> = voters.into_iter().filter(|voter| !victims.contains(voter)).collect();
-            let theirs = match reach {
-                Reach::OneVoter if !others.is_empty() => Ends::of([End::Host(self.dice.pick(&others))]),
-                Reach::OneVoter | Reach::About(_) | Reach::Hosts => Ends::HOSTS,
-                Reach::Everyone => Ends::ALL,
-                Reach::Clients => Ends::TERMINALS,
-                Reach::Sink => Ends::SINK,
-            };
-            // A group that is cut off stays in touch within itself, unless it is everybody.
-            let theirs = if fault.aim == Aim::EveryHost { theirs } else { theirs.without(ours) };
+            let (from, to) = self.sides(fault.aim, reach, &victims, voters);
             let only = if let Reach::About(topic) = reach { Some(topic) } else { None };
-            self.meddle(Rule { from: ours, to: theirs, meddling, only, until }, way);
+            self.meddle(Rule { from, to, meddling, only, until }, way);
             return Ok(());
         }
         victims.into_iter().try_for_each(|host| self.strike_host(host, fault, until))
+    }
+
+    /// The victims of a fault on packets, and those with whom their packets are harmed.
+    fn sides(&mut self, aim: Aim, reach: Reach, victims: &[HostId], voters: Vec<HostId>) -> (Ends, Ends) {
+        let ours = Ends::of(victims.iter().copied().map(End::Host));
+        let others: Vec<_> = voters.into_iter().filter(|voter| !victims.contains(voter)).collect();
+        let theirs = match reach {
+            Reach::OneVoter if !others.is_empty() => Ends::of([End::Host(self.dice.pick(&others))]),
+            Reach::OneVoter | Reach::About(_) | Reach::Hosts => Ends::HOSTS,
+            Reach::Everyone => Ends::ALL,
+            Reach::Clients => Ends::TERMINALS,
+            Reach::Sink => Ends::SINK,
+        };
+        // A group that is cut off stays in touch within itself, unless it is everybody.
+        let theirs = if aim == Aim::EveryHost { theirs } else { theirs.without(ours) };
+        (ours, theirs)
     }
 
     fn rewind(&mut self, fault: Fault, until: Duration) {

@@ -64,12 +64,8 @@ impl Entries {
     }
 
     pub fn forget(&mut self, before: Index) {
-        while self
-            .0
-            .first_entry()
-            .filter(|first| first.key().0 < before)
-            .map(|first| first.remove())
-            .is_some()
-        {}
+        while self.0.first_key_value().is_some_and(|(&(index, _), _)| index < before) {
+            self.0.pop_first();
+        }
     }
 }
