@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// After a fault has ended, this much more time is still put down to it.
 pub const AFTERMATH: Duration = Duration::from_secs(5);
 
-/// The defaults are the promises. A scenario may tighten them to state a target.
+/// The defaults are the promises. A scenario sets only `lossy` and `least_handovers`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -28,7 +28,6 @@ pub struct Limits {
     /// A run with fewer planned handovers, or fewer controls, than this has shown too little.
     pub least_handovers: usize,
     /// How much longer one host's packet may take to reach a client than another's, without a fault.
-    /// Zero suits a record whose arrivals carry their times of sending.
     pub flight_spread_ms: f64,
 }
 

@@ -1,7 +1,8 @@
+//! Why the emulator could not start.
+
 use std::io;
 use std::net::SocketAddr;
 
-/// Why the emulator could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot emulate these links: {0}")]

@@ -5,8 +5,9 @@
 //!
 //! | Threads | Work |
 //! |---|---|
-//! | two for each session (`load`) | Offer its inputs on schedule, and check all that comes back |
-//! | the `sink`'s | Answer its effects |
+//! | a few that all sessions share (`load`) | Offer their inputs on schedule |
+//! | one for each session (`load`) | Check all that comes back |
+//! | the `sink`'s | Answer effects |
 //! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
 //! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |

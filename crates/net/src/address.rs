@@ -10,7 +10,7 @@ use statite_sky::HostId;
 pub enum Plane {
     /// Inputs, outputs, log entries and votes.
     Live,
-    /// Bases and modules.
+    /// Bases and bundles.
     Bulk,
 }
 

@@ -27,8 +27,8 @@ pub struct Args {
     /// The directory for report.html, report.json, handovers.csv and the rest
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
-    /// Also keep everything that clients sent and got, as docs/record.md describes: about 3 MB a
-    /// second for each session at the reference load
+    /// Also keep everything that clients sent and got, as docs/record.md describes. It takes more
+    /// disk than the inputs and outputs themselves
     #[arg(long)]
     record: bool,
     /// Print every handover

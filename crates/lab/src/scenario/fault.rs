@@ -152,7 +152,7 @@ pub enum Role {
 pub enum Phase {
     /// A new member has begun to fetch its base. It is the `successor` of such a fault.
     Seeding,
-    /// The source has proposed a joint crew.
+    /// A joint crew has taken effect on some member.
     CrewChange,
     /// The source has stopped for a fence, and has not sent it yet.
     Fence,

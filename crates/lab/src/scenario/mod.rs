@@ -229,7 +229,7 @@ impl Default for Expect {
 #[serde(default, deny_unknown_fields)]
 pub struct LabSettings {
     /// Where hosts keep their logs, in a directory that the lab makes and removes. It should be on
-    /// a real disk. The default is `/var/tmp`.
+    /// a real disk. The default is `$TMPDIR`, or else `/var/tmp`.
     pub log_dir: Option<PathBuf>,
     /// Where hosts keep their bases. The default is beside the logs.
     pub base_dir: Option<PathBuf>,
