@@ -19,7 +19,7 @@ pub struct Faults {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
     pub peak_use: f64,
-    /// Bases, pages and modules. The log, which flows whether or not anything moves, is not counted.
+    /// Bases, pages and bundles. The log, which flows whether or not anything moves, is not counted.
     pub bytes_per_handover: Option<f64>,
     pub live_bytes: u64,
     pub bulk_bytes: u64,
