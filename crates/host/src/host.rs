@@ -179,6 +179,14 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
             tracing::info!("the log can be written again");
             mailbox.post(Mail::DiskFailing(false));
         }
+        LogEvent::Cramped(cramped) => {
+            if cramped {
+                tracing::error!("the log's disk is nearly full; sessions will leave this host");
+            } else {
+                tracing::info!("the log's disk has room again");
+            }
+            mailbox.post(Mail::DiskCramped(cramped));
+        }
     }
 }
 

@@ -13,6 +13,8 @@ pub(crate) enum Mail {
     Base(Arrival),
     /// The log's disk has begun to refuse writes, or has stopped doing so.
     DiskFailing(bool),
+    /// The same for being nearly full.
+    DiskCramped(bool),
     /// The answer to an operator's call that needed the disk.
     Answer {
         to: Peer,

@@ -51,6 +51,7 @@ pub(crate) struct Live {
     clients: HashMap<(SessionId, ClientId), Grant>,
     greet_at: Option<Instant>,
     disk_failing: bool,
+    disk_cramped: bool,
     round_interval: Duration,
     drain_time: Duration,
     leaving: Option<Leaving>,
@@ -83,6 +84,7 @@ impl Live {
             round_interval: config.protocol.round_interval,
             drain_time: config.drain_time,
             disk_failing: false,
+            disk_cramped: false,
             leaving: None,
             context,
             endpoint,
@@ -137,11 +139,15 @@ impl Live {
             }
             Mail::DiskFailing(failing) => {
                 self.disk_failing = failing;
-                self.node.set_disk_failing(failing);
+                self.node.set_disk_failing(self.is_disk_unfit());
+            }
+            Mail::DiskCramped(cramped) => {
+                self.disk_cramped = cramped;
+                self.node.set_disk_failing(self.is_disk_unfit());
             }
             Mail::Answer { to, reply } => self.answer(to, reply),
             Mail::Examine(reply) => {
-                let (disk_failing, connections) = (self.disk_failing, self.endpoint.connections());
+                let (disk_failing, connections) = (self.is_disk_unfit(), self.endpoint.connections());
                 let _ = reply.try_send(Vitals { status: self.status(), disk_failing, connections });
             }
             Mail::Drain => {
@@ -150,6 +156,10 @@ impl Live {
             }
             Mail::Stop => self.leave_within(Duration::ZERO),
         }
+    }
+
+    fn is_disk_unfit(&self) -> bool {
+        self.disk_failing || self.disk_cramped
     }
 
     fn status(&mut self) -> HostStatus {

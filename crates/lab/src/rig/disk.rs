@@ -143,6 +143,10 @@ impl Disk for RiggedDisk {
         RealDisk.list(directory)
     }
 
+    fn room(&self, directory: &Path) -> Option<u64> {
+        RealDisk.room(directory)
+    }
+
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
         self.0.demand_space()?;
         Ok(self.wrap(path, self.name(None, path, || RealDisk.create(path))?))

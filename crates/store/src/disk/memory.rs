@@ -23,6 +23,7 @@ struct State {
     synced_names: BTreeMap<PathBuf, usize>,
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
+    room: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -53,6 +54,11 @@ impl MemoryDisk {
         self.0.lock().changes_until_failure = None;
     }
 
+    /// Says that it has this much space left, whatever is written.
+    pub fn claim_room(&self, bytes: u64) {
+        self.0.lock().room = Some(bytes);
+    }
+
     /// What this disk would hold if power were lost now. `seed` picks which unsynced sectors and
     /// names survive.
     pub fn after_power_loss(&self, seed: u64) -> Self {
@@ -68,6 +74,7 @@ impl MemoryDisk {
             false => &state.synced_names,
         };
         Self(Arc::new(Mutex::new(State {
+            room: None,
             names: names.clone(),
             synced_names: names.clone(),
             files,
@@ -111,6 +118,10 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn room(&self, _: &Path) -> Option<u64> {
+        self.0.lock().room
+    }
+
     fn create_directory(&self, _: &Path) -> io::Result<()> {
         Ok(())
     }

@@ -30,6 +30,11 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// How many more bytes would fit beside the files in a directory, if that can be known.
+    fn room(&self, _directory: &Path) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file. A write is durable only once a later [`sync`](File::sync) has succeeded; until

@@ -45,6 +45,12 @@ impl Disk for RealDisk {
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         fs::File::open(directory)?.sync_all()
     }
+
+    #[cfg(target_os = "linux")]
+    fn room(&self, directory: &Path) -> Option<u64> {
+        let status = rustix::fs::statvfs(directory).ok()?;
+        Some(status.f_bavail.saturating_mul(status.f_frsize))
+    }
 }
 
 struct RealFile {

@@ -10,15 +10,19 @@ use statite_protocol::SessionId;
 use super::catalog::Holdings;
 use super::queue::{Cargo, Carry};
 use super::segment::{self, Segment, SegmentNumber};
-use super::{Shared, reader, spares};
+use super::{LogEvent, Shared, reader, spares};
 use crate::disk::{Aligned, gently};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' papers and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
 
+/// Freeing space takes a record in the log, so a log that has filled its disk is stuck. The host is
+/// warned while this much is left, which is ten seconds of a busy one's log.
+const LEAST_ROOM: u64 = 256 << 20;
+
 pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
-    let mut failing = false;
+    let (mut failing, mut cramped) = (false, false);
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::SHELF_LIFE);
         let outcome = tidy(shared, in_use);
@@ -26,7 +30,12 @@ pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
         failing = outcome.is_err();
-        let _: Result<(), RecvTimeoutError> = match (failing, shared.spares.is_empty()) {
+        let wanted = if cramped { 2 * LEAST_ROOM } else { LEAST_ROOM };
+        if cramped != shared.disk.room(&shared.directory).is_some_and(|room| room < wanted) {
+            cramped = !cramped;
+            (shared.report)(LogEvent::Cramped(cramped));
+        }
+        let _: Result<(), RecvTimeoutError> = match (failing || cramped, shared.spares.is_empty()) {
             (true, _) => calls.recv_timeout(RETRY),
             (false, false) => calls.recv_timeout(spares::SHELF_LIFE),
             (false, true) => calls.recv().map_err(Into::into),

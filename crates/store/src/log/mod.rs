@@ -4,6 +4,7 @@
 //! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
 //! [`janitor`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
 
+mod cache;
 mod catalog;
 mod extents;
 mod janitor;
@@ -50,6 +51,8 @@ pub enum LogEvent {
     /// The disk is full or failing. Nothing is lost or synced until `Resumed`.
     Stalled(io::Error),
     Resumed,
+    /// The disk has begun to run short of space, or has room again. Writes still succeed.
+    Cramped(bool),
 }
 
 /// The batch was not queued. Submitting a later one instead would leave a gap in the log.
@@ -121,14 +124,7 @@ impl Log {
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
         log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
         log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
-        log.spawn("log-reader", |shared| {
-            for (session, from, max_bytes) in requests {
-                let entries = reader::read(&shared, session, from, max_bytes)
-                    .inspect_err(|error| tracing::warn!(%session, %from, %error, "cannot read the log"))
-                    .unwrap_or_default();
-                (shared.report)(LogEvent::Read { session, from, entries });
-            }
-        })?;
+        log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }
 
@@ -147,7 +143,7 @@ impl Log {
 
     /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.
     pub fn read(&self, session: SessionId, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
-        reader::read(&self.shared, session, from, max_bytes)
+        reader::read(&self.shared, None, session, from, max_bytes)
     }
 
     /// Like [`read`](Self::read), but returns at once. The answer is a [`LogEvent::Read`].
@@ -156,11 +152,6 @@ impl Log {
         if self.reads.as_ref().is_none_or(|reads| reads.try_send(request).is_err()) {
             (self.shared.report)(LogEvent::Read { session, from, entries: Vec::new() });
         }
-    }
-
-    /// The bytes submitted that the writer has not got to yet.
-    pub fn backlog_bytes(&self) -> usize {
-        self.shared.queue.bytes()
     }
 
     /// The disk space that the segments take, spares aside.

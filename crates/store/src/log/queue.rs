@@ -101,10 +101,6 @@ impl Queue {
         Some((state.carry.take(), batches))
     }
 
-    pub fn bytes(&self) -> usize {
-        self.state.lock().bytes
-    }
-
     pub fn last_taken(&self) -> Option<Instant> {
         self.state.lock().last_taken
     }

@@ -1,18 +1,46 @@
 //! Reads old entries back, verifying them again on the way.
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
+use crossbeam_channel::{Receiver, RecvTimeoutError};
 use statite_protocol::{Entry, Index, SessionId};
 
-use super::Shared;
+use super::cache::Cache;
 use super::extents::Extent;
 use super::record::{OVERHEAD, Record};
 use super::segment::{self, Header, Segment};
+use super::{LogEvent, Shared};
 use crate::disk::Aligned;
+
+const CACHE_LIFE: Duration = Duration::from_secs(1);
+
+/// Answers requests until there can be no more. Its cache lasts only while they keep coming.
+pub(super) fn serve(shared: &Shared, requests: &Receiver<(SessionId, Index, usize)>) {
+    let mut cache = Cache::default();
+    loop {
+        let request = if cache.is_empty() {
+            requests.recv().map_err(Into::into)
+        } else {
+            requests.recv_timeout(CACHE_LIFE)
+        };
+        match request {
+            Ok((session, from, max_bytes)) => {
+                let entries = read(shared, Some(&mut cache), session, from, max_bytes)
+                    .inspect_err(|error| tracing::warn!(%session, %from, %error, "cannot read the log"))
+                    .unwrap_or_default();
+                (shared.report)(LogEvent::Read { session, from, entries });
+            }
+            Err(RecvTimeoutError::Timeout) => cache = Cache::default(),
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
 
 /// Consecutive entries from `from` on, ending with the one that reaches `max_bytes`.
 pub(super) fn read(
     shared: &Shared,
+    mut cache: Option<&mut Cache>,
     session: SessionId,
     from: Index,
     max_bytes: usize,
@@ -34,7 +62,7 @@ pub(super) fn read(
             break;
         }
         extent.indexes.start = next;
-        let found = match read_extent(shared, session, &segment, &extent, &mut buffer) {
+        let found = match read_extent(shared, cache.as_deref_mut(), session, &segment, &extent, &mut buffer) {
             Ok(found) => found,
             // The segment was reclaimed under the read, so the entries have moved or gone.
             Err(_) if locate(next).is_none_or(|(now, _)| now.header != segment.header) => continue,
@@ -54,11 +82,24 @@ pub(super) fn read(
 
 fn read_extent(
     shared: &Shared,
+    cache: Option<&mut Cache>,
     session: SessionId,
     segment: &Segment,
     extent: &Extent,
     buffer: &mut Aligned,
 ) -> io::Result<Vec<Entry>> {
+    // A segment stops growing before the next is begun. `segment` may predate that, so look again.
+    let sealed = {
+        let catalog = shared.catalog.lock();
+        let number = segment.header.number;
+        catalog.segment(number.wrapping_add(1)).and(catalog.segment(number)).cloned()
+    };
+    if let (Some(cache), Some(sealed)) = (cache, sealed)
+        && let Some(written) = cache.entries(&*shared.disk, &sealed, session, extent)?
+        && let Some(entries) = latest(extent, written)
+    {
+        return Ok(entries);
+    }
     let file = shared.disk.open(&segment.path)?;
     segment::read(&*file, extent.span.bytes.clone(), buffer)?;
     extract(segment.header, session, extent, buffer)
@@ -71,24 +112,29 @@ pub(super) fn extract(
     extent: &Extent,
     bytes: &[u8],
 ) -> io::Result<Vec<Entry>> {
-    let indexes = &extent.indexes;
-    let mut slots = vec![None; indexes.end.beyond(indexes.start) as usize];
-    let mut verified = extent.span.bytes.start;
+    let (mut verified, mut written) = (extent.span.bytes.start, Vec::new());
     for (span, records) in header.frames(verified, bytes) {
         verified = span.bytes.end;
         for (_, record) in records.iter().filter(|(of, _)| *of == session) {
             if let Record::Append(run) | Record::Carried(run) = record {
-                for entry in run.to_entries().filter(|e| indexes.contains(&e.position.index)) {
-                    let slot = entry.position.index.beyond(indexes.start);
-                    slots[slot as usize] = Some(entry);
-                }
+                written.extend(run.to_entries());
             }
         }
     }
     // Every frame has to verify: a damaged one may hold the replacement of an entry found earlier.
-    let entries: Option<_> = slots.into_iter().collect();
-    entries.filter(|_| verified == extent.span.bytes.end).ok_or_else(|| {
+    latest(extent, written).filter(|_| verified == extent.span.bytes.end).ok_or_else(|| {
         let what = format!("log segment {} is damaged at byte {verified}", header.number);
         io::Error::new(ErrorKind::InvalidData, what)
     })
+}
+
+/// The last entry that was `written` with each of the extent's indexes, if none is missing.
+fn latest(extent: &Extent, written: Vec<Entry>) -> Option<Vec<Entry>> {
+    let indexes = &extent.indexes;
+    let mut slots = vec![None; indexes.end.beyond(indexes.start) as usize];
+    for entry in written.into_iter().filter(|entry| indexes.contains(&entry.position.index)) {
+        let slot = entry.position.index.beyond(indexes.start);
+        slots[slot as usize] = Some(entry);
+    }
+    slots.into_iter().collect()
 }

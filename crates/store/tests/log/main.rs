@@ -51,7 +51,7 @@ impl Host {
                     self.synced = ticket;
                 }
                 LogEvent::Stalled(_) => return false,
-                LogEvent::Resumed | LogEvent::Read { .. } => {}
+                LogEvent::Resumed | LogEvent::Cramped(_) | LogEvent::Read { .. } => {}
             }
         }
         true

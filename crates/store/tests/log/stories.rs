@@ -66,6 +66,44 @@ fn a_full_disk_is_reported_and_so_is_its_end() {
 }
 
 #[test]
+fn a_disk_that_is_nearly_full_is_reported_while_it_can_still_be_written() {
+    let mut host = host_with_sessions(1);
+    let next_warning = |host: &Host| loop {
+        if let LogEvent::Cramped(cramped) = host.events.recv_timeout(LONG).unwrap() {
+            break cramped;
+        }
+    };
+    host.disk.claim_room(100 << 20);
+    host.submit(vec![(session(0), Write::Append(vec![entry(at(1, 1), SEGMENT)]))], Duration::ZERO);
+    assert!(next_warning(&host));
+    host.write(session(0), Write::Trim(at(1, 1)));
+
+    host.disk.claim_room(1 << 30);
+    assert!(!next_warning(&host));
+}
+
+/// Requests go through the cache of whole segments, and direct reads do not.
+#[test]
+fn sessions_that_share_segments_are_each_read_their_own_latest_entries() {
+    let mut host = host_with_sessions(3);
+    for (term, indexes) in [(1, 1..=30), (2, 28..=40), (3, 12..=50)] {
+        for index in indexes {
+            let append = |n| (session(n), Write::Append(vec![entry(at(term, index), 100 + usize::from(n))]));
+            host.submit((0..3).map(append).collect(), Duration::ZERO);
+            assert!(host.settle());
+        }
+        for (n, from) in [(0, 1), (1, 1), (2, 9), (0, 29)] {
+            host.store.log.request(session(n), Index(from), usize::MAX);
+            let Ok(LogEvent::Read { entries, .. }) = host.events.recv_timeout(LONG) else {
+                panic!("no answer")
+            };
+            assert_eq!(entries.last().map(|entry| entry.position.term), Some(Term(term)));
+            assert_eq!(entries, host.entries(session(n), from));
+        }
+    }
+}
+
+#[test]
 fn a_read_stops_at_its_limit_but_always_makes_progress() {
     let mut host = host_with_sessions(1);
     host.write(session(0), Write::Append((1..=9).map(|index| entry(at(1, index), 1000)).collect()));
