@@ -33,6 +33,10 @@ impl Donor for OnePage {
         Ok(Base { position: Position::GENESIS, ledger: Bytes::new(), image })
     }
 
+    fn size(&self, _: SessionId) -> u64 {
+        1 << 16
+    }
+
     fn route(&self, _: HostId) -> Option<Route> {
         None
     }

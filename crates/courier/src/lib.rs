@@ -45,6 +45,9 @@ pub trait Donor: Send + Sync {
     /// that has nothing else to do, and several calls may be under way at once.
     fn cut(&self, session: SessionId) -> Result<Base, String>;
 
+    /// About how many bytes a cut of the session would have. It must answer at once.
+    fn size(&self, session: SessionId) -> u64;
+
     /// The path that packets from this host to `to` take now, if it is known.
     fn route(&self, to: HostId) -> Option<Route>;
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use statite_protocol::HostId;
 use statite_sky::Route;
 
-use crate::schedule::Resource;
+use crate::schedule::{LEAST_RATE, Resource};
 use crate::throttle::Throttle;
 use crate::wire::PIECE;
 
@@ -22,6 +22,8 @@ pub(crate) struct Path {
     /// The capacities that this host may plan for, in bytes per second.
     links: Vec<(Resource, f64)>,
     capacity: f64,
+    /// The bytes per second that the deadlines on this path call for.
+    needed: f64,
     light: Duration,
     routed: Option<Instant>,
     throttle: Throttle,
@@ -37,6 +39,7 @@ impl Path {
             to,
             links: Vec::new(),
             capacity: 1.0,
+            needed: 0.0,
             light: Duration::ZERO,
             routed: None,
             throttle: Throttle::new(now),
@@ -71,19 +74,26 @@ impl Path {
         self.capacity * self.throttle.share()
     }
 
-    /// Tells the throttle how many bytes per second the deadlines on this path call for.
     pub fn need(&mut self, rate: f64) {
+        self.needed = rate;
         self.throttle.pressed = rate > self.allowance();
+    }
+
+    /// The bytes per second at which shipments leave, unless others crowd them out.
+    pub fn pace(&self) -> f64 {
+        self.needed.max(LEAST_RATE).min(self.allowance())
     }
 
     /// The rate at which the transport spreads out each piece. The pieces' own timing sets the
     /// average, so this must not hold them up; and each step of a slow spread wakes both hosts.
     pub fn burst_rate(&self) -> f64 {
-        (1.2 * self.allowance()).max(0.3 * self.capacity)
+        (1.2 * self.pace()).max(0.3 * self.capacity)
     }
 
-    pub fn resources(&self) -> Vec<(Resource, f64)> {
-        self.links.iter().copied().chain([(Resource::Peer(self.to), self.allowance())]).collect()
+    /// In `haste`, shipments go as fast as the throttle allows, whatever their deadlines.
+    pub fn resources(&self, haste: bool) -> Vec<(Resource, f64)> {
+        let rate = if haste { self.allowance() } else { self.pace() };
+        self.links.iter().copied().chain([(Resource::Peer(self.to), rate)]).collect()
     }
 
     /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes

@@ -1,4 +1,8 @@
 //! Divides the links among a donor's shipments: earliest deadline first, and no faster than needed.
+//!
+//! Bases for one receiver go one after another, at the rate that all of them need together. Sent side by
+//! side they would load the links just the same, but each would be that many times older on arrival, and
+//! all their cuts would be in memory at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +13,7 @@ use statite_protocol::HostId;
 const SLACK: f64 = 0.3;
 /// Going slower than this many bytes per second spares the links nothing that matters, and only
 /// keeps a cut in memory and the receiver's replay waiting.
-const LEAST_RATE: f64 = 8e6;
+pub(crate) const LEAST_RATE: f64 = 8e6;
 
 /// Something that shipments share. Rates and capacities are in bytes per second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,7 +22,7 @@ pub(crate) enum Resource {
         from: HostId,
         to: HostId,
     },
-    /// What a peer's throttle allows.
+    /// What a peer's deadlines need, and its throttle allows.
     Peer(HostId),
 }
 
@@ -29,13 +33,13 @@ pub(crate) struct Demand {
     pub stalled: bool,
 }
 
-/// The rate that sends `remaining` bytes with the slack to spare, out of `whole` time with `left` to go.
-pub(crate) fn needed_rate(remaining: u64, whole: Duration, left: Duration) -> f64 {
-    timely_rate(remaining, whole, left).max(LEAST_RATE)
+/// Whether a shipment with `left` to go, out of `whole` time, is down to its slack.
+pub(crate) fn is_late(whole: Duration, left: Duration) -> bool {
+    timely_rate(1, whole, left).is_infinite()
 }
 
 /// The least rate at which shipments, sent one after another in order of deadline, all keep their
-/// slack. Each is given as for [`needed_rate`].
+/// slack. Each is given as its remaining bytes, its whole time, and the time that is left.
 pub(crate) fn needed_together(shipments: impl Iterator<Item = (u64, Duration, Duration)>) -> f64 {
     let mut ahead = 0;
     let need = |(remaining, whole, left)| {
@@ -95,7 +99,7 @@ mod tests {
 
     #[test]
     fn a_shipment_trickles_until_its_slack_is_all_that_is_left() {
-        let rate = |left| needed_rate(700_000_000, Duration::from_secs(100), Duration::from_secs(left));
+        let rate = |left| timely_rate(700_000_000, Duration::from_secs(100), Duration::from_secs(left));
         assert_eq!([rate(100), rate(40), rate(29)], [1e7, 7e7, f64::INFINITY]);
     }
 }

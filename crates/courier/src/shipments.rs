@@ -25,6 +25,8 @@ const MAX_CUTTING: usize = 2;
 const URGENT: Duration = Duration::from_secs(2);
 /// The transport gets no more than this at a time, so that an earlier deadline can overtake.
 const MAX_QUEUED: usize = 4 * PIECE;
+/// A base is cut when those ahead of it have about this long to go, which covers the cut itself.
+const CUT_AHEAD: Duration = Duration::from_millis(250);
 /// How much lateness of the pump a shipment may make up for.
 const CATCH_UP: Duration = Duration::from_millis(2);
 
@@ -32,6 +34,8 @@ struct Shipment {
     to: HostId,
     id: TransferId,
     want: Want,
+    /// What its cut is expected to weigh.
+    size: u64,
     /// When the deadline was set.
     began: Instant,
     deadline: Instant,
@@ -57,13 +61,27 @@ impl Shipment {
         self.progress().is_some_and(|progress| !progress.has_cut.load(Relaxed))
     }
 
-    fn remaining(&self) -> u64 {
+    /// The part of its cut that is still in memory.
+    fn held(&self) -> u64 {
         self.progress().map_or(0, |progress| progress.remaining.load(Relaxed))
+    }
+
+    fn remaining(&self) -> u64 {
+        if self.worker.is_none() || self.is_cutting() { self.size } else { self.held() }
+    }
+
+    /// Lower goes first. A leap grows for as long as it waits, and a bundle is small.
+    fn rank(&self, now: Instant) -> impl Ord + use<> {
+        (self.is_base(), !(self.vital && self.is_late(now)), self.deadline)
+    }
+
+    fn is_base(&self) -> bool {
+        matches!(self.want, Want::Base(_))
     }
 
     /// Whether it is down to its slack.
     fn is_late(&self, now: Instant) -> bool {
-        schedule::needed_rate(1, self.deadline - self.began, self.deadline - now).is_infinite()
+        schedule::is_late(self.deadline - self.began, self.deadline - now)
     }
 
     fn is_stalled(&self) -> bool {
@@ -115,7 +133,7 @@ pub(crate) struct Shipments {
     settings: Settings,
     /// The bytes per second of a link that the sky does not describe.
     unknown_rate: u64,
-    /// In order of deadline, except that those which are vital and late come first.
+    /// In order of [`Shipment::rank`].
     queue: Vec<Shipment>,
     paths: BTreeMap<HostId, Path>,
 }
@@ -143,9 +161,10 @@ impl Shipments {
                     to,
                     id,
                     want,
+                    size: if let Want::Base(session) = want { self.stock.donor.size(session) } else { 0 },
                     began: now,
                     deadline,
-                    vital: !matches!(want, Want::Base(_)),
+                    vital: false,
                     heard: now,
                     hashes,
                     worker,
@@ -184,13 +203,14 @@ impl Shipments {
     /// Does all that is due, and says when to come back.
     pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
         self.queue.retain(|shipment| now < shipment.heard + SILENCE);
-        self.queue.sort_by_key(|shipment| (!(shipment.vital && shipment.is_late(now)), shipment.deadline));
+        self.queue.sort_by_key(|shipment| shipment.rank(now));
         loop {
+            self.survey(now);
             self.admit(endpoint, now);
-            self.plan(endpoint, now);
+            self.plan(endpoint);
             let before = self.queue.len();
             self.queue.retain_mut(|shipment| {
-                let path = self.paths.get_mut(&shipment.to).expect("planning makes every path");
+                let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
                 shipment.send(path, endpoint, now)
             });
             // A shipment that ends leaves memory and bandwidth to the others.
@@ -207,13 +227,40 @@ impl Shipments {
         pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
     }
 
+    /// Brings the path to each receiver up to date, with the rate that its shipments need.
+    fn survey(&mut self, now: Instant) {
+        self.paths.retain(|_, path| !path.is_stale(now));
+        for &Shipment { to, .. } in &self.queue {
+            let route = || self.stock.donor.route(to).unwrap_or_default();
+            let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
+            path.refresh(route, self.settings.link_share, self.unknown_rate, now);
+        }
+        for (&to, path) in &mut self.paths {
+            let waiting = self.queue.iter().filter(|s| s.to == to);
+            path.need(schedule::needed_together(
+                waiting.map(|s| (s.remaining(), s.deadline - s.began, s.deadline - now)),
+            ));
+        }
+    }
+
+    /// The first shipment that has no cut, and has little left ahead of it on the way to its receiver.
+    fn next_to_cut(&self) -> Option<usize> {
+        let mut ahead = BTreeMap::<HostId, u64>::new();
+        self.queue.iter().position(|shipment| {
+            let ahead = ahead.entry(shipment.to).or_default();
+            let is_near = *ahead as f64 <= self.paths[&shipment.to].pace() * CUT_AHEAD.as_secs_f64();
+            *ahead += shipment.remaining();
+            shipment.worker.is_none() && (is_near || !self.settings.scheduled)
+        })
+    }
+
     /// Starts workers in order, for as long as there is room for their cuts.
     fn admit(&mut self, endpoint: &mut Endpoint, now: Instant) {
-        while let Some(at) = self.queue.iter().position(|shipment| shipment.worker.is_none()) {
+        while let Some(at) = self.next_to_cut() {
             let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
             let workers = self.queue.iter().filter(|shipment| shipment.worker.is_some()).count();
             let cutting = self.queue.iter().filter(|shipment| shipment.is_cutting()).count();
-            let held: u64 = self.queue.iter().map(Shipment::remaining).sum();
+            let held: u64 = self.queue.iter().map(Shipment::held).sum();
             if workers >= stretch * MAX_WORKERS
                 || cutting >= stretch * MAX_CUTTING
                 || held / stretch as u64 > self.settings.cut_memory_bytes
@@ -235,31 +282,13 @@ impl Shipments {
     }
 
     /// Gives every shipment its rate.
-    fn plan(&mut self, endpoint: &mut Endpoint, now: Instant) {
-        self.paths.retain(|_, path| !path.is_stale(now));
-        for &Shipment { to, .. } in &self.queue {
-            let route = || self.stock.donor.route(to).unwrap_or_default();
-            let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
-            path.refresh(route, self.settings.link_share, self.unknown_rate, now);
-        }
-        for (&to, path) in &mut self.paths {
-            let waiting = self.queue.iter().filter(|s| s.to == to);
-            path.need(schedule::needed_together(
-                waiting.map(|s| (s.remaining(), s.deadline - s.began, s.deadline - now)),
-            ));
-        }
+    fn plan(&mut self, endpoint: &mut Endpoint) {
         // While a request waits for room, trickling would spend its time too.
-        let crowded =
-            self.queue.iter().any(|s| s.worker.is_none()) && !self.queue.iter().any(Shipment::is_cutting);
+        let crowded = self.next_to_cut().is_some() && !self.queue.iter().any(Shipment::is_cutting);
         let demand = |shipment: &Shipment| {
-            let (whole, left) = (shipment.deadline - shipment.began, shipment.deadline - now);
-            let rate = match shipment.worker {
-                None => 0.0,
-                Some(_) if crowded => f64::INFINITY,
-                Some(_) => schedule::needed_rate(shipment.remaining(), whole, left),
-            };
+            let rate = if shipment.worker.is_some() { f64::INFINITY } else { 0.0 };
             let stalled = shipment.is_stalled() || shipment.is_cutting();
-            Demand { rate, uses: self.paths[&shipment.to].resources(), stalled }
+            Demand { rate, uses: self.paths[&shipment.to].resources(crowded), stalled }
         };
         let demands: Vec<_> = self.queue.iter().map(demand).collect();
         let rates = schedule::allot(&demands);

@@ -134,9 +134,7 @@ impl Archive {
         while divergence.is_none()
             && let Some(entries) = self.next_part(&mut log)?
         {
-            let replay = |entry| {
-                machine.replay(entry).map(|outcome| (turns += u64::from(outcome.turns), outcome.position).1)
-            };
+            let replay = |entry| machine.replay(entry).map(|outcome| turns += u64::from(outcome.turns));
             divergence = entries.iter().map(replay).find_map(Result::err);
         }
         let through = machine.bookmark.position;

@@ -5,7 +5,7 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | one for each `copy` | Builds an instance of the app, and runs or replays its turns |
+//! | two pools, for every `copy` | Build instances of the app, and run or replay their turns |
 //! | the store's | Sync the log that all sessions share |
 //! | the courier's | Move bases, pages and bundles over the bulk socket |
 //! | one for each session's `service` | Makes its effects, in order |

@@ -157,6 +157,16 @@ fn a_vital_base_overtakes_those_that_are_later_than_it() {
 }
 
 #[test]
+fn a_base_is_not_cut_until_those_ahead_of_it_have_nearly_gone() {
+    let (_world, donor, receiver, disk) = pair(100.0, 0.0, 64);
+    donor.run(session(1), memory(1, 8));
+    let fetches = [0, 1].map(|n| receiver.fetch(session(n), 0, LATER));
+    eventually("sending a part", || disk.used_bytes() > 2 << 20);
+    assert_eq!(*donor.apps.cuts.lock(), [session(0)]);
+    drop(fetches);
+}
+
+#[test]
 fn cuts_wait_for_memory_by_deadline_and_a_cancelled_one_makes_room() {
     let (world, disk) =
         (World::new(2, SkyConfig { link_mbit: 100.0, ..Default::default() }, 0.0), MemoryDisk::default());

@@ -46,6 +46,10 @@ impl Donor for Apps {
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
     }
 
+    fn size(&self, session: SessionId) -> u64 {
+        self.memories.lock().get(&session).map_or(0, |memory| memory.len() as u64)
+    }
+
     fn route(&self, to: HostId) -> Option<Route> {
         self.sky.route(self.host, to, Duration::ZERO)
     }

@@ -79,8 +79,13 @@ impl Runner {
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
-        let loaded = Base::load(self.session, position, &self.context.bases);
-        loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
+        self.context.pools.loading.pass(|| {
+            if self.is_discarded() {
+                return Err("it is no longer wanted".into());
+            }
+            let loaded = Base::load(self.session, position, &self.context.bases);
+            loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
+        })
     }
 
     fn bindings(&self) -> Box<dyn Bindings> {

@@ -26,6 +26,8 @@ pub(super) trait Subject: Send + Sync {
     fn take_on(self: Arc<Self>, job: Job);
     /// Whether it is waiting for another host's state.
     fn is_fetching(&self) -> bool;
+
+    fn state_bytes(&self) -> u64;
 }
 
 impl Subject for Shared {
@@ -35,7 +37,11 @@ impl Subject for Shared {
     }
 
     fn is_fetching(&self) -> bool {
-        self.fetching.load(Ordering::Relaxed)
+        self.signs.fetching.load(Ordering::Relaxed)
+    }
+
+    fn state_bytes(&self) -> u64 {
+        self.signs.state_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -43,6 +49,10 @@ impl Subject for Shared {
 pub(crate) struct Cutter(pub(super) Weak<dyn Subject>);
 
 impl Cutter {
+    pub fn size(&self) -> u64 {
+        self.0.upgrade().map_or(0, |copy| copy.state_bytes())
+    }
+
     pub fn cut(&self) -> Result<Base, String> {
         let mut cut = self.ask(Job::BeginCut)?;
         loop {
@@ -94,6 +104,10 @@ mod tests {
 
         fn is_fetching(&self) -> bool {
             self.fetching.load(Ordering::Relaxed)
+        }
+
+        fn state_bytes(&self) -> u64 {
+            0
         }
     }
 

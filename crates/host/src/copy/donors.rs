@@ -30,6 +30,11 @@ impl Donor for Donors {
         cutter.ok_or("it has no live copy of the session")?.cut()
     }
 
+    fn size(&self, session: SessionId) -> u64 {
+        let cutter = self.cutters.lock().get(&session).cloned();
+        cutter.map_or(0, |cutter| cutter.size())
+    }
+
     fn route(&self, to: HostId) -> Option<Route> {
         self.sky.route(self.id, to, self.clock.sky_time())
     }

@@ -8,10 +8,11 @@ mod donors;
 mod pool;
 mod runner;
 mod speed;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
@@ -25,22 +26,32 @@ use self::cut::Progress;
 pub(crate) use self::donors::Donors;
 use self::pool::{Pool, Task, Temper};
 use self::runner::Runner;
+use self::turnstile::Turnstile;
 use crate::context::Context;
 use crate::threads::Spawner;
 
 /// What is expected of a job that waits for a disk or another host.
 const LONG: Duration = Duration::from_secs(1);
 
+/// Enough to keep a disk busy. More would only make all of them late, and every sync with them.
+const LOADS_AT_ONCE: usize = 4;
+
 pub(crate) struct Pools {
     urgent: Arc<Pool>,
     background: Arc<Pool>,
+    /// Admits copies that load a base from this host's disk.
+    loading: Turnstile,
 }
 
 impl Pools {
     pub fn new(spawner: &Spawner) -> Self {
         let urgent = Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250) };
         let background = Temper { name: "replay", slices: Slices::Long, patience: Duration::from_millis(4) };
-        Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
+        Self {
+            urgent: Pool::new(urgent, spawner),
+            background: Pool::new(background, spawner),
+            loading: Turnstile::new(LOADS_AT_ONCE),
+        }
     }
 
     /// Sees to it that the jobs given so far are done. A job that overran is made up for here too.
@@ -92,9 +103,16 @@ struct Shared {
     context: Arc<Context>,
     agenda: Mutex<Agenda>,
     runner: Mutex<Runner>,
+    signs: Arc<Signs>,
+}
+
+/// What can be known of a copy without waiting for the job that it is doing.
+#[derive(Default)]
+struct Signs {
     /// The copy is waiting for another host's state.
-    fetching: Arc<AtomicBool>,
-    discarded: Arc<AtomicBool>,
+    fetching: AtomicBool,
+    discarded: AtomicBool,
+    state_bytes: AtomicU64,
 }
 
 impl Shared {
@@ -109,7 +127,7 @@ impl Shared {
     fn schedule(self: &Arc<Self>, agenda: &mut Agenda) {
         agenda.scheduled = !agenda.jobs.is_empty();
         let Some(job) = agenda.jobs.front() else { return };
-        let Pools { urgent, background } = &self.context.pools;
+        let Pools { urgent, background, .. } = &self.context.pools;
         let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
         let (pool, expected) = match job {
             Job::Replay { eager: false, .. } => (background, expected),
@@ -156,14 +174,9 @@ impl LiveCopy {
     pub fn start(context: &Arc<Context>, blueprint: Blueprint) -> Self {
         let (id, session) = (blueprint.copy, blueprint.session);
         let runner = Runner::new(context.clone(), session, id);
-        let (fetching, discarded) = (runner.fetching.clone(), runner.discarded.clone());
-        let shared = Shared {
-            context: context.clone(),
-            agenda: Mutex::default(),
-            runner: runner.into(),
-            fetching,
-            discarded,
-        };
+        let signs = runner.signs.clone();
+        let shared =
+            Shared { context: context.clone(), agenda: Mutex::default(), runner: runner.into(), signs };
         let copy = Self { id, session, shared: Arc::new(shared) };
         copy.give(Job::Build(blueprint));
         context.donors.cutters.lock().insert(session, copy.cutter());
@@ -183,7 +196,7 @@ impl LiveCopy {
 impl Drop for LiveCopy {
     fn drop(&mut self) {
         self.shared.context.donors.cutters.lock().remove(&self.session);
-        self.shared.discarded.store(true, Ordering::Relaxed);
+        self.shared.signs.discarded.store(true, Ordering::Relaxed);
         self.give(Job::Free);
         self.shared.context.pools.rouse();
     }

@@ -1,22 +1,21 @@
 //! A copy's instance, and what each job does to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use statite_membrane::{Finish, Wasm, give_way};
 use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
 
-use super::Job;
 use super::cut::Progress;
 use super::speed::Governor;
+use super::{Job, Signs};
 use crate::context::Context;
 
 pub(super) struct Runner {
     pub context: Arc<Context>,
     pub session: SessionId,
-    pub fetching: Arc<AtomicBool>,
-    pub discarded: Arc<AtomicBool>,
+    pub signs: Arc<Signs>,
     copy: CopyId,
     governor: Governor,
     /// `None` before the copy is built, and once it has failed.
@@ -25,8 +24,8 @@ pub(super) struct Runner {
 
 impl Runner {
     pub fn new(context: Arc<Context>, session: SessionId, copy: CopyId) -> Self {
-        let (fetching, discarded, governor) = Default::default();
-        Self { context, session, fetching, discarded, copy, governor, machine: None }
+        let (signs, governor) = Default::default();
+        Self { context, session, signs, copy, governor, machine: None }
     }
 
     /// Returns what to tell the protocol.
@@ -108,7 +107,9 @@ impl Runner {
         self.governor.stretch(began.elapsed(), environment.speed(), environment.least_turn_time() * turns);
         let busy = began.elapsed();
         self.context.metrics.app_seconds.inc_by(busy.as_secs_f64());
-        Usage { busy, state_bytes: machine.app.memory_len() as u64 }
+        let state_bytes = machine.app.memory_len() as u64;
+        self.signs.state_bytes.store(state_bytes, Ordering::Relaxed);
+        Usage { busy, state_bytes }
     }
 
     fn stop_for_cut<T>(&self, step: impl FnOnce() -> T) -> T {
@@ -120,13 +121,13 @@ impl Runner {
 
     /// Waits for state from another host, declining cuts meanwhile.
     pub fn fetch<T>(&self, wait: impl FnOnce() -> T) -> T {
-        self.fetching.store(true, Ordering::Relaxed);
+        self.signs.fetching.store(true, Ordering::Relaxed);
         let fetched = wait();
-        self.fetching.store(false, Ordering::Relaxed);
+        self.signs.fetching.store(false, Ordering::Relaxed);
         fetched
     }
 
     pub fn is_discarded(&self) -> bool {
-        self.discarded.load(Ordering::Relaxed)
+        self.signs.discarded.load(Ordering::Relaxed)
     }
 }
