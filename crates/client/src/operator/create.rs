@@ -3,14 +3,16 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Charter, HostId, MemberId, Needs, SiteId};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
+use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId};
 
 use super::{Call, Operator, OperatorError, Reply, done};
 
 /// How many crews are tried before the last one's failure is reported. Each failure rules out one
 /// host, and over a crowded sea dozens of the nearest may be full.
 const MAX_CREWS: usize = 48;
+/// With this many, a choice between two equally good hosts is almost never missed.
+const SALTS: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct NewSession {
@@ -55,8 +57,7 @@ impl Operator {
         let site = sky.site_name(new.site).map_or_else(|| new.site.0.to_string(), str::to_owned);
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site));
         for _ in 0..MAX_CREWS {
-            let now = self.cluster.sky_time(Instant::now());
-            let Some(hosts) = sky.first_crew(new.site, new.salt, &avoid, now) else { break };
+            let Some(hosts) = self.lightest_crew(new, &avoid) else { break };
             match self.reserve(new, hosts) {
                 Ok(founders) => return self.found(new, founders),
                 Err((host, failure)) => {
@@ -68,10 +69,24 @@ impl Operator {
         Err(error)
     }
 
-    /// Founds a session on exactly these hosts. The first is its first source.
-    pub fn create_on(&mut self, new: &NewSession, hosts: [HostId; 3]) -> Result<Charter, OperatorError> {
-        let founders = self.reserve(new, hosts).map_err(|(_, error)| error)?;
-        self.found(new, founders)
+    /// Of the crews that the sky likes for a few salts, the one whose source leads the least state.
+    /// Sessions tend to stay with those they started beside, and salt alone deals a few large ones unevenly.
+    fn lightest_crew(&mut self, new: &NewSession, avoid: &[HostId]) -> Option<[HostId; 3]> {
+        let (sky, now) = (self.cluster.sky.clone(), self.cluster.sky_time(Instant::now()));
+        let mut crews: Vec<[HostId; 3]> = Vec::new();
+        for salt in (0..SALTS).map(|number| new.salt.wrapping_add(number)) {
+            let crew = sky.first_crew(new.site, salt, avoid, now)?;
+            if crews.iter().all(|other| other[0] != crew[0]) {
+                crews.push(crew);
+            }
+        }
+        if let [only] = crews[..] {
+            return Some(only);
+        }
+        let sources: Vec<_> = crews.iter().map(|crew| crew[0]).collect();
+        let burdens =
+            self.status_of(&sources).into_iter().map(|status| status.map_or(u64::MAX, |it| burden(&it)));
+        burdens.zip(crews).min_by_key(|&(burden, _)| burden).map(|(_, crew)| crew)
     }
 
     fn reserve(
@@ -104,4 +119,17 @@ impl Operator {
             hosts.into_iter().zip(replies).filter_map(|(h, reply)| done(h, reply).err()).nth(1);
         second_failure.map_or(Ok(charter), Err)
     }
+}
+
+/// The state of the sessions that a host leads, or has just founded and is about to lead.
+fn burden(status: &HostStatus) -> u64 {
+    let leads = |held: &&SessionStatus| match held.role {
+        Role::Source { .. } => true,
+        Role::Follower(_) => {
+            let first = held.crew.voters.first().map(|founder| founder.host());
+            held.log_end == Position::GENESIS && first == Some(status.host)
+        }
+        Role::Remnant => false,
+    };
+    status.sessions.iter().filter(leads).fold(0, |sum, held| sum.saturating_add(held.needs.state_bytes))
 }
