@@ -57,9 +57,11 @@ impl Cores {
 
         let allowed = sched_getaffinity(None).ok()?;
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        // A disk's interrupts often all go to one core. Polling there would delay us and the disk.
+        // A disk's interrupts often all go to one core, which then also sends it every flush. Whatever
+        // ran there would delay every host's syncs, so that core is left to the disk.
         let interrupts = device_interrupts(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
         others.sort_by_key(|core| Reverse(interrupts.get(core).copied()));
+        others.remove(0);
         let mut take = |count: usize| {
             let left = others.len().checked_sub(count.max(1)).filter(|&left| left > 0)?;
             Some(others.split_off(left))
