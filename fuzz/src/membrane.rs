@@ -49,7 +49,9 @@ fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
         Event::Answer { effect, status: 200, body: Bytes::new() },
     ];
     let events = start.into_iter().chain(others).collect();
-    machine.run(Batch { position: after(&machine.bookmark), events, ..Batch::default() }).data
+    machine
+        .run(Batch { position: after(&machine.bookmark), events, most_bytes: usize::MAX, ..Batch::default() })
+        .data
 }
 
 fn after(bookmark: &Bookmark) -> Position {

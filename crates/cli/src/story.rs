@@ -85,6 +85,5 @@ fn shunned(why: Shunned) -> &'static str {
         Shunned::Silent => "it did not answer",
         Shunned::Stalled => "its log stopped growing",
         Shunned::TooSlow => "it could not keep up",
-        Shunned::Unheard => "clients could not hear it",
     }
 }

@@ -178,6 +178,7 @@ impl HostConfig {
             },
             log_cache_bytes: tuning.log_cache_kib.saturating_mul(1 << 10),
             least_log_bytes: bytes(Some(tuning.least_log_mib)),
+            ..Settings::default()
         }
     }
 }

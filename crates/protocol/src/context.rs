@@ -1,14 +1,20 @@
 //! What all of a host's sessions share: its settings, and the actions waiting to be taken.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{Action, ClientId, CopyId, HostId, MemberId, Notice, SessionId, Settings, Ticket, Time, Write};
 
+/// A source plans several times in this, for as long as it leads.
+const PLAN_LIFE: Duration = Duration::from_secs(1);
+
 pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
+    /// The successor and the size of each session that this host leads, and when it last said so.
+    departures: BTreeMap<SessionId, (HostId, u64, Time)>,
     random: u64,
     copies: u64,
     actions: Vec<Action>,
@@ -25,6 +31,7 @@ impl Host {
             id,
             settings,
             draining: false,
+            departures: BTreeMap::new(),
             random: seed,
             copies: 0,
             actions,
@@ -103,6 +110,15 @@ impl Context<'_> {
 
     pub fn sync_within(&mut self, patience: Duration) {
         self.host.patience = Some(self.host.patience.map_or(patience, |earlier| earlier.min(patience)));
+    }
+
+    /// Notes that this session will go to `successor`. Returns the size of all that will go there from here.
+    pub fn join_convoy(&mut self, successor: HostId, state_bytes: u64) -> u64 {
+        let departures = &mut self.host.departures;
+        departures.retain(|_, &mut (_, _, said_at)| self.now.since(said_at) < PLAN_LIFE);
+        departures.insert(self.session, (successor, state_bytes, self.now));
+        let together = departures.values().filter(|&&(to, ..)| to == successor);
+        together.fold(0, |sum, &(_, bytes, _)| sum.saturating_add(bytes))
     }
 
     pub fn new_copy(&mut self) -> CopyId {

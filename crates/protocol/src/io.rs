@@ -291,5 +291,4 @@ pub enum Shunned {
     /// Its log has stopped growing.
     Stalled,
     TooSlow,
-    Unheard,
 }

@@ -17,8 +17,6 @@ use crate::{
 const TURNS_PER_SLICE: u64 = 256;
 /// An app that keeps setting timers which are already due must still let inputs in.
 const TIMERS_PER_BATCH: usize = 64;
-/// A batch stops early once it has recorded and emitted this much, so that entries stay small.
-const BATCH_BYTES: usize = 256 << 10;
 
 /// What the source wants in its next log entry.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -26,6 +24,10 @@ pub struct Batch {
     pub position: Position,
     pub events: Vec<Event>,
     pub notes: Notes,
+    /// It stops short once it has recorded and emitted this much.
+    pub most_bytes: usize,
+    /// It was made before the last batch had been reported. If that one stopped short, this runs nothing.
+    pub sent_ahead: bool,
 }
 
 /// What an entry tells the ledger without involving the app.
@@ -88,12 +90,14 @@ pub struct Machine<A> {
     /// Must be replaced whenever the app's state is, and never otherwise.
     pub bookmark: Bookmark,
     emitted: Vec<Emission>,
+    /// The last batch left events over, or ended the session.
+    stopped_short: bool,
 }
 
 impl<A: App> Machine<A> {
     /// A fresh instance goes with the default bookmark.
     pub fn new(app: A, bookmark: Bookmark) -> Self {
-        Self { app, bookmark, emitted: Vec::new() }
+        Self { app, bookmark, emitted: Vec::new(), stopped_short: false }
     }
 
     /// Runs the timers that are due and then the batch's events.
@@ -101,7 +105,8 @@ impl<A: App> Machine<A> {
     /// A turn that traps is left out of the recording, which ends the session in its place. No
     /// other host ever runs that turn, so it cannot bring them down one after another.
     pub fn run(&mut self, batch: Batch) -> Ran {
-        let Batch { position, events, mut notes } = batch;
+        let Batch { position, events, mut notes, most_bytes, sent_ahead } = batch;
+        let may_run = !(sent_ahead && self.stopped_short);
         let mut events = events.into_iter();
         let mut outcome = Outcome { position, ..Outcome::default() };
         outcome.steps.reserve(2 * events.len() + 2);
@@ -109,7 +114,7 @@ impl<A: App> Machine<A> {
         let mut marks = Vec::with_capacity(events.len());
         let (mut timers, mut emitted_bytes) = (0, 0);
 
-        while notes.ending.is_none() && tape.len() + emitted_bytes < BATCH_BYTES {
+        while may_run && notes.ending.is_none() && tape.len() + emitted_bytes < most_bytes {
             let event = match self.app.next_timer() {
                 Some((id, Duration::ZERO)) if timers < TIMERS_PER_BATCH => {
                     timers += 1;
@@ -132,6 +137,7 @@ impl<A: App> Machine<A> {
             marks.push(self.bookmark.mark());
         }
 
+        self.stopped_short = !may_run || events.len() > 0 || notes.ending.is_some();
         self.finish_entry(&notes, &mut outcome);
         let recording = Recording { turns, tape: tape.into(), notes, marks, digest: self.bookmark.digest };
         let next_timer = self.app.next_timer().map(|(_, wait)| wait);

@@ -21,6 +21,8 @@ pub struct Settings {
     pub limits: Limits,
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
+    /// A batch of turns stops once it has recorded and emitted this much, so that entries stay small.
+    pub entry_bytes: usize,
     /// How long entries gather before they are sent to a follower that no client is waiting on.
     pub gather_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
@@ -39,6 +41,7 @@ impl Default for Settings {
         Self {
             limits: Limits::default(),
             datagram_bytes: 1380,
+            entry_bytes: 256 << 10,
             gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
             sync_patience: Duration::from_millis(3),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Duty, Request, Response, Role, SessionStatus};
+use statite_protocol::wire::{Request, Response, Role, SessionStatus};
 use statite_protocol::{Charter, HostId, MemberId, Needs, SessionId};
 
 use crate::network::SITE;
@@ -38,7 +38,7 @@ impl Survey {
             };
             let follows = status.role != Role::Remnant && status.term == source.term;
             let current = source.committed.beyond(status.committed) < 50;
-            let hot = status.lag.is_some() || status.role == Role::Follower(Duty::Witness);
+            let hot = status.lag.is_some();
             follows && current && hot && status.crew.since == source.crew.since && status.base.is_some()
         };
         source

@@ -42,6 +42,10 @@ pub struct Situation {
     pub members: Vec<HostId>,
     /// The successor advised last time. It stays the choice while it is still a good one.
     pub successor: Option<HostId>,
+    /// That successor has a copy which is in step.
+    pub successor_is_hot: bool,
+    /// The state of all the source's sessions that are bound for that successor, and so share its links.
+    pub convoy_bytes: u64,
     /// Hosts that are down, too slow, draining or full. If the source is one, it must leave now.
     pub avoid: Vec<HostId>,
     /// An operator wants the session on this host as soon as it can be.
@@ -56,8 +60,8 @@ pub struct Advice {
     /// The two hosts that should vote beside the source now, most needed first; fewer only if no
     /// more can be reached. The successor appears here once it is time to start seeding it.
     pub crew: Vec<HostId>,
-    /// A host that will be wanted in `crew` so soon that its base should set out now.
-    pub upcoming: Option<HostId>,
+    /// Hosts that will be wanted in `crew` so soon that their bases should set out now.
+    pub upcoming: Vec<HostId>,
     /// The member of `crew` that should take over after abrupt loss.
     pub standby: Option<HostId>,
     /// Every host in range of the site, with the time until it sets.

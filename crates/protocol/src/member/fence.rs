@@ -13,6 +13,9 @@ use crate::context::Context;
 use crate::wire::{Fence, RaftMessage};
 use crate::{MemberId, Time};
 
+/// A successor that lacks more of the log than this is in no state to take over.
+const TAIL_BYTES: usize = 4 << 20;
+
 impl Consensus {
     /// Whether this member and `other` are a majority of a crew that is not changing.
     pub fn can_fence_with(&self, other: MemberId) -> bool {
@@ -32,7 +35,7 @@ impl Consensus {
         assert!(self.is_leader() && self.can_fence_with(successor) && self.is_ready_to_fence());
         let at = self.end();
         let matched = self.log().outline.position(self.progress(successor).0)?;
-        let entries: Vec<_> = self.log().cached(matched.index.next(), 4 << 20).cloned().collect();
+        let entries: Vec<_> = self.log().cached(matched.index.next(), TAIL_BYTES).cloned().collect();
         if entries.last().map_or(matched, |entry| entry.position) != at {
             return None;
         }

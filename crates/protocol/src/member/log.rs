@@ -173,6 +173,20 @@ impl Log {
         }
     }
 
+    /// Has the run after the one that holds `at` read, so that a copy need not wait for it.
+    pub fn read_ahead(&mut self, ctx: &mut Context, at: Index) {
+        let mut ends = self
+            .cold
+            .iter()
+            .filter_map(|(run, _)| Some((run.first()?.position.index, run.last()?.position.index)));
+        if let Some((_, last)) = ends.find(|&(first, last)| (first..=last).contains(&at))
+            && last < self.outline.last
+            && self.cached(last.next(), 0).next().is_none()
+        {
+            self.read(ctx, last.next());
+        }
+    }
+
     pub fn read_for_followers(&mut self, ctx: &mut Context) {
         if let Some(from) = self.missed.get()
             && ctx.is_due(self.follower_read_at)

@@ -93,7 +93,8 @@ impl Meter {
             let seconds = span.as_secs_f64() * end.beyond(done) as f64 / entries_per_window as f64;
             Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
         };
-        self.forecast = (done < end).then(|| Forecast {
+        // A copy that did nothing was waiting for its disk or for one long turn, which says nothing.
+        self.forecast = (done < end && replayed > 0).then(|| Forecast {
             behind: lasting(arrived),
             replay_needs: lasting(replayed.saturating_sub(arrived)),
         });

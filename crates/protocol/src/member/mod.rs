@@ -48,8 +48,10 @@ pub(crate) struct Visitor {
 pub(crate) struct Upkeep<'a> {
     pub donors: &'a [HostId],
     pub urgency: Urgency,
+    pub waits_to_load: bool,
     pub trim_through: Index,
     pub turn_rate: f32,
+    pub catching_up: bool,
 }
 
 impl Member {
@@ -125,6 +127,7 @@ impl Member {
 
         match &mut self.copy {
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
+            None if upkeep.waits_to_load && held.is_some() => {}
             None if ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
             None => {}
         }

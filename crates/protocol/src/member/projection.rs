@@ -10,17 +10,18 @@ use super::log::Verdict;
 use super::meter::Meter;
 use crate::context::Context;
 use crate::{
-    Account, Action, Batch, CatchUp, ClientId, CopyId, HOT, HostId, Ledger, Notice, Order, Origin, Outcome,
-    Position, Time, Usage,
+    Account, Action, Batch, CatchUp, ClientId, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin,
+    Outcome, Position, Time, Usage,
 };
 
 const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
-/// Replay that needs longer than this is worth trying to beat with changed pages.
-const LEAP_IF_REPLAY_NEEDS: Duration = Duration::from_millis(1200);
-/// After a long backlog most of the hot pages have changed, and the link that made it long is still
-/// busy. So replay may take an eighth of the backlog, up to this.
-const LONGEST_REPLAY: Duration = Duration::from_millis(3500);
+/// A copy with little speed to spare tries changed pages if replay needs longer than this.
+const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1200);
+/// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
+const LONGEST_REPLAY: Duration = Duration::from_millis(3000);
+/// A copy with speed to spare that is only this far behind was just held up for a moment.
+const HELD_UP: Duration = Duration::from_millis(1200);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
@@ -99,14 +100,19 @@ impl Projection {
         self.lag(now).is_some_and(|lag| lag <= HOT)
     }
 
+    /// Whether no report is awaited from the copy, so that it can be set aside.
+    pub fn is_idle(&self) -> bool {
+        self.phase == Phase::Running && self.orders == 0
+    }
+
     /// Whether the copy has finished the whole log.
     pub fn is_at(&self, end: Position) -> bool {
         self.phase == Phase::Running && self.done == end
     }
 
-    /// Whether the next order can be to run new turns.
-    pub fn is_fed_to(&self, end: Position) -> bool {
-        self.phase == Phase::Running && self.fed == end
+    /// Whether the last entry handed to the copy has this index, so that it can run new turns after it.
+    pub fn is_fed_to(&self, index: Index) -> bool {
+        self.phase == Phase::Running && self.fed.index == index
     }
 
     /// The copy still needs the log after this position.
@@ -218,6 +224,7 @@ impl Projection {
             let entries: Vec<_> = cached.take(self.meter.entries_per_order()).cloned().collect();
             let Some(last) = entries.last() else { return consensus.log_mut().read(ctx, from) };
             self.fed = last.position;
+            consensus.log_mut().read_ahead(ctx, from);
             if self.fed == consensus.end() {
                 // On a grid, so that all of a host's projections are fed in one go.
                 self.feed_at =
@@ -230,6 +237,10 @@ impl Projection {
 
     /// Skips turns by fetching changed pages, when replay would take too long.
     pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, upkeep: &Upkeep) {
+        // Every copy falls behind a source that runs flat out, and leaping would only slow the source.
+        if upkeep.catching_up {
+            return;
+        }
         let load = self.meter.load(upkeep.turn_rate);
         self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
@@ -239,18 +250,11 @@ impl Projection {
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = load.is_some_and(|load| load < 1.0);
-        // One long turn makes a window in which nothing is replayed, and the forecast endless.
-        let has_time = forecast.behind < LEAP_IF_REPLAY_NEEDS
-            || forecast.replay_needs < (upkeep.urgency.within / 2).min(LONGEST_REPLAY);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
-            // A leap costs a donor a cut and the link a burst. A copy with time and speed to spare
-            // troubles nobody by replaying.
-            CatchUp::Either if !self.is_strained && has_time => false,
-            CatchUp::Either => {
-                forecast.replay_needs > (forecast.behind / 8).clamp(LEAP_IF_REPLAY_NEEDS, LONGEST_REPLAY)
-            }
+            CatchUp::Either if self.is_strained => forecast.replay_needs > LONGEST_STRAINED_REPLAY,
+            CatchUp::Either => forecast.behind > HELD_UP && forecast.replay_needs > LONGEST_REPLAY,
         };
         if wanted && gains && can_sustain {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::Node;
 use super::offers::Purpose;
+use super::remnant::Remnant;
 use super::seat::Seat;
 use crate::member::{Bases, Consensus, Member};
 use crate::wire::{MemberMessage, PeerBody, Welcome};
@@ -129,7 +130,8 @@ impl Node {
         let Welcome { member, charter, crew, start, continues_from } = welcome;
         self.offers.take(member, session);
         self.tombstones.remove(&session);
-        let remnant = self.remnants.remove(&session);
+        let mut remnant = self.remnants.remove(&session);
+        let copy = remnant.as_mut().and_then(Remnant::take_copy);
         let reusable = remnant.as_ref().filter(|remnant| {
             remnant.log.last >= if remnant.base().is_some() { continues_from } else { start.index }
         });
@@ -142,7 +144,9 @@ impl Node {
             consensus.write(ctx, Write::Restart(start), 0);
         }
         let bases = Bases::found(remnant.map_or_else(Vec::new, |remnant| remnant.bases));
-        let seat = Seat::new(now, Member::new(consensus, bases, needs));
+        let mut member = Member::new(consensus, bases, needs);
+        member.copy = copy;
+        let seat = Seat::new(now, member);
         self.seats.entry(session).insert_entry(seat).into_mut()
     }
 }

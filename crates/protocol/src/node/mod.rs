@@ -238,10 +238,15 @@ impl Node {
         }
         let Some(Seat { mut member, .. }) = self.seats.remove(&session) else { return };
         let ctx = &mut self.host.at(now, session);
+        let copy = member.copy.take_if(|copy| copy.is_idle());
         member.drop_copy(ctx);
         ctx.notice(Notice::Sealed);
         let (papers, log) = (member.consensus.papers(), member.consensus.log().outline.clone());
-        self.remnants.insert(session, Remnant::new(ctx, papers, log, member.bases.stored, member.needs));
+        let mut remnant = Remnant::new(ctx, papers, log, member.bases.stored, member.needs);
+        if let Some(copy) = copy {
+            remnant.keep_copy(now, copy);
+        }
+        self.remnants.insert(session, remnant);
     }
 
     fn retire(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
@@ -249,7 +254,9 @@ impl Node {
         if let Some(mut seat) = self.seats.remove(&session) {
             seat.member.drop_copy(ctx);
         }
-        self.remnants.remove(&session);
+        if self.remnants.remove(&session).is_some_and(|mut remnant| remnant.take_copy().is_some()) {
+            ctx.act(Action::DropCopy { session });
+        }
         ctx.write(Write::Retire(wire::encode(&tombstone)));
         ctx.act(Action::Forget { session });
         ctx.notice(Notice::Retired);

@@ -19,6 +19,16 @@ pub(super) enum Purpose {
     Refounding(SessionId),
 }
 
+impl Purpose {
+    fn life(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Founding => 30,
+            Self::Joining(_) => 4,
+            Self::Refounding(_) => 2,
+        })
+    }
+}
+
 struct Offer {
     purpose: Purpose,
     needs: Needs,
@@ -31,15 +41,10 @@ pub(super) struct Offers(BTreeMap<MemberId, Offer>);
 impl Offers {
     /// An offer that does not fit is still made, but can never be taken.
     pub fn make(&mut self, now: Time, host: &mut Host, purpose: Purpose, needs: Needs) -> MemberId {
-        let life = Duration::from_secs(match purpose {
-            Purpose::Founding => 30,
-            Purpose::Joining(_) => 4,
-            Purpose::Refounding(_) => 2,
-        });
         self.0.retain(|_, offer| now < offer.until);
         let member = MemberId::new(host.id, host.random());
         if self.0.len() < MAX_OFFERS {
-            self.0.insert(member, Offer { purpose, needs, until: now + life });
+            self.0.insert(member, Offer { purpose, needs, until: now + purpose.life() });
         }
         member
     }
@@ -48,7 +53,7 @@ impl Offers {
     pub fn renew(&mut self, now: Time, session: SessionId) -> Option<MemberId> {
         let standing = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
         let (&member, offer) = self.0.iter_mut().find(|(_, offer)| standing(offer))?;
-        offer.until = now + Duration::from_secs(4);
+        offer.until = now + offer.purpose.life();
         Some(member)
     }
 

@@ -4,11 +4,16 @@
 //! is reused when the host is invited back, counted when the whole crew is recovered, and deleted
 //! only on a source's word.
 
+use std::time::Duration;
+
 use super::inquest::{Finding, Inquest, Own};
 use crate::context::Context;
-use crate::member::{Papers, Verdict};
+use crate::member::{Papers, Projection, Verdict};
 use crate::wire::{Holding, Reason, Role, SessionStatus};
-use crate::{Ending, MemberId, Needs, Position, StoredLog, Time};
+use crate::{Action, Ending, MemberId, Needs, Position, StoredLog, Time};
+
+/// A recovery, or an invitation back, follows a sealing within this if it comes at all.
+const COPY_LIFE: Duration = Duration::from_secs(10);
 
 pub(super) struct Remnant {
     pub papers: Papers,
@@ -17,6 +22,9 @@ pub(super) struct Remnant {
     pub needs: Needs,
     pub inquest: Inquest,
     pub wake: Time,
+    /// The live copy of a member that was sealed, and until when it is kept. Like a base, it is valid
+    /// under any identity whose log contains its position.
+    copy: Option<(Projection, Time)>,
     lost: bool,
 }
 
@@ -30,7 +38,18 @@ impl Remnant {
     ) -> Self {
         bases.sort();
         let inquest = Inquest::new(ctx, &papers, false);
-        Self { papers, log, bases, needs, inquest, wake: ctx.now, lost: false }
+        Self { papers, log, bases, needs, inquest, wake: ctx.now, copy: None, lost: false }
+    }
+
+    pub fn keep_copy(&mut self, now: Time, copy: Projection) {
+        self.copy = Some((copy, now + COPY_LIFE));
+    }
+
+    /// How far behind the copy is has to be measured afresh.
+    pub fn take_copy(&mut self) -> Option<Projection> {
+        let (mut copy, _) = self.copy.take()?;
+        copy.meter.jumped();
+        Some(copy)
     }
 
     pub fn base(&self) -> Option<Position> {
@@ -39,6 +58,9 @@ impl Remnant {
     }
 
     pub fn poll(&mut self, ctx: &mut Context) -> Option<Finding> {
+        if self.copy.take_if(|(_, until)| ctx.is_due(*until)).is_some() {
+            ctx.act(Action::DropCopy { session: ctx.session });
+        }
         let own = Own { log: &self.log, has_base: self.base().is_some() };
         let finding = self.inquest.poll(ctx, Some(own));
         self.lost = matches!(finding, Some(Finding::Lost));

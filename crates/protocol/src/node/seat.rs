@@ -154,8 +154,10 @@ impl Seat {
                 within: brief.seed_within,
                 vital: matches!(brief.duty, Duty::Successor { .. }),
             },
+            waits_to_load: brief.waits_to_load,
             trim_through: brief.trim_through,
             turn_rate: brief.turn_rate,
+            catching_up: brief.catching_up,
         };
         member.keep_up(ctx, &upkeep);
 
@@ -164,6 +166,7 @@ impl Seat {
             echo: brief.stamp,
             crew: member.consensus.crew().since,
             base: member.bases.held(&member.consensus).map(|base| base.index),
+            has_copy: member.copy.is_some(),
             lag: member.copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
             load: member.copy.as_ref().and_then(|copy| copy.meter.load(brief.turn_rate)),
             clients: member.visitors.keys().copied().collect(),

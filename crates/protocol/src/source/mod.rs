@@ -6,6 +6,7 @@ mod gate;
 mod handover;
 mod placement;
 mod queue;
+mod rebuild;
 mod reshape;
 mod roster;
 mod service;
@@ -30,6 +31,8 @@ use crate::{
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
+/// If clients have a backlog, it has shown by this long after they are first served.
+const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
 /// An ended session stays this long, so that clients can collect its last outputs.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -77,7 +80,7 @@ impl Source {
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
             handover: Handover::default(),
-            strain: Strain::default(),
+            strain: Strain::new(ctx.now),
             service: None,
             closing: false,
             ended_at: None,
@@ -222,12 +225,13 @@ impl Source {
             return Some(Departure::Disbanded(tombstone));
         }
 
-        // A batch's position is chosen before it runs, so nothing else is logged meanwhile.
-        if !member.consensus.is_leader() || self.service.as_ref().is_some_and(Service::is_running) {
-            self.review |= tick;
+        // A batch's position is chosen before it runs, so nothing else is logged until all have run.
+        self.review |= tick || self.handover.is_poised();
+        let is_running = self.service.as_ref().is_some_and(Service::is_running);
+        if !member.consensus.is_leader() || (is_running && self.review) {
             return None;
         }
-        if std::mem::take(&mut self.review) || tick || self.handover.is_poised() {
+        if std::mem::take(&mut self.review) {
             self.handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
             if !self.handover.is_stopping() && !self.handover.is_poised() {
                 self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
@@ -264,19 +268,19 @@ impl Source {
         if load == Load::Outrun {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
-        self.placement.ask_if_due(ctx, &member.consensus, &self.roster, ctx.now.since(self.since));
+        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since));
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
         self.unhurried = crew.members().filter(|&it| is_settled && self.roster.is_remote(it, crew)).collect();
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
-            self.brief(ctx, member);
+            self.brief(ctx, member, load == Load::CatchingUp);
         }
     }
 
     /// Tells each follower what to hold, and holds itself to the same.
-    fn brief(&mut self, ctx: &mut Context, member: &mut Member) {
+    fn brief(&mut self, ctx: &mut Context, member: &mut Member, catching_up: bool) {
         let turn_rate = member.copy.as_ref().map_or(0.0, |copy| copy.meter.turn_rate);
         if let Some(copy) = member.copy.as_ref().filter(|_| self.service.is_some()) {
             member.needs.state_bytes = member.needs.state_bytes.max(copy.state_bytes);
@@ -286,6 +290,15 @@ impl Source {
         let hot_followers = self.roster.hot_hosts(ctx.now);
         let nearest = self.roster.nearest().map(|(nearest, _)| nearest);
         let crew = member.consensus.crew();
+        let serving_since = self.service.as_ref().and_then(Service::serving_since);
+        let is_steady =
+            !catching_up && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
+        // The founders have nothing to load.
+        let waiting = if !is_steady && self.term > Term(1) {
+            rebuild::waiting(ctx.now, ctx.now.since(self.since), member, &self.roster, &self.placement)
+        } else {
+            Vec::new()
+        };
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
             let duty = match self.service {
@@ -305,15 +318,18 @@ impl Source {
                 trim_through,
                 donors: self.placement.rank_donors(follower.host(), donors),
                 seed_within: self.placement.seed_within(ctx.now, follower.host()),
+                waits_to_load: waiting.contains(&follower),
                 needs: member.needs,
                 turn_rate,
+                catching_up,
             };
             ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
         }
 
         let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
         let urgency = Urgency { within: Duration::ZERO, vital: true };
-        member.keep_up(ctx, &Upkeep { donors, urgency, trim_through, turn_rate });
+        let waits_to_load = waiting.contains(&member.consensus.me);
+        member.keep_up(ctx, &Upkeep { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up });
     }
 
     fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {

@@ -8,7 +8,7 @@ use statite_sky::{Advice, Move, Situation};
 
 use super::roster::Roster;
 use crate::context::Context;
-use crate::member::Consensus;
+use crate::member::Member;
 use crate::wire::Duty;
 use crate::{Action, HostId, MemberId, MoveCause, Notice, Shunned, Time};
 
@@ -22,6 +22,9 @@ const SETTING: Duration = Duration::from_millis(1500);
 const REQUEST_LIFE: Duration = Duration::from_secs(120);
 /// For a member that the advice gives no deadline.
 const SEED_WITHIN: Duration = Duration::from_secs(10);
+/// How long a host is passed over, and how long if trying it again would cost a base.
+const SHUN: Duration = Duration::from_secs(3);
+const SHUN_SLOW: Duration = Duration::from_secs(20);
 
 pub(super) struct Placement {
     advice: Option<Advice>,
@@ -52,8 +55,8 @@ impl Placement {
     }
 
     pub fn shun(&mut self, ctx: &mut Context, host: HostId, why: Shunned) {
-        let seconds = if why == Shunned::TooSlow && host != ctx.host.id { 20 } else { 3 };
-        if self.shunned.insert(host, (why, ctx.now + Duration::from_secs(seconds))).is_none() {
+        let span = if why == Shunned::TooSlow && host != ctx.host.id { SHUN_SLOW } else { SHUN };
+        if self.shunned.insert(host, (why, ctx.now + span)).is_none() {
             ctx.notice(Notice::PassedOver { host, why });
         }
     }
@@ -70,7 +73,7 @@ impl Placement {
     pub fn may_invite(&self, host: HostId) -> bool {
         match self.shunned.get(&host) {
             Some(&(why, _)) => why == Shunned::Silent,
-            None => self.wanted().contains(&host),
+            None => self.wanted().contains(&host) || self.upcoming().contains(&host),
         }
     }
 
@@ -89,18 +92,12 @@ impl Placement {
         }
     }
 
-    pub fn ask_if_due(
-        &mut self,
-        ctx: &mut Context,
-        consensus: &Consensus,
-        roster: &Roster,
-        tenure: Duration,
-    ) {
+    pub fn ask_if_due(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, tenure: Duration) {
         let me = ctx.host.id;
         self.shunned.retain(|_, &mut (_, until)| ctx.now < until);
         self.request.take_if(|&mut (to, until)| ctx.now >= until || to == Some(me));
 
-        let silent = roster.iter().filter(|(_, follower)| follower.is_silent(ctx.now) && !follower.is_dead());
+        let silent = roster.iter().filter(|(_, follower)| follower.is_missing(ctx.now));
         let mut avoid: Vec<_> = self.shunned.keys().copied().chain(silent.map(|(m, _)| m.host())).collect();
         avoid.extend((ctx.host.draining || matches!(self.request, Some((None, _)))).then_some(me));
         avoid.sort();
@@ -109,13 +106,16 @@ impl Placement {
             return;
         }
         (self.avoiding, self.asked_at) = (avoid.clone(), Some(ctx.now));
+        let (consensus, successor) = (&member.consensus, self.next(ctx.now).map(|next| next.to));
         let situation = Situation {
             site: consensus.charter.site,
             salt: u128::from_le_bytes(ctx.session.0) as u64,
             source: me,
             tenure,
             members: consensus.crew().hosts().into_iter().filter(|&host| host != me).collect(),
-            successor: self.next(ctx.now).map(|next| next.to),
+            successor,
+            successor_is_hot: successor.is_some_and(|host| roster.hot_hosts(ctx.now).contains(&host)),
+            convoy_bytes: successor.map_or(0, |to| ctx.join_convoy(to, member.needs.state_bytes)),
             avoid,
             pinned: self.request.and_then(|(to, _)| to),
         };
@@ -163,8 +163,8 @@ impl Placement {
         self.advice.as_ref().map_or(&[], |advice| &advice.crew)
     }
 
-    pub fn upcoming(&self) -> Option<HostId> {
-        self.advice.as_ref()?.upcoming
+    pub fn upcoming(&self) -> &[HostId] {
+        self.advice.as_ref().map_or(&[], |advice| &advice.upcoming)
     }
 
     /// How much longer `host` stays in range; zero if it is not in range.

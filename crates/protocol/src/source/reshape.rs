@@ -62,9 +62,7 @@ impl Reshaper {
         roster.observe(now, &member.consensus);
         let crew = member.consensus.crew().clone();
         if crew.is_joint() {
-            for (gone, _) in
-                roster.iter().filter(|(m, f)| !crew.voters.contains(m) && f.is_silent(now) && !f.is_dead())
-            {
+            for (gone, _) in roster.iter().filter(|(m, f)| !crew.voters.contains(m) && f.is_missing(now)) {
                 placement.shun(ctx, gone.host(), Shunned::Silent);
             }
             return member.consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..crew });
@@ -78,7 +76,7 @@ impl Reshaper {
         }
         let wanted = wanted_hosts(member, roster, placement);
         // A host that will be wanted soon is seeded as a learner, and takes no seat until then.
-        let expected: Vec<_> = wanted.iter().copied().chain(placement.upcoming()).collect();
+        let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
         self.invite(ctx, member, roster, placement, &expected);
         let next = swap(now, member, roster, placement, &wanted)
             .or_else(|| dismiss(ctx, &crew, roster, placement, &expected));
@@ -130,7 +128,7 @@ impl Reshaper {
         }
         let unanswered = self.invitations.iter().filter(|(_, invitation)| invitation.accepted.is_none());
         // A silent member is asked too: if its host is back with an empty disk, this is how we learn.
-        let silent = roster.iter().filter(|(_, follower)| follower.is_silent(now) && !follower.is_dead());
+        let silent = roster.iter().filter(|(_, follower)| follower.is_missing(now));
         for host in unanswered.map(|(&host, _)| host).chain(silent.map(|(member, _)| member.host())) {
             ctx.send(host, PeerBody::Invite { needs: member.needs, crew: Box::new(crew.clone()) });
         }
@@ -190,7 +188,7 @@ fn dismiss(
         crew.learners.contains(member) && (follower.is_lost(now) || !is_of_use(member.host()))
     };
     let (learner, follower) = roster.iter().find(useless)?;
-    if follower.is_silent(now) && !follower.is_dead() {
+    if follower.is_missing(now) {
         placement.shun(ctx, learner.host(), Shunned::Silent);
     }
     let mut next = crew.clone();

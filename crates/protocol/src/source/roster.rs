@@ -11,7 +11,7 @@ use crate::{Crew, HOT, HostId, Index, MemberId, Shunned, Time};
 const LOST_AFTER: Duration = Duration::from_secs(1);
 /// After an election one voter has most likely gone, and clients may be waiting for its replacement.
 const ROLL_CALL: Duration = Duration::from_millis(300);
-/// A report counts as current for this long beyond the round trip.
+/// A report counts as current for this long after it came.
 const FRESH: Duration = Duration::from_millis(150);
 const ALSO_NEAR: Duration = Duration::from_millis(5);
 /// A copy with this load cannot be relied on to keep up.
@@ -63,6 +63,11 @@ impl Follower {
 
     pub fn is_silent(&self, now: Time) -> bool {
         now > self.silent_at
+    }
+
+    /// Silent, and not known to have restarted.
+    pub fn is_missing(&self, now: Time) -> bool {
+        self.is_silent(now) && !self.dead
     }
 
     pub fn is_dead(&self) -> bool {
@@ -216,7 +221,7 @@ impl Roster {
     }
 
     /// The newest base of each voter that has one.
-    fn bases(&self, member: &Member) -> Vec<(MemberId, Index)> {
+    pub fn bases(&self, member: &Member) -> Vec<(MemberId, Index)> {
         let voters = self.iter().filter(|(voter, _)| member.consensus.crew().voters.contains(voter));
         let theirs =
             voters.filter_map(|(voter, follower)| Some((voter, follower.current(self.observed)?.base?)));

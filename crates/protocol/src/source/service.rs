@@ -13,13 +13,15 @@ use crate::context::Context;
 use crate::member::{Consensus, Member, Projection};
 use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{
-    Account, Batch, ClientId, CopyId, Ending, Event, Index, Ledger, Notes, Ran, Seq, ServiceAnswer, Step,
-    Term, Time,
+    Account, Batch, ClientId, CopyId, Ending, Event, Index, Ledger, Notes, Position, Ran, Seq, ServiceAnswer,
+    Step, Term, Time,
 };
 
 const MAX_CLIENTS: usize = 16;
 const BATCH_EVENTS: usize = 256;
 const BATCH_BYTES: usize = 64 << 10;
+/// With a second batch waiting behind the first, a busy copy never idles while its report is on the way.
+const BATCHES_IN_FLIGHT: u64 = 2;
 /// The source stops running this far ahead of the commit.
 const UNCOMMITTED_ENTRIES: usize = 4096;
 /// Confirmations ride on the next batch, or get an entry of their own after this long.
@@ -28,6 +30,8 @@ const CONFIRM_AFTER: Duration = Duration::from_millis(200);
 const OBJECTIONS: Duration = Duration::from_millis(300);
 /// A queue of more than this much work is a backlog.
 const BACKLOG: Duration = Duration::from_millis(50);
+/// Below this share of a thread, a queue is waiting for something other than the copy.
+const BUSY: f32 = 0.8;
 
 /// A recovered session may have been read from old disks. It does nothing until those outside it
 /// confirm that it holds all they saw.
@@ -48,7 +52,10 @@ pub(super) struct Service {
     queue: Queue,
     effects: Effects,
     trust: Trust,
-    running: bool,
+    /// How many batches the copy has been given and has not reported.
+    running: u64,
+    /// Events that those batches had no room for, in order. They are queued again once all have reported.
+    left_over: Vec<Event>,
     ended: bool,
     last_batch: Time,
     next_timer: Time,
@@ -68,7 +75,8 @@ impl Service {
             queue: start.into_iter().collect(),
             effects: Effects::after(ledger.effects.settled()),
             trust: if doubted { Trust::Doubted { vouched_at: None } } else { Trust::Established },
-            running: false,
+            running: 0,
+            left_over: Vec::new(),
             ended: ledger.ending.is_some(),
             last_batch: Time::ZERO,
             // Only the copy knows its timers, and it says so with each batch.
@@ -79,7 +87,7 @@ impl Service {
     }
 
     pub fn is_running(&self) -> bool {
-        self.running
+        self.running > 0
     }
 
     /// Since when this source has been free to emit without a break.
@@ -112,12 +120,17 @@ impl Service {
     /// Hands the copy its next batch, if there is anything to run or to note.
     pub fn run(&mut self, ctx: &mut Context, member: &mut Member, closing: bool) {
         let consensus = &member.consensus;
-        let Some(copy) = member.copy.as_mut().filter(|copy| copy.is_fed_to(consensus.end())) else { return };
+        let last = consensus.end().index + self.running;
+        let Some(copy) = member.copy.as_mut().filter(|copy| copy.is_fed_to(last)) else { return };
         let too_far_ahead = copy.unreleased_entries() > UNCOMMITTED_ENTRIES || consensus.is_backed_up(ctx);
         if self.ended || too_far_ahead || (matches!(self.trust, Trust::Doubted { .. }) && !closing) {
             return;
         }
         self.queue.hold(|client| copy.account(client).is_some_and(Account::is_braked));
+        let may_send_ahead = self.running < BATCHES_IN_FLIGHT && self.left_over.is_empty() && !closing;
+        if self.is_running() && (!may_send_ahead || self.queue.is_empty()) {
+            return;
+        }
         let due = if !self.queue.is_empty() || closing || self.trust != Trust::Established {
             ctx.now
         } else if self.gates.values().any(Gate::has_confirmation) {
@@ -141,7 +154,7 @@ impl Service {
         // The first input of a batch waits for the last, so only a long queue is worth a full one.
         let full = copy.meter.turns_per_order();
         let most =
-            if self.queue.len() > full.saturating_mul(2) { full } else { full.div_ceil(3) }.min(BATCH_EVENTS);
+            if self.queue.len() > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
         let (mut events, mut bytes) = (Vec::with_capacity(self.queue.len().min(most)), 0);
         while events.len() < most
             && bytes < BATCH_BYTES
@@ -153,26 +166,35 @@ impl Service {
             }
             events.push(event);
         }
-        (self.running, self.last_batch) = (true, ctx.now);
-        copy.run(ctx, Batch { position: consensus.next_position(), events, notes });
+        let position = Position { term: consensus.term(), index: last.next() };
+        let (most_bytes, sent_ahead) = (ctx.host.settings.entry_bytes, self.is_running());
+        copy.run(ctx, Batch { position, events, notes, most_bytes, sent_ahead });
+        (self.running, self.last_batch) = (self.running + 1, ctx.now);
     }
 
     pub fn on_ran(&mut self, now: Time, ran: &mut Ran) {
-        self.running = false;
+        self.running -= 1;
         // Clients complain while the first turn builds the state, and no host would have served them.
         if ran.outcome.steps.first() == Some(&Step::Started) {
             self.serving_since = self.serving_since.and(Some(now));
         }
         self.ended |= matches!(ran.outcome.steps.last(), Some(Step::Ended(_)));
         self.next_timer = ran.next_timer.map_or(Time::NEVER, |wait| now + wait);
-        for event in ran.left_over.drain(..).rev() {
+        self.left_over.append(&mut ran.left_over);
+        if !self.is_running() {
+            self.requeue();
+        }
+        self.flat_out_since =
+            (!self.queue.is_empty()).then(|| self.flat_out_since.unwrap_or(self.last_batch));
+    }
+
+    fn requeue(&mut self) {
+        for event in self.left_over.drain(..).rev() {
             if let Event::Input { client, payload } = &event {
                 self.gates.entry(*client).and_modify(|gate| gate.requeued(payload));
             }
             self.queue.push_front(event);
         }
-        self.flat_out_since =
-            (!self.queue.is_empty()).then(|| self.flat_out_since.unwrap_or(self.last_batch));
     }
 
     /// Everything that the outside world sees of a session leaves from here.
@@ -192,7 +214,7 @@ impl Service {
 
         if !trusted && ledger.ending.is_none() {
             let hellos = visitors.iter().map(|(&client, visitor)| (client, visitor.hello));
-            let seen = self.weigh_witnesses(ctx, ledger, (term, lease), refounded, hellos);
+            let seen = self.weigh_testimony(ctx, ledger, (term, lease), refounded, hellos);
             return consensus.exceed(seen);
         }
         self.serving_since.get_or_insert(ctx.now);
@@ -258,7 +280,7 @@ impl Service {
 
     /// Judges a recovered log by what clients and the service have seen. Returns a term that
     /// this source's must exceed, if all of them are to listen to it.
-    fn weigh_witnesses(
+    fn weigh_testimony(
         &mut self,
         ctx: &mut Context,
         ledger: &Ledger,
@@ -301,7 +323,7 @@ impl Service {
     /// The length of the queue, if the copy is busy and it holds more than a moment's work.
     pub fn backlog(&self, member: &Member) -> Option<usize> {
         let meter = &member.copy.as_ref()?.meter;
-        let busy = meter.load(meter.turn_rate)? > 0.8;
+        let busy = meter.load(meter.turn_rate)? > BUSY;
         Some(self.queue.len())
             .filter(|&queued| busy && queued as f32 > meter.turn_rate * BACKLOG.as_secs_f32())
     }

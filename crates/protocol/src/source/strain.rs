@@ -11,6 +11,8 @@ use crate::Time;
 const SPAN: Duration = Duration::from_millis(700);
 /// Measured rates take about this long to forget a backlog.
 const AFTERMATH: Duration = Duration::from_secs(1);
+/// After an outage, clients keep the queue full from their own backlog, so at first it cannot shrink.
+const INHERITED: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Load {
@@ -20,8 +22,9 @@ pub(super) enum Load {
     Outrun,
 }
 
-#[derive(Default)]
 pub(super) struct Strain {
+    /// When the source took over.
+    since: Time,
     /// When the present span began, and the longest that the queue has been in it.
     span: Option<(Time, usize)>,
     outrun: bool,
@@ -29,6 +32,10 @@ pub(super) struct Strain {
 }
 
 impl Strain {
+    pub fn new(now: Time) -> Self {
+        Self { since: now, span: None, outrun: false, catching_up_until: Time::ZERO }
+    }
+
     /// `backlog` is the length of the queue, if that is long and the copy is busy.
     pub fn observe(&mut self, now: Time, backlog: Option<usize>) -> Load {
         match backlog {
@@ -38,7 +45,7 @@ impl Strain {
                 *longest = queued.max(*longest);
                 if now.since(*since) >= SPAN {
                     // Back-pressure makes a full queue rise and fall a little.
-                    self.outrun = queued * 10 > *longest * 9;
+                    self.outrun = queued * 10 > *longest * 9 && now.since(self.since) > INHERITED;
                     self.span = Some((now, queued));
                 }
                 self.catching_up_until = now + AFTERMATH;

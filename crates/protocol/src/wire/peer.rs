@@ -104,14 +104,18 @@ pub struct Brief {
     /// Hosts with a hot copy to cut a base from, the best first.
     pub donors: Vec<HostId>,
     pub seed_within: Duration,
+    /// It should not build a copy from its disk yet, since another member's is needed sooner.
+    pub waits_to_load: bool,
     pub needs: Needs,
     /// Turns per second, against which a follower judges its own speed.
     pub turn_rate: f32,
+    /// The source is working off a backlog, so that rate will not last.
+    pub catching_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
-    /// Keeps the log and a base.
+    /// Keeps the log, a base and a copy, but is not expected to take over.
     Witness,
     /// Keeps a hot copy too, and stands first in an election.
     Standby,
@@ -129,6 +133,8 @@ pub struct Report {
     pub crew: Position,
     /// Its newest committed base. It holds all the log after that.
     pub base: Option<Index>,
+    /// It has a copy, however far behind, or is building one.
+    pub has_copy: bool,
     /// How far its copy is behind its log; `None` without a copy.
     pub lag: Option<Duration>,
     /// The share of a core that its copy needs to keep up, once that has been measured.

@@ -147,3 +147,46 @@ fn a_recovered_session_does_nothing_until_a_client_and_the_sink_have_vouched() {
     stage.sink_away = false;
     stage.expect_service();
 }
+
+/// Loading a base and replaying its log takes seconds, and the survivor has the result in memory.
+#[test]
+fn the_survivor_of_a_lost_majority_keeps_its_copy() {
+    let mut stage = Stage::serving();
+    let copy = stage.hosts[2].copy_id;
+    (0..2).for_each(|host| stage.kill(host));
+    stage.run(1000);
+    (0..2).for_each(|host| stage.start(host));
+    stage.expect_service();
+    assert!(stage.noticed(2, |notice| *notice == Notice::Sealed));
+    assert!(stage.hosts[2].copy.is_some() && stage.hosts[2].copy_id == copy);
+}
+
+/// The copy has run turns that no other disk holds, and its host is left out of the next election.
+#[test]
+fn a_kept_copy_that_ran_ahead_of_the_log_is_thrown_away() {
+    let mut stage = Stage::serving();
+    let copy = stage.hosts[0].copy_id;
+    stage.isolate(0);
+    stage.expect_service();
+    stage.wanted = vec![1, 2, 3];
+    stage.run_until("host 0 is replaced", |stage| stage.voters(1) == Some(vec![1, 2, 3]));
+    stage.wanted = vec![0, 1, 2];
+    stage.wanted_source = Some(0);
+    stage.heal();
+    stage.run_until("host 0 leads again", |stage| stage.source() == Some(0));
+    stage.expect_service();
+    assert_ne!(stage.hosts[0].copy_id, copy);
+}
+
+#[test]
+fn after_a_power_cut_members_load_their_bases_one_at_a_time() {
+    let mut stage = Stage::serving();
+    (0..3).for_each(|host| stage.kill(host));
+    (0..3).for_each(|host| stage.start(host));
+    let copies = |stage: &Stage| stage.hosts.iter().filter(|host| host.copy.is_some()).count();
+    stage.run_until("one loads", |stage| copies(stage) > 0);
+    stage.run(20);
+    assert_eq!(copies(&stage), 1);
+    stage.expect_service();
+    stage.run_until("all have loaded", |stage| copies(stage) == 3);
+}

@@ -1,5 +1,6 @@
 //! Sessions that do exactly as they are advised, stepped through time together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::load::{Flow, Load};
@@ -16,8 +17,14 @@ const HOT_BEFORE_SET: Duration = Duration::from_secs(4);
 
 pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     let step = sky.timing.real(STEP_S);
-    let mut stage =
-        Stage { sky, step, now: Duration::ZERO, load: Load::new(sky, demand), forecast: Forecast::default() };
+    let mut stage = Stage {
+        sky,
+        step,
+        now: Duration::ZERO,
+        load: Load::new(sky, demand),
+        convoys: BTreeMap::new(),
+        forecast: Forecast::default(),
+    };
     let mut sites: Vec<_> = sky.sites().map(|site| SiteOutlook { site, ..SiteOutlook::default() }).collect();
     let known =
         demand.sessions.iter().enumerate().filter(|(_, session)| sky.site_name(session.site).is_some());
@@ -33,6 +40,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
             .load
             .note_hosts(stage.now, sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)));
         stage.load.note_links(stage.now, step, sessions.iter().flat_map(Session::flows));
+        stage.convoys = convoys(&sessions);
         stage.now += step;
     }
 
@@ -58,6 +66,16 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     }
 }
 
+fn convoys(sessions: &[Session]) -> BTreeMap<(HostId, HostId), f64> {
+    let mut convoys = BTreeMap::new();
+    for session in sessions {
+        if let Some(&Crew { source, successor: Some(successor), .. }) = session.crew.as_ref() {
+            *convoys.entry((source, successor)).or_default() += session.demand.base_mib;
+        }
+    }
+    convoys
+}
+
 fn gaps(sky: &Sky, site: SiteId, duration: Duration) -> Vec<(SkyTime, SkyTime)> {
     let mut windows = sky.windows(site, Duration::ZERO, duration);
     windows.sort_by_key(|window| window.rise);
@@ -77,6 +95,8 @@ struct Stage<'a> {
     step: Duration,
     now: SkyTime,
     load: Load<'a>,
+    /// The MiB of bases that were bound from each source to each successor at the last step.
+    convoys: BTreeMap<(HostId, HostId), f64>,
     forecast: Forecast,
 }
 
@@ -111,7 +131,7 @@ impl<'a> Session<'a> {
         self.shunned.retain(|&(_, until)| until > stage.now);
         let Some(mut crew) = self.crew.take().or_else(|| self.create(stage)) else { return };
         let advice = loop {
-            let advice = stage.sky.advise(&self.situation(&crew, stage.now), stage.now);
+            let advice = stage.sky.advise(&self.situation(&crew, stage), stage.now);
             let mut joining = advice
                 .crew
                 .iter()
@@ -150,7 +170,7 @@ impl<'a> Session<'a> {
 
     /// Brings the crew towards the advised one. A voter leaves only when a learner can take its seat.
     fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
-        let expected = |host| advice.crew.contains(&host) || advice.upcoming == Some(host);
+        let expected = |host| advice.crew.contains(&host) || advice.upcoming.contains(&host);
         for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
             stage.load.release(dropped.host, self.demand);
         }
@@ -212,14 +232,21 @@ impl<'a> Session<'a> {
         (crew.since, crew.successor) = (at, None);
     }
 
-    fn situation(&self, crew: &Crew, now: SkyTime) -> Situation {
+    fn situation(&self, crew: &Crew, stage: &Stage) -> Situation {
+        let is_seeded = |host| {
+            crew.voters.contains(&host)
+                || crew.learners.iter().any(|learner| learner.host == host && learner.missing_mbit < 1e-6)
+        };
+        let convoy_mib = crew.successor.and_then(|to| stage.convoys.get(&(crew.source, to)));
         Situation {
             site: self.demand.site,
             salt: self.demand.salt,
             source: crew.source,
-            tenure: now.saturating_sub(crew.since),
+            tenure: stage.now.saturating_sub(crew.since),
             members: crew.members().collect(),
             successor: crew.successor,
+            successor_is_hot: crew.successor.is_some_and(is_seeded),
+            convoy_bytes: convoy_mib.map_or(0, |mib| (mib * 1_048_576.0) as u64),
             avoid: self.avoid(),
             pinned: None,
         }

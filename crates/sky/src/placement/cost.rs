@@ -28,8 +28,9 @@ pub const STANDBY_LATER: f64 = 2.0 * BASE;
 pub const NO_STANDBY_TO_LEAVE: f64 = 5.0 * BASE;
 /// A member that will soon be out of reach.
 pub const LEAVING: f64 = 200.0;
-/// A factor. A cut disturbs the source's clients, so it donates only if that spares the links a lot.
-pub const SOURCE_AS_DONOR: f64 = 4.0;
+/// In seconds of link time for each bit. A cut disturbs the source's clients, so it donates only if that
+/// spares three fast links, or one thin one.
+pub const SOURCE_AS_DONOR: f64 = 3.0 / 2.5e9;
 /// Clients going unserved, for however short a time.
 pub const OUTAGE: f64 = 300.0;
 

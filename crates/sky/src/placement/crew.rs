@@ -195,9 +195,7 @@ impl Planner<'_> {
         let as_standby = covering.map_or(f64::INFINITY, |window| window.start.max(uncovered));
 
         let in_any_case = match handover.filter(|handover| handover.to.host == seat.host) {
-            Some(handover) => {
-                handover.fence.min(view.pass.map_or(self.now, |pass| pass.set) - self.timing.hot_before_set)
-            }
+            Some(handover) => self.successor_due(view, handover),
             None => {
                 // A deadline counted from now would recede for ever, so take the session's next beat.
                 let (beat, offset) = (self.timing.replace, scatter(situation.salt, u64::from(seat.host.0)));
@@ -206,6 +204,11 @@ impl Planner<'_> {
         };
         let for_successor = self.outlasts_source(seat, view, handover).unwrap_or(f64::INFINITY);
         as_voter.min(as_standby).min(for_successor).min(in_any_case) - self.timing.catch_up
+    }
+
+    /// When the successor has to be hot.
+    pub(super) fn successor_due(&self, view: &View, handover: &Handover) -> f64 {
+        handover.fence.min(view.pass.map_or(self.now, |pass| pass.set) - self.timing.hot_before_set)
     }
 
     /// The member in range that stays longest, preferring one that already has its base.

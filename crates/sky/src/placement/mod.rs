@@ -9,12 +9,11 @@ mod crew;
 mod successor;
 mod timetable;
 mod timing;
+mod upcoming;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::crew::{Crew, Seat};
-use self::successor::Handover;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
@@ -36,7 +35,7 @@ impl Planner<'_> {
         let view = self.view_from(situation.source);
         let handover = self.next_handover(situation, &view);
         let crew = self.crew(situation, &view, handover.as_ref());
-        let upcoming = self.upcoming(situation, handover.as_ref(), &crew);
+        let upcoming = self.upcoming(situation, &view, handover.as_ref(), &crew);
         let newcomers = crew
             .seats
             .iter()
@@ -44,7 +43,7 @@ impl Planner<'_> {
             .map(|seat| seat.host)
             .filter(|host| !situation.members.contains(host));
         Advice {
-            upcoming: upcoming.as_ref().map(|seat| seat.host),
+            upcoming: upcoming.iter().map(|seat| seat.host).collect(),
             donors: newcomers.map(|host| (host, self.donors(situation, host))).collect(),
             next: handover.map(|h| Move {
                 to: h.to.host,
@@ -68,42 +67,16 @@ impl Planner<'_> {
         let price = |donor: HostId| {
             let links = self.geometry.route(donor, newcomer, self.now)?.links;
             let link_time: f64 = links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum();
-            let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 1.0 };
+            let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 0.0 };
             // A site's sessions move together, and would all pull through one of two equal links.
             let spread =
                 1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
-            Some((link_time * disturbance * spread, donor))
+            Some(((link_time + disturbance) * spread, donor))
         };
         let known = situation.members.iter().copied().filter(|member| member.0 < self.geometry.host_count());
         let mut donors: Vec<_> = known.chain([situation.source]).filter_map(price).collect();
         donors.sort_by(|a, b| a.0.total_cmp(&b.0));
         donors.into_iter().map(|(_, donor)| donor).collect()
-    }
-
-    /// The next newcomer, found by asking what the advice will be a little later. Both seats are
-    /// usually taken until the last moment, and then every session of a site wants a base on the same
-    /// host at once.
-    fn upcoming(&self, situation: &Situation, handover: Option<&Handover>, crew: &Crew) -> Option<Seat> {
-        let now = self.now + self.timing.foresight;
-        let later = Planner { now, timetable: self.timetable.clone(), ..*self };
-        let present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();
-        let mut then = Situation { pinned: None, ..situation.clone() };
-        match handover {
-            Some(handover) if handover.fence <= now => {
-                (then.source, then.successor) = (handover.to.host, None);
-                then.tenure = self.timing.real(now - handover.fence);
-            }
-            _ => then.tenure += self.timing.real(self.timing.foresight),
-        }
-        then.members.extend(present.iter().filter(|host| !situation.members.contains(host)));
-        then.members.retain(|&host| host != then.source);
-
-        let view = later.view_from(then.source);
-        let seats = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).seats;
-        let is_new = |seat: &Seat| !present.contains(&seat.host) && self.reach_now(seat.host).is_some();
-        // One that is being seeded already keeps its place.
-        let order = |seat: &Seat| (!situation.members.contains(&seat.host), self.until(seat.base_due));
-        seats.into_iter().filter(is_new).min_by_key(order)
     }
 
     pub fn first_crew(&self, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {
@@ -115,6 +88,8 @@ impl Planner<'_> {
                 tenure: Duration::ZERO,
                 members: Vec::new(),
                 successor: None,
+                successor_is_hot: false,
+                convoy_bytes: 0,
                 avoid: avoid.to_vec(),
                 pinned: None,
             };

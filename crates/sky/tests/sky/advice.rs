@@ -30,6 +30,8 @@ fn on(source: u32, members: [u32; 2]) -> Situation {
         tenure: secs(100.0),
         members: hosts(members),
         successor: None,
+        successor_is_hot: false,
+        convoy_bytes: 0,
         avoid: Vec::new(),
         pinned: None,
     }

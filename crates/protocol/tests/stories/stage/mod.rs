@@ -376,7 +376,7 @@ impl Stage {
             donors: Vec::new(),
             next: successor.map(|to| Move { to, after: Duration::ZERO, latest: Duration::from_secs(60) }),
             standby: crew.first().copied(),
-            upcoming: None,
+            upcoming: Vec::new(),
             seed_within: crew.iter().map(|&host| (host, Duration::ZERO)).collect(),
             in_range: (0..6).map(|host| (HostId(host), Duration::from_secs(100))).collect(),
             crew,

@@ -1,0 +1,71 @@
+//! Who loads a base first, when members have bases but no copies.
+//!
+//! After a crew has been recovered from disks, every member of every session on those hosts wants to
+//! read a base and replay a log at the same instant. Clients need only one copy, on a host in range, and
+//! then a standby. So members load one after another, beginning with the one that has least to replay,
+//! and the third waits until the clients' backlog has been served.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::placement::Placement;
+use super::roster::Roster;
+use crate::member::Member;
+use crate::{MemberId, Time};
+
+/// Time for every member that is alive to have said what it holds.
+const ROLL_CALL: Duration = Duration::from_millis(100);
+/// Nobody waits longer than this for those ahead, whose disks may be slow or damaged.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A host with this much of its window left can load, serve and hand on.
+const LONG_ENOUGH: Duration = Duration::from_secs(10);
+/// The source's, and a standby's.
+const NEEDED: usize = 2;
+
+/// The members that should not load yet, when a source is still not serving steadily after `waited`.
+pub(super) fn waiting(
+    now: Time,
+    waited: Duration,
+    member: &Member,
+    roster: &Roster,
+    placement: &Placement,
+) -> Vec<MemberId> {
+    if waited > PATIENCE {
+        return Vec::new();
+    }
+    if waited < ROLL_CALL && roster.iter().any(|(_, follower)| follower.report.is_none()) {
+        return member.consensus.crew().members().collect();
+    }
+    let mut bases = roster.bases(member);
+    let window = |holder: MemberId| placement.window(holder.host(), now);
+    bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
+    let holders = bases.into_iter().map(|(holder, _)| (holder, stage(now, holder, member, roster)));
+    let holders: Vec<_> = holders.collect();
+    let in_range = |wanted: Stage| {
+        holders.iter().filter(|&&(holder, stage)| stage == wanted && !window(holder).is_zero()).count()
+    };
+    let one_may_begin = in_range(Stage::Cold) == 0 && in_range(Stage::Hot) < NEEDED;
+
+    let unloaded = holders.iter().filter(|&&(_, stage)| stage == Stage::Unloaded);
+    unloaded.skip(usize::from(one_may_begin)).map(|&(holder, _)| holder).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Unloaded,
+    Cold,
+    Hot,
+}
+
+fn stage(now: Time, holder: MemberId, member: &Member, roster: &Roster) -> Stage {
+    let (has_copy, lag) = match roster.get(holder) {
+        Some(follower) => follower.current(now).map_or((false, None), |report| (report.has_copy, report.lag)),
+        None => (member.copy.is_some(), member.copy.as_ref().and_then(|copy| copy.lag(now))),
+    };
+    // A copy has a lag once it has reached the end of the log, though a backlog may since have outrun it.
+    match (has_copy, lag) {
+        (false, _) => Stage::Unloaded,
+        (true, None) => Stage::Cold,
+        (true, Some(_)) => Stage::Hot,
+    }
+}

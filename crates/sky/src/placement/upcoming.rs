@@ -1,0 +1,78 @@
+//! Hosts that are seeded as learners, before there is a seat for them.
+//!
+//! Both seats are usually taken until the last moment, and then every session of a site wants a base
+//! on the same host at once.
+
+use super::crew::{Crew, Seat};
+use super::successor::Handover;
+use super::{Planner, View};
+use crate::advice::{HostId, Situation};
+
+/// A convoy is given this many times as long as it would need on links with nothing else to carry.
+const LEEWAY: f64 = 2.0;
+
+impl Planner<'_> {
+    pub(super) fn upcoming(
+        &self,
+        situation: &Situation,
+        view: &View,
+        handover: Option<&Handover>,
+        crew: &Crew,
+    ) -> Vec<Seat> {
+        let mut present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();
+        let mut upcoming = Vec::new();
+        let mut ahead = self.now + self.timing.foresight;
+        if let Some(handover) = handover {
+            let successor = handover.to.host;
+            let base_due = self.successor_due(view, handover) - self.timing.catch_up;
+            let journey = self.journey(situation, successor);
+            let is_time = self.now + journey >= base_due || situation.members.contains(&successor);
+            if is_time && !present.contains(&successor) && self.reach_now(successor).is_some() {
+                upcoming.push(Seat { host: successor, base_due });
+                present.push(successor);
+            }
+            // Were the successor lost, there would be no time to send the convoy again. So its own
+            // standby is seeded from it as soon as can be.
+            if situation.successor_is_hot && journey > self.timing.seed / 2.0 + self.timing.foresight {
+                ahead = ahead.max(handover.fence);
+            }
+        }
+        upcoming.extend(self.newcomer_at(ahead, situation, handover, &present));
+        upcoming
+    }
+
+    /// How long to allow for the bases of all the sessions that go from the source to `successor`.
+    fn journey(&self, situation: &Situation, successor: HostId) -> f64 {
+        let links = self.geometry.route(situation.source, successor, self.now).map(|route| route.links);
+        let narrowest = links.iter().flatten().map(|link| link.bits_per_second).min();
+        let seconds = narrowest.map_or(0.0, |rate| 8.0 * situation.convoy_bytes as f64 / rate.max(1) as f64);
+        LEEWAY * seconds * self.timing.speedup
+    }
+
+    /// The next newcomer, found by asking what the advice will be at a later time.
+    fn newcomer_at(
+        &self,
+        now: f64,
+        situation: &Situation,
+        handover: Option<&Handover>,
+        present: &[HostId],
+    ) -> Option<Seat> {
+        let later = Planner { now, timetable: self.timetable.clone(), ..*self };
+        let mut then = Situation { pinned: None, ..situation.clone() };
+        match handover {
+            Some(handover) if handover.fence <= now => {
+                (then.source, then.successor) = (handover.to.host, None);
+                then.tenure = self.timing.real(now - handover.fence);
+            }
+            _ => then.tenure += self.timing.real(now - self.now),
+        }
+        then.members.extend(present.iter().filter(|host| !situation.members.contains(host)));
+        then.members.retain(|&host| host != then.source);
+        let view = later.view_from(then.source);
+        let seats = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).seats;
+        let is_new = |seat: &Seat| !present.contains(&seat.host) && self.reach_now(seat.host).is_some();
+        // One that is being seeded already keeps its place.
+        let order = |seat: &Seat| (!situation.members.contains(&seat.host), self.until(seat.base_due));
+        seats.into_iter().filter(is_new).min_by_key(order)
+    }
+}
