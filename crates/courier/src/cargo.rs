@@ -3,9 +3,11 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
+use parking_lot::Mutex;
 use statite_membrane::{Image, give_way, page_hash};
 use statite_protocol::{Position, SessionId};
 use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BYTES, Preamble};
@@ -15,33 +17,52 @@ use crate::pipe::{Inlet, Outlet, Reception};
 use crate::wire::Want;
 use crate::{Base, Donor, Error, Fetched, LeapError};
 
-/// A cut's memory is given back in steps of this size, which is a multiple of any huge page.
-const RELEASE_STEP: usize = 8 << 20;
+/// Sessions move together, so a cut that has been sent is usually overwritten by another within this.
+const SCRAP_LIFE: Duration = Duration::from_secs(5);
 
 /// Where a donor gets what it sends.
 #[derive(Clone)]
 pub(crate) struct Stock {
     pub donor: Arc<dyn Donor>,
     pub bundles: Bundles,
+    /// The memory of the last cut that was sent, and until when it is kept.
+    pub scrap: Arc<Mutex<Option<(Image, Instant)>>>,
 }
 
 impl Stock {
     pub fn send(&self, want: Want, hashes: &Receiver<Bytes>, outlet: &mut Outlet) -> io::Result<()> {
         match want {
             Want::Bundle(hash) => send_bundle(&self.bundles, hash, outlet),
-            Want::Base(session) => send_base(session, self.cut(session, outlet)?, outlet),
-            Want::Leap(session) => {
-                let base = self.cut(session, outlet)?;
-                let hashes = hashes.recv().map_err(|_| io::Error::other(Error::Cancelled))?;
-                send_leap(session, &base, &hashes, outlet)
+            Want::Base(session) => {
+                self.with_cut(session, outlet, |base, outlet| send_base(session, base, outlet))
             }
+            Want::Leap(session) => self.with_cut(session, outlet, |base, outlet| {
+                let hashes = hashes.recv().map_err(|_| io::Error::other(Error::Cancelled))?;
+                send_leap(session, base, &hashes, outlet)
+            }),
         }
     }
 
-    fn cut(&self, session: SessionId, outlet: &Outlet) -> io::Result<Base> {
-        let base = self.donor.cut(session).map_err(io::Error::other)?;
+    fn with_cut(
+        &self,
+        session: SessionId,
+        outlet: &mut Outlet,
+        send: impl FnOnce(&Base, &mut Outlet) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let scrap = self.scrap.lock().take().map(|(image, _)| image);
+        let base = self.donor.cut(session, scrap).map_err(io::Error::other)?;
         outlet.announce_cut(base.image.memory().len());
-        Ok(base)
+        let sent = send(&base, outlet);
+        // Freed once the lock has been let go.
+        let _older = self.scrap.lock().replace((base.image, Instant::now() + SCRAP_LIFE));
+        sent
+    }
+
+    /// Frees scrap that has been kept long enough. Returns when to ask again.
+    pub fn expire_scrap(&self, now: Instant) -> Option<Instant> {
+        let mut scrap = self.scrap.lock();
+        scrap.take_if(|&mut (_, until)| until <= now);
+        scrap.as_ref().map(|&(_, until)| until)
     }
 }
 
@@ -61,16 +82,13 @@ pub(crate) fn receive_bundle(inlet: Inlet, hash: [u8; 32], bundles: &Bundles) ->
     Ok(bundle.into())
 }
 
-fn send_base(session: SessionId, mut base: Base, outlet: &mut Outlet) -> io::Result<()> {
+fn send_base(session: SessionId, base: &Base, outlet: &mut Outlet) -> io::Result<()> {
     let (progress, len) = (outlet.progress.clone(), base.image.memory().len());
     let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
     for start in (0..len).step_by(CHUNK) {
         let end = len.min(start + CHUNK);
         writer.chunk(start / CHUNK, &base.image.memory()[start..end])?;
         progress.remaining.store((len - end) as u64, Relaxed);
-        if end.is_multiple_of(RELEASE_STEP) {
-            base.image.release(end - RELEASE_STEP..end);
-        }
     }
     writer.finish().map(drop)
 }

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
-use statite_membrane::Image;
+use statite_membrane::{Cores, Image};
 use statite_net::{BindError, Endpoint, Waker};
 use statite_protocol::{HostId, Position, SessionId};
 use statite_sky::Route;
@@ -43,7 +43,9 @@ use wire::{TransferId, Want};
 pub trait Donor: Send + Sync {
     /// Cuts a base from the session's live copy, or says why not. It is called on a thread
     /// that has nothing else to do, and several calls may be under way at once.
-    fn cut(&self, session: SessionId) -> Result<Base, String>;
+    ///
+    /// The cut may overwrite `scrap`, an image that has been sent.
+    fn cut(&self, session: SessionId, scrap: Option<Image>) -> Result<Base, String>;
 
     /// About how many bytes a cut of the session would have. It must answer at once.
     fn size(&self, session: SessionId) -> u64;
@@ -137,9 +139,9 @@ impl Courier {
         let endpoint = Endpoint::bind(net)?;
         let (commands, inbox) = crossbeam_channel::unbounded();
         let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
-        let stock = cargo::Stock { donor, bundles: bundles.clone() };
+        let stock = cargo::Stock { donor, bundles: bundles.clone(), scrap: Arc::default() };
         let body = Pump::new(endpoint, inbox, shipments::Shipments::new(stock, settings, link_rate));
-        let thread = Some(spawn("courier", || body.run())?);
+        let thread = Some(spawn("courier", Cores::All, || body.run())?);
         let _running = Arc::new(Running { pump: pump.clone(), thread });
         Ok(Self { pump, _running, address, bases, bundles })
     }
@@ -160,7 +162,7 @@ impl Courier {
         let (transfer, inlet) = self.ask(donor, Want::Base(session), within);
         let (bases, reception) = (self.bases.clone(), transfer.reception.clone());
         let ended = Transfer { pump: self.pump.clone(), id: transfer.id, reception: Arc::default() };
-        spawn("courier-fetch", move || {
+        spawn("courier-fetch", Cores::Bulk, move || {
             let outcome = cargo::receive_base(inlet, session, &bases, &reception);
             drop(ended);
             done(outcome);
@@ -267,9 +269,10 @@ fn deadline(within: Duration) -> Instant {
 
 /// Starts a thread that gives way at once to those serving clients, and yet gets its full share of
 /// a busy machine. At a lower priority a base could starve until its source had set.
-fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+fn spawn(name: &str, cores: Cores, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name.into()).spawn(move || {
         statite_membrane::prefer(statite_membrane::Slices::Long);
+        cores.enter();
         body();
     })
 }

@@ -33,7 +33,8 @@ pub(crate) enum Packed {
 #[derive(Default)]
 pub(crate) struct Progress {
     pub has_cut: AtomicBool,
-    /// Memory that is not packed yet, and so still held.
+    /// The size of the cut, and the part of it that is not packed yet.
+    pub held: AtomicU64,
     pub remaining: AtomicU64,
 }
 
@@ -53,6 +54,7 @@ impl Outlet {
     }
 
     pub fn announce_cut(&self, bytes: usize) {
+        self.progress.held.store(bytes as u64, Relaxed);
         self.progress.remaining.store(bytes as u64, Relaxed);
         self.progress.has_cut.store(true, Relaxed);
         self.waker.wake();
@@ -64,6 +66,8 @@ impl Outlet {
             Ok(()) => self.send_piece(true),
             Err(error) => self.hand_over(Packed::Failed(error.to_string())),
         };
+        // Even then it must wake, to learn of the scrap that was left.
+        self.waker.wake();
     }
 
     fn send_piece(&mut self, last: bool) -> io::Result<()> {

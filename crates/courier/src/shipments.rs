@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use statite_membrane::Cores;
 use statite_net::Endpoint;
 use statite_protocol::HostId;
 
@@ -61,13 +62,14 @@ impl Shipment {
         self.progress().is_some_and(|progress| !progress.has_cut.load(Relaxed))
     }
 
-    /// The part of its cut that is still in memory.
+    /// What its cut takes in memory.
     fn held(&self) -> u64 {
-        self.progress().map_or(0, |progress| progress.remaining.load(Relaxed))
+        self.progress().map_or(0, |progress| progress.held.load(Relaxed))
     }
 
     fn remaining(&self) -> u64 {
-        if self.worker.is_none() || self.is_cutting() { self.size } else { self.held() }
+        let cut = self.progress().filter(|_| !self.is_cutting());
+        cut.map_or(self.size, |progress| progress.remaining.load(Relaxed))
     }
 
     /// Lower goes first. A leap grows for as long as it waits, and a bundle is small.
@@ -218,13 +220,14 @@ impl Shipments {
                 break;
             }
         }
+        let scrap_expires = self.stock.expire_scrap(now);
         let pieces = self.queue.iter().filter_map(|shipment| match shipment.next_piece()? {
             due if due > now => Some(due),
             _ if endpoint.queued(shipment.to, DATA) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
             // It waits for its worker, which will wake us.
             _ => None,
         });
-        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).chain(scrap_expires).min()
     }
 
     /// Brings the path to each receiver up to date, with the rate that its shipments need.
@@ -275,7 +278,7 @@ impl Shipments {
                 let outcome = stock.send(want, &hashes, &mut outlet);
                 outlet.close(outcome);
             };
-            if let Err(error) = spawn("courier-ship", work) {
+            if let Err(error) = spawn("courier-ship", Cores::Bulk, work) {
                 self.queue.remove(at).refuse(format!("it cannot start a thread: {error}"), endpoint);
             }
         }

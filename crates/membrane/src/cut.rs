@@ -45,13 +45,20 @@ pub enum Finish {
 }
 
 impl Cut {
+    /// Has the first round overwrite an image that is no longer wanted, which is much cheaper than
+    /// touching fresh memory. It copies every byte, so none of the old ones survives.
+    pub fn overwrite(&mut self, scrap: Image) {
+        assert_eq!(self.rounds, 0, "the cut has its memory already");
+        self.copy = Some(scrap.memory);
+    }
+
     /// One round of copying, for any thread but the app's. The first takes all of memory.
     pub fn copy(&mut self) -> Result<(), ImageError> {
         let copy = match &mut self.copy {
             Some(copy) => copy,
             none => none.insert(Region::new(0)?),
         };
-        let added = copy.len()..self.source.size();
+        let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
         copy.resize(added.end)?;
         for start in added.clone().step_by(PAGES_IN_STOP * PAGE) {
             self.source.copy_to(copy, start..added.end.min(start + PAGES_IN_STOP * PAGE));
@@ -102,7 +109,7 @@ impl Cuts {
         let Some(watch) = watch else { return Finish::Foreign };
         merge(&mut cut.stale, &mem::take(&mut watch.written));
 
-        let is_quick = cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS;
+        let is_quick = cut.rounds > 0 && (cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS);
         // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.
         match cut.copy.take_if(|copy| is_quick && copy.len() == cut.source.size()) {
             Some(mut memory) => {

@@ -61,12 +61,6 @@ impl Image {
         &mut self.memory
     }
 
-    /// Frees a part of the memory that has been shipped and will not be read again. Its bounds must be
-    /// multiples of 64 KiB.
-    pub fn release(&mut self, range: std::ops::Range<usize>) {
-        self.memory.release(range);
-    }
-
     pub fn page_hashes(&self) -> Vec<u64> {
         self.memory.chunks_exact(PAGE).inspect(|_| crate::give_way()).map(page_hash).collect()
     }

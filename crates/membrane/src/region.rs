@@ -79,7 +79,7 @@ impl Region {
     }
 
     /// Gives the pages of `range` back to the system, if it will take them. What they then hold is unspecified.
-    pub fn release(&mut self, range: Range<usize>) {
+    fn release(&mut self, range: Range<usize>) {
         assert!((range.start | range.end).is_multiple_of(WASM_PAGE));
         let pages = &mut self[range];
         // SAFETY: the pages are ours, borrowed exclusively, and stay mapped.

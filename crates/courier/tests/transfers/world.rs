@@ -40,7 +40,7 @@ pub struct Apps {
 }
 
 impl Donor for Apps {
-    fn cut(&self, session: SessionId) -> Result<Base, String> {
+    fn cut(&self, session: SessionId, _: Option<Image>) -> Result<Base, String> {
         let memory = self.memories.lock().get(&session).cloned().ok_or("no such session")?;
         self.cuts.lock().push(session);
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })

@@ -53,8 +53,11 @@ impl Cutter {
         self.0.upgrade().map_or(0, |copy| copy.state_bytes())
     }
 
-    pub fn cut(&self) -> Result<Base, String> {
+    pub fn cut(&self, scrap: Option<Image>) -> Result<Base, String> {
         let mut cut = self.ask(Job::BeginCut)?;
+        if let Some(scrap) = scrap {
+            cut.overwrite(scrap);
+        }
         loop {
             cut.copy().map_err(|error| error.to_string())?;
             match self.ask(|reply| Job::FinishCut(cut, reply))? {
@@ -118,7 +121,7 @@ mod tests {
         let copy = Arc::new(Occupied { jobs, fetching: false.into() });
         let cutter = Cutter(Arc::<Occupied>::downgrade(&copy));
         let (report, outcome) = crossbeam_channel::bounded(1);
-        thread::spawn(move || report.send(cutter.cut().map(drop)));
+        thread::spawn(move || report.send(cutter.cut(None).map(drop)));
 
         let _unanswered = queue.recv().unwrap();
         copy.fetching.store(true, Ordering::Relaxed);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use statite_courier::{Base, Donor};
+use statite_membrane::Image;
 use statite_protocol::{HostId, SessionId};
 use statite_sky::{Route, Sky};
 
@@ -25,9 +26,9 @@ impl Donors {
 }
 
 impl Donor for Donors {
-    fn cut(&self, session: SessionId) -> Result<Base, String> {
+    fn cut(&self, session: SessionId, scrap: Option<Image>) -> Result<Base, String> {
         let cutter = self.cutters.lock().get(&session).cloned();
-        cutter.ok_or("it has no live copy of the session")?.cut()
+        cutter.ok_or("it has no live copy of the session")?.cut(scrap)
     }
 
     fn size(&self, session: SessionId) -> u64 {
