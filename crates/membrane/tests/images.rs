@@ -59,6 +59,18 @@ fn a_cut_sees_every_kind_of_write_even_across_a_page_boundary() {
     }
 }
 
+#[test]
+fn a_cut_into_another_image_keeps_none_of_its_bytes() {
+    let mut wasm = started(&app("", "(memory 2)", ""), Engine::default());
+    for wasm_pages in [1, 2, 5] {
+        let mut scrap = Image::blank(b"another session".to_vec(), wasm_pages << 16).unwrap();
+        scrap.memory_mut().fill(0xee);
+        let mut cut = wasm.begin_cut();
+        cut.overwrite(scrap);
+        assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm), "over {wasm_pages} pages");
+    }
+}
+
 /// Writes `argument` scattered words, keeps state in a global of each type, and now and then grows.
 fn scribbler() -> Bundle {
     let fields = "(memory 64) (global $x (mut i64) (i64.const 1)) (global $turns (mut i32) (i32.const 0))

@@ -254,7 +254,11 @@ impl Projection {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if self.is_strained => forecast.replay_needs > LONGEST_STRAINED_REPLAY,
-            CatchUp::Either => forecast.behind > HELD_UP && forecast.replay_needs > LONGEST_REPLAY,
+            CatchUp::Either => {
+                // A backlog that built up while a base was on its way says how slow the link is.
+                let journey = if self.origin == Origin::Fetch { forecast.behind } else { Duration::ZERO };
+                forecast.behind > HELD_UP && forecast.replay_needs > LONGEST_REPLAY.max(journey / 3)
+            }
         };
         if wanted && gains && can_sustain {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };

@@ -26,6 +26,8 @@ pub const STANDBY_ENDING: f64 = 50.0;
 pub const STANDBY_LATER: f64 = 2.0 * BASE;
 /// No standby to leave to the successor, though the source is about to set.
 pub const NO_STANDBY_TO_LEAVE: f64 = 5.0 * BASE;
+/// The discount for a successor that is being seeded, when the convoy has no time to go anywhere else.
+pub const NO_SECOND_TRY: f64 = 60.0;
 /// A member that will soon be out of reach.
 pub const LEAVING: f64 = 200.0;
 /// In seconds of link time for each bit. A cut disturbs the source's clients, so it donates only if that

@@ -50,7 +50,11 @@ impl Planner<'_> {
         let from = own.pass;
         let priced = self.options(situation).filter_map(|entry| {
             let chain = self.timetable.chain(self.geometry, self.timing, own, entry)?;
-            Some((chain + self.bias(situation, entry.pass.host), entry.pass))
+            let host = entry.pass.host;
+            let is_under_way = situation.successor == Some(host) && situation.members.contains(&host);
+            let no_second_try = is_under_way && self.now + self.journey(situation, host) > from.set;
+            let discount = if no_second_try { cost::NO_SECOND_TRY } else { 0.0 };
+            Some((chain + self.bias(situation, host) - discount, entry.pass))
         });
         let to = cheapest(priced).filter(|to| to.host != situation.source)?;
         Some(if to.rise < from.set {

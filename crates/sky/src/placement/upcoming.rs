@@ -42,7 +42,7 @@ impl Planner<'_> {
     }
 
     /// How long to allow for the bases of all the sessions that go from the source to `successor`.
-    fn journey(&self, situation: &Situation, successor: HostId) -> f64 {
+    pub(super) fn journey(&self, situation: &Situation, successor: HostId) -> f64 {
         let links = self.geometry.route(situation.source, successor, self.now).map(|route| route.links);
         let narrowest = links.iter().flatten().map(|link| link.bits_per_second).min();
         let seconds = narrowest.map_or(0.0, |rate| 8.0 * situation.convoy_bytes as f64 / rate.max(1) as f64);

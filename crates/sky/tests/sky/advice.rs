@@ -84,6 +84,29 @@ fn fences_are_spread_over_the_overlap_and_hold_still() {
     assert!(seconds.len() > 30);
 }
 
+/// Host 1 sets at 200 s, and 0 is its standby. Host 2 comes next, or else 4, which is farther.
+fn thin() -> Sky {
+    let keys = "link_mbit = 100\nreach_before_s = 500\nlinks = [{ between = [1, 4], delay_ms = 7 }]";
+    written(keys, &[(0, -200, 200), (1, -10, 200), (2, 170, 900), (3, -200, 200), (4, 170, 900)])
+}
+
+#[test]
+fn a_convoy_that_is_large_for_its_link_sets_out_early() {
+    let upcoming =
+        |convoy_bytes| thin().advise(&Situation { convoy_bytes, ..on(1, [0, 3]) }, secs(50.0)).upcoming;
+    assert_eq!(upcoming(1 << 20), []);
+    assert_eq!(upcoming(1 << 30), hosts([2]));
+}
+
+#[test]
+fn a_convoy_with_no_time_for_a_second_try_keeps_to_a_worse_successor() {
+    let next = |convoy_bytes| {
+        let situation = Situation { convoy_bytes, successor: Some(HostId(4)), ..on(1, [0, 4]) };
+        thin().advise(&situation, secs(150.0)).next.unwrap().to
+    };
+    assert_eq!([next(1 << 20), next(1 << 30)], [HostId(2), HostId(4)]);
+}
+
 #[test]
 fn the_deadline_for_a_base_does_not_recede() {
     let sky = written("", &[(0, -100, 100), (1, -10, 900), (2, -10, 900), (3, -200, -100)]);
