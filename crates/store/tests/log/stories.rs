@@ -97,7 +97,7 @@ fn sessions_that_share_segments_are_each_read_their_own_latest_entries() {
             let Ok(LogEvent::Read { entries, .. }) = host.events.recv_timeout(LONG) else {
                 panic!("no answer")
             };
-            assert_eq!(entries.last().map(|entry| entry.position.term), Some(Term(term)));
+            assert_eq!(entries.last().map(|entry| entry.position.term.0), Some(term));
             assert_eq!(entries, host.entries(session(n), from));
         }
     }
