@@ -127,7 +127,7 @@ impl Member {
 
         match &mut self.copy {
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
-            None if upkeep.waits_to_load && held.is_some() => {}
+            None if upkeep.waits_to_load && self.bases.to_build_from(&self.consensus, false).is_some() => {}
             None if ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
             None => {}
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Upkeep;
 use super::consensus::Consensus;
 use super::log::Verdict;
-use super::meter::Meter;
+use super::meter::{Forecast, Meter};
 use crate::context::Context;
 use crate::{
     Account, Action, Batch, CatchUp, ClientId, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin,
@@ -20,8 +20,10 @@ const ORDERS_IN_FLIGHT: usize = 2;
 const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1200);
 /// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
 const LONGEST_REPLAY: Duration = Duration::from_millis(3000);
-/// A copy with speed to spare that is only this far behind was just held up for a moment.
-const HELD_UP: Duration = Duration::from_millis(1200);
+/// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
+const LEAST_BACKLOG: Duration = Duration::from_secs(8);
+/// The same after an outage, when the host is certain to be busy and every copy on it is behind.
+const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
@@ -254,16 +256,23 @@ impl Projection {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if self.is_strained => forecast.replay_needs > LONGEST_STRAINED_REPLAY,
-            CatchUp::Either => {
-                // A backlog that built up while a base was on its way says how slow the link is.
-                let journey = if self.origin == Origin::Fetch { forecast.behind } else { Duration::ZERO };
-                forecast.behind > HELD_UP && forecast.replay_needs > LONGEST_REPLAY.max(journey / 3)
-            }
+            CatchUp::Either => self.has_too_far_to_replay(forecast),
         };
         if wanted && gains && can_sustain {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
             self.order(ctx, Order::Leap { donor });
             ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
+        }
+    }
+
+    /// For a copy with speed to spare.
+    fn has_too_far_to_replay(&self, Forecast { behind, replay_needs }: Forecast) -> bool {
+        match self.origin {
+            // A backlog that built up while a base was on its way says how slow the link is.
+            Origin::Fetch => behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 3),
+            Origin::Base(_) | Origin::Genesis => {
+                behind > LEAST_BACKLOG_FROM_DISK && replay_needs > LONGEST_REPLAY
+            }
         }
     }
 }

@@ -275,12 +275,12 @@ impl Source {
         self.unhurried = crew.members().filter(|&it| is_settled && self.roster.is_remote(it, crew)).collect();
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
-            self.brief(ctx, member, load == Load::CatchingUp);
+            self.brief(ctx, member, load);
         }
     }
 
     /// Tells each follower what to hold, and holds itself to the same.
-    fn brief(&mut self, ctx: &mut Context, member: &mut Member, catching_up: bool) {
+    fn brief(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
         let turn_rate = member.copy.as_ref().map_or(0.0, |copy| copy.meter.turn_rate);
         if let Some(copy) = member.copy.as_ref().filter(|_| self.service.is_some()) {
             member.needs.state_bytes = member.needs.state_bytes.max(copy.state_bytes);
@@ -291,8 +291,9 @@ impl Source {
         let nearest = self.roster.nearest().map(|(nearest, _)| nearest);
         let crew = member.consensus.crew();
         let serving_since = self.service.as_ref().and_then(Service::serving_since);
-        let is_steady =
-            !catching_up && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
+        let is_steady = load != Load::CatchingUp
+            && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
+        let catching_up = self.service.is_some() && !is_steady;
         // The founders have nothing to load.
         let waiting = if !is_steady && self.term > Term(1) {
             rebuild::waiting(ctx.now, ctx.now.since(self.since), member, &self.roster, &self.placement)

@@ -13,8 +13,8 @@ use super::roster::Roster;
 use crate::member::Member;
 use crate::{MemberId, Time};
 
-/// Time for every member that is alive to have said what it holds.
-const ROLL_CALL: Duration = Duration::from_millis(100);
+/// Time for every voter that is alive to have said what it holds.
+const ROLL_CALL: Duration = Duration::from_millis(200);
 /// Nobody waits longer than this for those ahead, whose disks may be slow or damaged.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A host with this much of its window left can load, serve and hand on.
@@ -33,21 +33,20 @@ pub(super) fn waiting(
     if waited > PATIENCE {
         return Vec::new();
     }
-    if waited < ROLL_CALL && roster.iter().any(|(_, follower)| follower.report.is_none()) {
-        return member.consensus.crew().members().collect();
-    }
+    let crew = member.consensus.crew();
     let mut bases = roster.bases(member);
+    if waited < ROLL_CALL && bases.len() < crew.voters.len() {
+        return crew.electors().collect();
+    }
     let window = |holder: MemberId| placement.window(holder.host(), now);
     bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
-    let holders = bases.into_iter().map(|(holder, _)| (holder, stage(now, holder, member, roster)));
-    let holders: Vec<_> = holders.collect();
-    let in_range = |wanted: Stage| {
-        holders.iter().filter(|&&(holder, stage)| stage == wanted && !window(holder).is_zero()).count()
-    };
-    let one_may_begin = in_range(Stage::Cold) == 0 && in_range(Stage::Hot) < NEEDED;
+    let holders = || bases.iter().map(|&(holder, _)| (holder, stage(now, holder, member, roster)));
 
-    let unloaded = holders.iter().filter(|&&(_, stage)| stage == Stage::Unloaded);
-    unloaded.skip(usize::from(one_may_begin)).map(|&(holder, _)| holder).collect()
+    let in_range =
+        |wanted| holders().filter(|&(holder, stage)| stage == wanted && !window(holder).is_zero()).count();
+    let one_may_begin = in_range(Stage::Cold) == 0 && in_range(Stage::Hot) < NEEDED;
+    let unloaded = holders().filter(|&(_, stage)| stage == Stage::Unloaded);
+    unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -109,7 +109,7 @@ pub struct Brief {
     pub needs: Needs,
     /// Turns per second, against which a follower judges its own speed.
     pub turn_rate: f32,
-    /// The source is working off a backlog, so that rate will not last.
+    /// The source is working off a backlog, or may be about to, so that rate will not last.
     pub catching_up: bool,
 }
 
