@@ -21,8 +21,8 @@ const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1200);
 /// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
 const LONGEST_REPLAY: Duration = Duration::from_millis(3000);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
-const LEAST_BACKLOG: Duration = Duration::from_secs(8);
-/// The same after an outage, when the host is certain to be busy and every copy on it is behind.
+const LEAST_BACKLOG: Duration = Duration::from_secs(3);
+/// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
 const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
@@ -256,7 +256,7 @@ impl Projection {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if self.is_strained => forecast.replay_needs > LONGEST_STRAINED_REPLAY,
-            CatchUp::Either => self.has_too_far_to_replay(forecast),
+            CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };
         if wanted && gains && can_sustain {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
@@ -266,13 +266,13 @@ impl Projection {
     }
 
     /// For a copy with speed to spare.
-    fn has_too_far_to_replay(&self, Forecast { behind, replay_needs }: Forecast) -> bool {
-        match self.origin {
+    fn has_too_far_to_replay(&self, now: Time, Forecast { behind, replay_needs }: Forecast) -> bool {
+        if self.origin == Origin::Fetch {
             // A backlog that built up while a base was on its way says how slow the link is.
-            Origin::Fetch => behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 3),
-            Origin::Base(_) | Origin::Genesis => {
-                behind > LEAST_BACKLOG_FROM_DISK && replay_needs > LONGEST_REPLAY
-            }
+            return behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 3);
         }
+        let is_fresh = self.cold_since.is_some_and(|since| now.since(since) < LONGEST_REPLAY);
+        let least = if is_fresh { LEAST_BACKLOG_FROM_DISK } else { LEAST_BACKLOG };
+        behind > least && replay_needs > LONGEST_REPLAY
     }
 }
