@@ -258,8 +258,10 @@ impl Source {
         if is_stranded {
             self.placement.forgive(Shunned::TooSlow);
         }
-        // A source that is catching up runs turns faster than they arrive, which is no fair test.
-        if load == Load::CatchingUp || self.service.is_none() || is_stranded {
+        if self.service.is_none() || is_stranded {
+            self.roster.excuse_everything();
+        } else if load == Load::CatchingUp {
+            // It runs turns faster than they arrive, which is no fair test of the others.
             self.roster.excuse_slowness();
         }
         for (host, why) in self.roster.unfit_hosts(ctx.now) {

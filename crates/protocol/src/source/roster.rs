@@ -18,6 +18,8 @@ const ALSO_NEAR: Duration = Duration::from_millis(5);
 const TOO_SLOW: f32 = 0.97;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
 
+/// The same while the source works off a backlog, for a copy that has never yet reached the log's end.
+const HOPELESS_FOR: Duration = Duration::from_secs(5);
 /// For this long the log is kept from where a lost member left it, in case its host comes back.
 const RETURN_WITHIN: Duration = Duration::from_secs(8);
 
@@ -40,6 +42,7 @@ pub(super) struct Follower {
     /// Its host has restarted, so this identity will never answer again.
     dead: bool,
     slow_since: Option<Time>,
+    hopeless_since: Option<Time>,
     pub unserved_since: Option<Time>,
 }
 
@@ -57,6 +60,7 @@ impl Follower {
             log_lag: Duration::ZERO,
             dead: false,
             slow_since: None,
+            hopeless_since: None,
             unserved_since: None,
         }
     }
@@ -170,6 +174,8 @@ impl Roster {
         }
         let since = |holds: bool, since: Option<Time>| holds.then(|| since.unwrap_or(now));
         follower.slow_since = since(report.load.is_some_and(|load| load >= TOO_SLOW), follower.slow_since);
+        follower.hopeless_since =
+            since(follower.slow_since.is_some() && report.lag.is_none(), follower.hopeless_since);
         follower.unserved_since = since(report.unserved, follower.unserved_since);
         (follower.report, follower.heard_at, follower.silent_at) = (Some(report), now, now + LOST_AFTER);
     }
@@ -205,11 +211,17 @@ impl Roster {
         self.followers.values_mut().for_each(|follower| follower.slow_since = None);
     }
 
+    pub fn excuse_everything(&mut self) {
+        self.excuse_slowness();
+        self.followers.values_mut().for_each(|follower| follower.hopeless_since = None);
+    }
+
     /// Hosts that are present but should be passed over for a while.
     pub fn unfit_hosts(&self, now: Time) -> Vec<(HostId, Shunned)> {
         let judge = |follower: &Follower| {
             let report = follower.current(now)?;
-            if follower.slow_since.is_some_and(|since| now.since(since) > TOO_SLOW_FOR) {
+            let lasted = |since: Option<Time>, span| since.is_some_and(|since| now.since(since) > span);
+            if lasted(follower.slow_since, TOO_SLOW_FOR) || lasted(follower.hopeless_since, HOPELESS_FOR) {
                 Some(Shunned::TooSlow)
             } else if report.draining {
                 Some(Shunned::Declined)
