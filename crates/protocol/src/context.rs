@@ -15,6 +15,8 @@ pub(crate) struct Host {
     pub draining: bool,
     /// The successor and the size of each session that this host leads, and when it last said so.
     departures: BTreeMap<SessionId, (HostId, u64, Time)>,
+    /// Until when the sending of old log to followers is booked.
+    old_log_booked: Time,
     random: u64,
     copies: u64,
     actions: Vec<Action>,
@@ -32,6 +34,7 @@ impl Host {
             settings,
             draining: false,
             departures: BTreeMap::new(),
+            old_log_booked: Time::ZERO,
             random: seed,
             copies: 0,
             actions,
@@ -119,6 +122,13 @@ impl Context<'_> {
         departures.insert(self.session, (successor, state_bytes, self.now));
         let together = departures.values().filter(|&&(to, ..)| to == successor);
         together.fold(0, |sum, &(_, bytes, _)| sum.saturating_add(bytes))
+    }
+
+    /// Books the next `span` for sending old log to a follower, and returns when it begins.
+    pub fn book_old_log(&mut self, span: Duration) -> Time {
+        let begins = self.now.max(self.host.old_log_booked);
+        self.host.old_log_booked = begins + span;
+        begins
     }
 
     pub fn new_copy(&mut self) -> CopyId {

@@ -16,8 +16,10 @@ const READ_BYTES: usize = 1 << 20;
 /// Runs of old entries kept at once, so that readers at different places do not evict each other.
 const COLD_RUNS: usize = 4;
 const COLD_LIFE: Duration = Duration::from_secs(2);
-/// Paces a follower's catching up, which shares its link with live traffic.
-const FOLLOWER_READ_INTERVAL: Duration = Duration::from_millis(20);
+/// Followers catch up over links that carry live traffic, and all of a host's sessions do so at once. So
+/// they take turns, for this much each.
+const FOLLOWER_READ_BYTES: usize = 256 << 10;
+const FOLLOWER_READ_INTERVAL: Duration = Duration::from_millis(4);
 const REREAD_AFTER: Duration = Duration::from_millis(250);
 /// The budget falls by a minute of log when a copy gets hot, and freeing that in one go would stall the host.
 const EVICT_AT_ONCE: usize = 256;
@@ -72,7 +74,8 @@ pub(crate) struct Log {
     missed: Cell<Option<Index>>,
     /// Reads in progress, and reads that failed a moment ago.
     reading: Vec<(Index, Time)>,
-    follower_read_at: Time,
+    /// This session's next turn to read for a follower, once it has asked for one.
+    follower_read_at: Option<Time>,
 }
 
 fn size(entry: &Entry) -> usize {
@@ -91,7 +94,7 @@ impl Log {
             cold: VecDeque::new(),
             missed: Cell::new(None),
             reading: Vec::new(),
-            follower_read_at: Time::ZERO,
+            follower_read_at: None,
         }
     }
 
@@ -166,10 +169,14 @@ impl Log {
     }
 
     pub fn read(&mut self, ctx: &mut Context, from: Index) {
+        self.read_up_to(ctx, from, READ_BYTES);
+    }
+
+    fn read_up_to(&mut self, ctx: &mut Context, from: Index, max_bytes: usize) {
         self.reading.retain(|&(_, again_at)| ctx.now < again_at);
         if self.reading.iter().all(|&(index, _)| index != from) && self.reading.len() < COLD_RUNS {
             self.reading.push((from, Time::NEVER));
-            ctx.act(Action::ReadLog { session: ctx.session, from, max_bytes: READ_BYTES });
+            ctx.act(Action::ReadLog { session: ctx.session, from, max_bytes });
         }
     }
 
@@ -188,12 +195,11 @@ impl Log {
     }
 
     pub fn read_for_followers(&mut self, ctx: &mut Context) {
-        if let Some(from) = self.missed.get()
-            && ctx.is_due(self.follower_read_at)
-        {
-            self.missed.set(None);
-            self.follower_read_at = ctx.now + FOLLOWER_READ_INTERVAL;
-            self.read(ctx, from);
+        let Some(from) = self.missed.get() else { return };
+        let turn = *self.follower_read_at.get_or_insert_with(|| ctx.book_old_log(FOLLOWER_READ_INTERVAL));
+        if ctx.is_due(turn) {
+            (self.follower_read_at, self.missed) = Default::default();
+            self.read_up_to(ctx, from, FOLLOWER_READ_BYTES);
         }
     }
 
