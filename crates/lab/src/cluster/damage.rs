@@ -26,7 +26,11 @@ impl HostDisk {
         let older = self.older();
         older.empty()?;
         mirror(&self.bases, &older.bases, |from, to| fs::hard_link(from, to))?;
-        mirror(&self.log, &older.log, |from, to| fs::copy(from, to).map(drop))
+        mirror(
+            &self.log,
+            &older.log,
+            |from, to| if is_blank(from) { Ok(()) } else { fs::copy(from, to).map(drop) },
+        )
     }
 
     /// Returns whether there was anything to damage.
@@ -34,7 +38,7 @@ impl HostDisk {
         let (mut logs, bases) = (files(&self.log), files(&self.bases));
         // The smallest file that can be a base. The app's module, which may be larger, suffers too.
         let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();
-        logs.retain(|(_, file)| file.len() > 4096);
+        logs.retain(|(path, file)| file.len() > 4096 && !is_blank(path));
         match aftermath {
             Aftermath::Kept => return Ok(true),
             Aftermath::Emptied => self.empty()?,
@@ -44,7 +48,6 @@ impl HostDisk {
                 fs::rename(self.older().bases, &self.bases)?;
             }
             Aftermath::TornLog => {
-                // The very newest file may be one that was made ready and not yet used.
                 logs.sort_by_key(|(_, file)| file.modified().ok());
                 for (path, _) in logs.iter().rev().take(2) {
                     open(path)?.set_len(random.random_range(600..4096))?;
@@ -112,6 +115,12 @@ fn mirror(from: &Path, to: &Path, copy: fn(&Path, &Path) -> io::Result<()>) -> i
         }
     }
     Ok(())
+}
+
+/// A file that starts with zeros has been made ready and not yet used, so damage to it would test nothing.
+fn is_blank(path: &Path) -> bool {
+    let mut start = [0; 64];
+    File::open(path).and_then(|file| file.read_exact_at(&mut start, 0)).is_ok() && start == [0; 64]
 }
 
 fn open(path: &Path) -> io::Result<File> {
