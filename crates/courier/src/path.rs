@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use statite_protocol::HostId;
 use statite_sky::Route;
 
-use crate::schedule::{LEAST_RATE, Resource};
+use crate::schedule::Resource;
 use crate::throttle::Throttle;
 use crate::wire::PIECE;
 
@@ -16,6 +16,10 @@ const LEAST_PROBE_GAP: Duration = Duration::from_millis(2);
 const MOST_PROBE_GAP: Duration = Duration::from_millis(10);
 /// A throttle's findings are kept for this long after the last shipment, for the next round of a leap.
 const MEMORY: Duration = Duration::from_secs(5);
+/// Going slower than this many bytes per second, or than this share of the path, spares the links nothing
+/// that matters. It only keeps a cut in memory, and leaves the receiver more to replay.
+const LEAST_RATE: f64 = 8e6;
+const LEAST_SHARE: f64 = 0.15;
 
 pub(crate) struct Path {
     to: HostId,
@@ -81,7 +85,7 @@ impl Path {
 
     /// The bytes per second at which shipments leave, unless others crowd them out.
     pub fn pace(&self) -> f64 {
-        self.needed.max(LEAST_RATE).min(self.allowance())
+        self.needed.max(LEAST_RATE).max(LEAST_SHARE * self.capacity).min(self.allowance())
     }
 
     /// The rate at which the transport spreads out each piece. The pieces' own timing sets the

@@ -11,9 +11,6 @@ use statite_protocol::HostId;
 
 /// A shipment aims to be done when this share of its time is still left.
 const SLACK: f64 = 0.3;
-/// Going slower than this many bytes per second spares the links nothing that matters, and only
-/// keeps a cut in memory and the receiver's replay waiting.
-pub(crate) const LEAST_RATE: f64 = 8e6;
 
 /// Something that shipments share. Rates and capacities are in bytes per second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

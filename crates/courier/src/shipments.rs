@@ -72,9 +72,11 @@ impl Shipment {
         cut.map_or(self.size, |progress| progress.remaining.load(Relaxed))
     }
 
-    /// Lower goes first. A leap grows for as long as it waits, and a bundle is small.
+    /// Lower goes first. A leap grows for as long as it waits, and a bundle is small. A base that
+    /// has been cut grows old, so only one that is late overtakes it.
     fn rank(&self, now: Instant) -> impl Ord + use<> {
-        (self.is_base(), !(self.vital && self.is_late(now)), self.deadline)
+        let is_late = self.is_late(now);
+        (self.is_base(), !(self.vital && is_late), !is_late, !is_late && self.worker.is_none(), self.deadline)
     }
 
     fn is_base(&self) -> bool {

@@ -19,7 +19,7 @@ const ORDERS_IN_FLIGHT: usize = 2;
 /// A copy with little speed to spare tries changed pages if replay needs longer than this.
 const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1200);
 /// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
-const LONGEST_REPLAY: Duration = Duration::from_millis(3000);
+const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 /// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
@@ -269,7 +269,7 @@ impl Projection {
     fn has_too_far_to_replay(&self, now: Time, Forecast { behind, replay_needs }: Forecast) -> bool {
         if self.origin == Origin::Fetch {
             // A backlog that built up while a base was on its way says how slow the link is.
-            return behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 3);
+            return behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 4);
         }
         let is_fresh = self.cold_since.is_some_and(|since| now.since(since) < LONGEST_REPLAY);
         let least = if is_fresh { LEAST_BACKLOG_FROM_DISK } else { LEAST_BACKLOG };
