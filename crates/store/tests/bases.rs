@@ -55,26 +55,6 @@ fn decode(reader: BaseReader<impl io::Read>) -> io::Result<(Preamble, Vec<u8>)> 
 }
 
 #[test]
-fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
-    let (disk, directory) = (MemoryDisk::default(), Path::new("data"));
-    disk.claim_room(u64::MAX);
-    let (store, _) = open(disk.clone(), directory);
-    let (old, (preamble, memory)) = (state(1, 2000), state(2, 300));
-    let preamble = Preamble { position: Position { index: Index(99), ..POSITION }, ..preamble };
-    store.bases.save(&old.0, &old.1).unwrap();
-    store.bases.remove(SESSION, POSITION).unwrap();
-    store.bases.save(&preamble, &memory).unwrap();
-
-    let length = encode(&preamble, &memory).len();
-    assert!(disk.used_bytes() < length + (64 << 10), "the old file is still there, or its end is");
-    for seed in 0..8 {
-        let (store, _) = open(disk.after_power_loss(seed), directory);
-        assert_eq!(store.bases.list().unwrap(), [(SESSION, preamble.position)]);
-        assert!(decode(store.bases.load(SESSION, preamble.position).unwrap()).unwrap().1 == memory);
-    }
-}
-
-#[test]
 fn a_base_and_a_bundle_survive_a_restart_on_the_real_disk() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path().join("not/there/yet");

@@ -28,7 +28,7 @@ impl Bases {
         disk.create_directory(directory)?;
         // A killed process can leave a base that has its name, but not yet durably.
         disk.sync_directory(directory)?;
-        let shredder = Shredder::start(disk.clone(), directory)?;
+        let shredder = Shredder::start(disk.clone())?;
         for path in disk.list(directory)? {
             if path.extension().is_some_and(|e| e == Draft::EXTENSION) {
                 shredder.shred(&path)?;
@@ -100,10 +100,7 @@ impl Bases {
     }
 
     fn draft(&self) -> io::Result<BaseDraft> {
-        let draft = match self.shredder.rescue() {
-            Some(path) => Draft::over(&*self.disk, path, self.pace.clone())?,
-            None => Draft::create(&*self.disk, &self.directory, self.pace.clone())?,
-        };
+        let draft = Draft::create(&*self.disk, &self.directory, self.pace.clone())?;
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
     }
 

@@ -8,21 +8,12 @@ mod stream;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub use stream::FileReader;
-pub(crate) use stream::{Draft, PIECE, Pace, gently, shorten};
-
-/// Freeing space and allocating it again both disturb the log's syncs, which overwriting does not. So
-/// files that are no longer needed are kept this long for reuse, if the disk has plenty of room.
-pub(crate) const REUSE_WITHIN: Duration = Duration::from_secs(300);
-
-pub(crate) fn has_plenty(disk: &dyn Disk, directory: &Path) -> bool {
-    disk.room(directory).is_some_and(|room| room > 16 << 30)
-}
+pub(crate) use stream::{Draft, PIECE, Pace, gently};
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).

@@ -25,13 +25,6 @@ pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// Cuts a file down to `size`, if it is longer, a slice at a time.
-pub(crate) fn shorten(file: &dyn File, size: u64) -> io::Result<()> {
-    const SLICE: u64 = 512 << 10;
-    let slices = file.size()?.saturating_sub(size).div_ceil(SLICE);
-    (0..slices).rev().try_for_each(|left| gently(|| file.truncate(size + left * SLICE)))
-}
-
 /// Spreads the pieces of all a host's bases evenly over time, and gives the disk one at a time. If they
 /// could pile up whenever it was slow, each step of a log's sync would wait behind them all.
 #[derive(Clone)]
@@ -82,19 +75,10 @@ impl Draft {
         Ok(Self { path, file, pace, piece: Aligned::default(), written: 0 })
     }
 
-    /// Overwrites a file that has been given a draft's name.
-    pub fn over(disk: &dyn Disk, path: PathBuf, pace: Pace) -> io::Result<Self> {
-        // Otherwise power loss could bring its old name back, on other contents.
-        disk.sync_directory(path.parent().unwrap_or(&path))?;
-        let file = disk.open(&path)?;
-        Ok(Self { path, file, pace, piece: Aligned::default(), written: 0 })
-    }
-
     /// Gives the file its real name. After any crash, that name is either absent or complete.
     pub fn publish(&mut self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
         self.piece.resize(self.piece.len().next_multiple_of(self.file.sector()));
         self.write_piece()?;
-        shorten(&*self.file, self.written)?;
         self.file.sync()?;
         disk.rename(&self.path, path)?;
         disk.sync_directory(path.parent().unwrap_or(path))

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
-use crate::disk::{ALIGNMENT, Aligned, PIECE, REUSE_WITHIN, gently, has_plenty};
+use crate::disk::{ALIGNMENT, Aligned, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32;
-/// A spare that nobody has wanted for this long is deleted. Neither limit applies on a disk with plenty of room.
+/// A spare that nobody has wanted for this long is deleted.
 pub(super) const SHELF_LIFE: Duration = Duration::from_secs(30);
 
 /// A stack, so that the ones at the bottom age while demand is low.
@@ -49,30 +49,19 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
         .inspect_err(|_| drop(shared.disk.remove(&path)))
 }
 
-/// Takes on the blank files that an earlier process left. This must come before any segment is recycled:
-/// one of them may not be durably blank, and its old header would then open a chain with a gap in it.
-pub(super) fn adopt(shared: &Shared, blanks: &mut Vec<PathBuf>) -> io::Result<()> {
-    while let Some(path) = blanks.last() {
-        recycle(shared, path)?;
-        blanks.pop();
-    }
-    Ok(())
-}
-
 /// Durably takes a file out of the chain of segments, and keeps it as a spare if one is useful.
 pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     let blank = || {
         let file = shared.disk.open(path)?;
         let size = shared.settings.segment_bytes;
-        let is_wanted = has_plenty(&*shared.disk, &shared.directory) || shared.spares.0.lock().len() < MOST;
-        if !is_wanted || !(size / 2..=size).contains(&file.size()?) {
+        if shared.spares.0.lock().len() >= MOST || !(size / 2..=size).contains(&file.size()?) {
             return Ok(false);
         }
         file.write_at(0, &Aligned::zeroed(ALIGNMENT))?;
         file.sync().map(|()| true)
     };
     // A full disk may refuse the write, and is better off with the space anyway.
-    if gently(blank).unwrap_or(false) {
+    if blank().unwrap_or(false) {
         shared.spares.put(path.to_owned());
         return Ok(());
     }
@@ -85,14 +74,8 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
 /// Deletes the spares that are past their shelf life, except for the last `keep`.
 pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
     loop {
-        let plenty = has_plenty(&*shared.disk, &shared.directory);
         let mut spares = shared.spares.0.lock();
-        let life = match spares.len() {
-            _ if plenty => REUSE_WITHIN,
-            ..=MOST => SHELF_LIFE,
-            _ => Duration::ZERO,
-        };
-        if spares.len() <= keep || spares[0].1.elapsed() < life {
+        if spares.len() <= keep || spares[0].1.elapsed() < SHELF_LIFE {
             return Ok(());
         }
         let (path, _) = spares.remove(0);
