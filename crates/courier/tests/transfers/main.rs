@@ -160,10 +160,12 @@ fn a_vital_base_overtakes_those_that_are_later_than_it() {
 fn a_base_is_not_cut_until_those_ahead_of_it_have_nearly_gone() {
     let (_world, donor, receiver, disk) = pair(100.0, 0.0, 64);
     donor.run(session(1), memory(1, 8));
-    let fetches = [0, 1].map(|n| receiver.fetch(session(n), 0, LATER));
-    eventually("sending a part", || disk.used_bytes() > 2 << 20);
+    let first = receiver.fetch(session(0), 0, 2 * LATER);
+    eventually("writing", || disk.used_bytes() > 0);
+    let second = receiver.fetch(session(1), 0, LATER);
+    eventually("sending a part", || disk.used_bytes() > 4 << 20);
     assert_eq!(*donor.apps.cuts.lock(), [session(0)]);
-    drop(fetches);
+    drop((first, second));
 }
 
 #[test]
