@@ -86,3 +86,9 @@ sectors, and reopen. They passed at once, so I planted five bugs, one at a time:
 | Carry entries that were cancelled meanwhile | All three log properties |
 | Ignore the chain between segments | `rot_leaves_part_of_an_earlier_state_and_a_log_that_works` |
 | Publish a base without syncing it | `after_power_loss_a_base_is_whole_or_absent` |
+
+## Leaving before the disk is full
+
+Freeing space takes a record in the log, and a session is released only by a crew that can still commit. So when two of a crew's three disks are full, nothing can help, and [five sessions once stayed refused](fleet.md) for what was probably that reason.
+Freeing segments ahead of their record would risk acknowledged entries at the next power cut, and a reserve file only moves the cliff. The host now drains itself while 256 MiB are left, when its logs can still be trimmed and retired (`ed4ede5`). A disk that
+something else fills faster than that is still stuck until someone makes room.

@@ -4,7 +4,7 @@
 20 s, four times. Eight links of 180 Mbit/s lead to the next plane, and need 27 s for the packed state alone. A host is killed
 while it is being seeded for the third pass.
 
-**It does not pass.** Four fixes took the missed windows from 203 to 25 in 800 handovers. No input was lost or answered wrongly.
+**It does not pass**, though [few windows are missed now](#convoys). No input was lost or answered wrongly.
 
 Machines were virtual, with 8 AMD EPYC cores and nothing else on them. Every row is one run.
 
@@ -75,8 +75,23 @@ in bursts, from several sessions of one host at the same instant, and the emulat
 most likely held them, though the record cannot prove when they were sent. The checker was left as it is. It did not fire in the three later whole
 runs, or on one machine.
 
-## The last runs
+## With bases always packed
 
 With bases always packed, the small version had no refusal in 128 handovers and a pause p95 of 10.06 ms (`245cd0b`). **The whole does not follow.** On one machine with 32 cores, at `ff997a7`, it
 had 120 refusals in 783 handovers, a pause p95 of 24 s, and 343,000 packets dropped from full queues. Nothing was answered wrongly, but 1.3% of the inputs were still unserved at the end.
 That is worse than the 25 refusals on eight machines at `50bec47`. I have no run that says whether the machine or a later change is to blame. The list of what is still wrong stands.
+
+## Convoys
+
+Seeding began a fixed time ahead, because a source planned for one session and knew nothing of the others. It now tells the planner how much state it is sending to the same successor, and the planner allows twice the time that
+the narrowest link needs for that. Sessions are also founded on the least burdened source, since salt alone often put three or four large ones on one link. [Bases go in turn](seeding.md#one-base-after-another), too.
+
+| Whole, 32 cores | Refusals | Pause p50, p95, ms | Control p95, ms | Dropped from full queues | Unserved at the end |
+|---|---|---|---|---|---|
+| `ff997a7` | 120 | 25.6, 23,687 | 61 | 343,000 | 1.3% |
+| `dea7524`, another machine | 5 | 14.5, 50.9 | 38 | 3,348 | none |
+
+All five were sessions whose successor was killed. When that host came back empty they turned to it again, for its shorter hop, and so sent two convoys down one link. Fast copies were also leaping over the thin links
+again, for 8 to 36 s. `21d8ec1` deals with both; its run is in [the results](../docs/results/README.md).
+
+The pause is out of reach on one machine whatever the plan. Before any base moves, median latency is already 4 ms above the floor. The 184 small sessions send too seldom to be batched, and twenty-odd hosts sync for them on one disk.

@@ -76,3 +76,21 @@ both rounds miss it. Keeping one cut's memory warm on each host would trade 256 
 - **Each transfer has its own pulse**, instead of relying on the connection. One second of silence covers a dead host,
   a one-way partition, a lost request and a lost cancellation alike.
 - **No resuming.** A broken transfer starts again from a fresh cut, which also shortens the replay after it.
+
+## One base after another
+
+Each base used to trickle at its own least rate, so the ten that a site sends to one host all took the whole 20 s. Each arrived 20 s old, and all ten cuts were in memory throughout. A host with 15% to spare
+cannot replay that, so they all leapt, at the same moment and over the same link.
+
+Sent one after another at the sum of those rates, they load the link and the disk exactly as before, and each is a tenth as old (`f2791db`).
+
+| | Side by side | In turn |
+|---|---|---|
+| `slow-successor.toml`, longest catch-up | 12.4 s | 3.96 s |
+| `farm.toml`, leaps | 56 | 3 |
+| `farm.toml`, longest catch-up | 2.6 s | **9.4 s**, then see [the results](../docs/results/README.md) |
+
+The farm got worse at first (`b10b69a`). A base that was alone on its link still trickled for half a minute, or was overtaken again and again by earlier deadlines, and I had meanwhile made copies slower to leap.
+A base now takes at least 15% of its path, and keeps its place unless another is late (`632a4fc`).
+
+**A faster log made a new burst.** Once old log could be read quickly, ten sessions caught a returning member up at once, and `source-loss.toml` dropped 12,767 packets from full queues. They now take turns, and it drops none (`7c12ab7`).

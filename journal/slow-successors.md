@@ -4,8 +4,7 @@ A host that replays only a little faster than inputs arrive takes minutes to wor
 is on the way. One that is slower never does, and it may well be the nearest.
 
 [`scenarios/slow-successor.toml`](../scenarios/slow-successor.toml) sends every second handover to a host that manages 5,000 or
-4,600 turns a second against 4,000 inputs, past a nearer one that manages 3,400. **It does not pass.** In four-session runs
-catch-up and refusals are now within their limits, but pause and median latency are not.
+4,600 turns a second against 4,000 inputs, past a nearer one that manages 3,400. It passed only after [the last two changes](#what-made-it-pass) below.
 
 Runs were on virtual machines with 8 AMD EPYC cores and nothing else on them; the machines differ, so the control is given
 too. Sixteen sessions do not fit one, so unless it says otherwise a row is a single run of
@@ -91,7 +90,20 @@ whether that one is faster. Each move cost some 20 ms beside seconds of backlog,
 The first run failed for another reason: it asked for five moves in a minute of orbit time, and the promise about hiding allows one. The
 scenario's sky now runs six times as fast, with the same real times.
 
-## The last run
+## All sixteen, on one machine
 
 All sixteen sessions on one machine with 32 cores, at `ff997a7`: no refusal in 72 handovers, pause p95 10.24 ms beside a control of 9.4, median latency 3.67 ms above the floor, and catch-up of up to 12.4 s.
 So it still fails, on three counts. Eight sessions leap over one link at once, which probably makes each leap too long for a host with 15% to spare.
+
+## What made it pass
+
+| All sixteen sessions, 32 cores | Catch-up max, s | Pause p95, ms | Above the floor p50, ms |
+|---|---|---|---|
+| As above, on another machine | 12.4 | 10.24 | 3.67 |
+| [Bases go one after another](seeding.md#one-base-after-another) | 3.96 | 12.03 | 2.96 |
+| And two batches in flight (about `62cc51f`) | 2.98 | 9.28 | 2.70 |
+
+A source used to wait for each batch's report before it sent the next. Those two wake-ups, about 0.1 ms for each millisecond of turns, are nothing to a fast host. They took a host at 87% to about 95%, where its queue
+is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
+
+The margin is under a millisecond, and [other runs](../docs/results/README.md) are listed with the rest.

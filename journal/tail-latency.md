@@ -65,6 +65,36 @@ In `baseline.toml` for 40 s, alternating, pause p50 was 5.71 and 5.90 ms before,
 **A failure.** An input waits up to 1 ms at the client to be batched, so I had the source warn its clients of a fence, and had them send unbatched for 50 ms.
 That should have been worth half a millisecond. Pause p50 was 4.81 and 4.69 ms without, and 4.79 and 4.89 with. I do not know why, and it was not kept.
 
+## 5. Cores that stop
+
+A new trace counted each wait of over 1 ms on a client's path, and what held the core. In 6 s of `crowded.toml` there were about 150, and 98 were behind the thread that unpacks a base. A profile put
+nearly all of that thread in `clear_page_erms`, at 2.5 ms for each huge page where warm memory takes 0.1. The hypervisor was supplying the page, so the core was simply gone, and yielding cannot help.
+
+Hosts now do such work on a third of their cores and serve clients on the rest, and a donor cuts into its last cut's memory (`dea7524`). The same trace then had 35 waits, none of them behind a base.
+The lab also leaves the disk's interrupt core empty (`5e3df2e`), which took syncs of over 10 ms from 41 to 6 in one pair of runs.
+
+`crowded.toml` for 60 s on another machine, alternating. The first three runs had busy neighbours, and lost 44 to 139 core-seconds to them.
+
+| | Pause p95, ms | Control p95, ms | Above the floor p50, ms | Memory, in states |
+|---|---|---|---|---|
+| `62cc51f`, before | 16.2, 15.8, 24.1 | 12.9, 13.3, 19.6 | 4.4, 3.7, 3.3 | 3.8 |
+| `dea7524` | 15.3, 9.8, 10.8 | 13.3, 11.6, 10.3 | 5.0, 2.9, 2.8 | 4.2 |
+
+So there is one quiet run of the old code against two of the new. I kept it, at the price of that memory. On the development machine it changed nothing that a client could see, for the next reason.
+
+## 6. Overwriting files: a failure
+
+With the scheduler out of the way, the control's median was still 4.5 ms, and its spikes hit every session in the same millisecond. A trace of the block layer showed the device itself completing nothing
+for 3 to 5 ms, once a second by the clock. No program can help that. But the longer stalls seemed to follow retirements, and several ended with a discard. A small program that synced six logs beside 900 MB/s of bases had a p99.9 of 2.2 ms
+with fresh files and 1.0 with reused ones. So this time I built it: bases and segments were kept for five minutes and overwritten (`69f79d4`).
+
+| `source-loss.toml` | Seconds with a sync over 10 ms | The longest, ms | Pause p95, ms |
+|---|---|---|---|
+| Freeing files (`b10b69a`) | 24 | 87, 54, 46 | 11.4 |
+| Overwriting them (`69f79d4`) | 28 | 134, 124, 112 | 12.1 |
+
+It gained nothing and held on to gigabytes, so it was removed in `417565d`. I still do not know what causes the long stalls. That small program never met one of over 15 ms in 90 s.
+
 ## What is left
 
 The disk under all hosts still stalls for 10 to 100 ms now and then, at moments that match nothing that a host does; on the development machine, some came every
