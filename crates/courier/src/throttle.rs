@@ -28,6 +28,8 @@ const BASELINE_LIFE: Duration = Duration::from_secs(5);
 /// Shares of the path's capacity: where a throttle starts, and below which it never goes.
 const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
+/// The same while a deadline is slipping. On a host that is short of cores, every probe is late.
+const LEAST_SHARE_WHEN_PRESSED: f64 = 0.04;
 
 pub(crate) struct Throttle {
     /// Whether the present share is too little for the deadlines of what waits to be sent.
@@ -120,7 +122,8 @@ impl Throttle {
         // Enough to drain the queue in about two round trips.
         let kept = (1.0 - queue / (2.0 * round_trip)).clamp(0.5, LEAST_BACK_OFF);
         (self.suspect, self.rounds_beyond) = (self.share.min(used), 0);
-        self.share = (self.suspect * kept).max(LEAST_SHARE);
+        self.share =
+            (self.suspect * kept).max(if self.pressed { LEAST_SHARE_WHEN_PRESSED } else { LEAST_SHARE });
     }
 
     fn advance(&mut self) {
