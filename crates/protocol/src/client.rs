@@ -352,8 +352,9 @@ impl Client {
         });
         // Behind a long backlog a new input is far off, and steady progress must do.
         let is_steady = saved > 0 && now.since(self.resumed_at) >= SEARCH_AFTER;
+        let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         let is_over = |&mut (input, _): &mut (Seq, Time)| {
-            own_fault || ((self.acknowledged >= input || is_steady) && !self.inbound.has_holes())
+            own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
         };
         self.outage.take_if(is_over);
     }
@@ -429,17 +430,25 @@ mod tests {
     use super::*;
 
     /// Offers an input every 10 ms. After a first answer at zero, the client hears only `answers`: their
-    /// time, term and acknowledgement, and the first output that they do not hold.
+    /// time, term and acknowledgement, and how many outputs there are, none of which has been sent.
     fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
         let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
         for ms in (0..=1900).step_by(10) {
             client.offer(Bytes::new()).unwrap();
-            for &(_, term, saved, first) in [(0, 1, 0, 1)].iter().chain(answers).filter(|it| it.0 == ms) {
-                let (term, acknowledged, first) = (Term(term), Seq(saved), Seq(first));
+            for &(_, term, saved, produced) in [(0, 1, 0, 0)].iter().chain(answers).filter(|it| it.0 == ms) {
+                let (term, acknowledged, produced, first) = (Term(term), Seq(saved), Seq(produced), Seq(1));
                 let (inputs, confirmed) = (Received::default(), Seq(0));
-                let emit =
-                    Emit { term, acknowledged, inputs, confirmed, congested: false, first, outputs: vec![] };
+                let emit = Emit {
+                    term,
+                    acknowledged,
+                    inputs,
+                    confirmed,
+                    produced,
+                    congested: false,
+                    first,
+                    outputs: vec![],
+                };
                 client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
             }
             client.poll(at(ms), &mut Vec::new());
@@ -451,15 +460,15 @@ mod tests {
     /// The audit met each of these between faults that came in quick succession.
     #[test]
     fn only_service_of_a_new_input_puts_off_a_refusal() {
-        assert!(is_refused_in_time(&[(1000, 2, 3, 1)]), "a new source inherited a few inputs");
-        assert!(is_refused_in_time(&[(1000, 1, 1, 1)]), "an old acknowledgement came late");
+        assert!(is_refused_in_time(&[(1000, 2, 3, 0)]), "a new source inherited a few inputs");
+        assert!(is_refused_in_time(&[(1000, 1, 1, 0)]), "an old acknowledgement came late");
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
-        assert!(!is_refused_in_time(&[(1000, 2, 90, 1)]));
+        assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
     }
 
     /// The simulator met this in a client that came back with half a minute of inputs.
     #[test]
     fn steady_progress_through_a_backlog_is_service() {
-        assert!(!is_refused_in_time(&[(400, 2, 1, 1), (600, 2, 2, 1), (800, 2, 3, 1)]));
+        assert!(!is_refused_in_time(&[(400, 2, 1, 0), (600, 2, 2, 0), (800, 2, 3, 0)]));
     }
 }

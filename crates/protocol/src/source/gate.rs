@@ -119,7 +119,8 @@ impl Gate {
             self.told = news;
             let (acknowledged, confirmed, inputs) =
                 (account.inputs, account.outputs.settled(), self.inbound.report());
-            let emit = Emit { term, acknowledged, inputs, confirmed, congested, first, outputs };
+            let produced = account.outputs.last();
+            let emit = Emit { term, acknowledged, inputs, confirmed, produced, congested, first, outputs };
             ctx.reply(client, HostMessage::Emit(emit));
         }
         ctx.is_due(self.outbound.deadline());

@@ -79,6 +79,8 @@ pub struct Emit {
     pub inputs: Received,
     /// The session has forgotten outputs up to here, because the client confirmed them.
     pub confirmed: Seq,
+    /// The last output of the turns that are acknowledged, whether or not it has been sent.
+    pub produced: Seq,
     /// The source wants no more inputs for now.
     pub congested: bool,
     /// The number of the first output. With no outputs, the next one that will be sent.
