@@ -45,3 +45,12 @@ took half a second. But link bytes grew by 1.19, disk by 1.17 and processor time
 The likely cause is not the handovers. The app scatters noise over its state for 35 minutes, so the state packs less and less well. While bases went unpacked that could not show,
 and now a base starts 29% smaller and creeps back. I did not confirm this with a run. Unpacking them again should flatten the ratio, by making every early handover dearer and the
 [disk's stalls](tail-latency.md) worse, so I left it. The promise as written is missed.
+
+**Since confirmed**, at `b10b69a`, on two such machines at once. The app makes 17 million writes of eight random bytes in that time, into 34 million words.
+
+| | Verdict | Growth of link bytes | of disk | of processor time | MB per handover | Pause p95, control p95, ms |
+|---|---|---|---|---|---|---|
+| As written | Failed on growth | **1.19** | **1.15** | 1.05 | 229 | 8.9, 7.8 |
+| `--set load.incompressible=1.0` | Failed on the pause | 1.02 | 1.00 | 1.06 | 281 | **12.1**, 10.6 |
+
+So nothing in the runtime grows. With bases unpacked the scenario would probably pass, by sending 281 MB where it now sends 229. I have kept the smaller bases.

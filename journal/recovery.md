@@ -10,7 +10,7 @@ source is killed some 6 s after a recovery. Each row is one run on 32 cores and 
 
 | Change | Two of a crew: reopened after | All: first and last reopened after | Leaps | Refusals at a next fault |
 |---|---|---|---|---|
-| Before, in `faults.toml` itself | 8.2 s | 10 s | | 15 |
+| Before, in `faults.toml` itself | 8.2 s | 7 to 10 s or more | | 15 |
 | Members load in turn; a shared log is read once; a sealed member keeps its copy | 3.9 s* | 2.9 to about 8 s | 88 | 2 |
 | No leap while the source works off its backlog | | 3.7 to 5.8 s† | 73 | 0 |
 | The second loads when the first is hot, not when it has loaded; logs are read ahead | 1.7 to 3.7 s | 1.8 to 6.2 s | 66 | 0 |

@@ -93,4 +93,4 @@ Sent one after another at the sum of those rates, they load the link and the dis
 The farm got worse at first (`b10b69a`). A base that was alone on its link still trickled for half a minute, or was overtaken again and again by earlier deadlines, and I had meanwhile made copies slower to leap.
 A base now takes at least 15% of its path, and keeps its place unless another is late (`632a4fc`).
 
-**A faster log made a new burst.** Once old log could be read quickly, ten sessions caught a returning member up at once, and `source-loss.toml` dropped 12,767 packets from full queues. They now take turns, and it drops none (`7c12ab7`).
+**A faster log made a new burst.** Once old log could be read quickly, ten sessions caught a returning member up at once, and `source-loss.toml` dropped 12,767 packets from full queues. They now take turns (`7c12ab7`), and two runs since dropped none and 3,316. What a source still has in memory is not paced, and may be the rest.
