@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
-use statite_membrane::{Cores, Image};
+use statite_membrane::Image;
 use statite_net::{BindError, Endpoint, Waker};
 use statite_protocol::{HostId, Position, SessionId};
 use statite_sky::Route;
@@ -141,7 +141,7 @@ impl Courier {
         let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
         let stock = cargo::Stock { donor, bundles: bundles.clone(), scrap: Arc::default() };
         let body = Pump::new(endpoint, inbox, shipments::Shipments::new(stock, settings, link_rate));
-        let thread = Some(spawn("courier", Cores::All, || body.run())?);
+        let thread = Some(spawn("courier", || body.run())?);
         let _running = Arc::new(Running { pump: pump.clone(), thread });
         Ok(Self { pump, _running, address, bases, bundles })
     }
@@ -162,7 +162,7 @@ impl Courier {
         let (transfer, inlet) = self.ask(donor, Want::Base(session), within);
         let (bases, reception) = (self.bases.clone(), transfer.reception.clone());
         let ended = Transfer { pump: self.pump.clone(), id: transfer.id, reception: Arc::default() };
-        spawn("courier-fetch", Cores::Bulk, move || {
+        spawn("courier-fetch", move || {
             let outcome = cargo::receive_base(inlet, session, &bases, &reception);
             drop(ended);
             done(outcome);
@@ -269,10 +269,9 @@ fn deadline(within: Duration) -> Instant {
 
 /// Starts a thread that gives way at once to those serving clients, and yet gets its full share of
 /// a busy machine. At a lower priority a base could starve until its source had set.
-fn spawn(name: &str, cores: Cores, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name.into()).spawn(move || {
         statite_membrane::prefer(statite_membrane::Slices::Long);
-        cores.enter();
         body();
     })
 }

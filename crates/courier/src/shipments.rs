@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
-use statite_membrane::Cores;
 use statite_net::Endpoint;
 use statite_protocol::HostId;
 
@@ -280,7 +279,7 @@ impl Shipments {
                 let outcome = stock.send(want, &hashes, &mut outlet);
                 outlet.close(outcome);
             };
-            if let Err(error) = spawn("courier-ship", Cores::Bulk, work) {
+            if let Err(error) = spawn("courier-ship", work) {
                 self.queue.remove(at).refuse(format!("it cannot start a thread: {error}"), endpoint);
             }
         }

@@ -10,7 +10,6 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
-use statite_membrane::Cores;
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{HostId, Input};
 use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
@@ -90,15 +89,13 @@ impl Host {
         let locks = lock_directories(config)?;
         let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
-        let (Store { log, bases, bundles }, stored) = Cores::Live.visit(|| {
-            Store::open(
-                environment.disk(),
-                &config.log_directory,
-                &config.base_directory,
-                statite_store::Settings::default(),
-                forward_to(mailbox.clone()),
-            )
-        })?;
+        let (Store { log, bases, bundles }, stored) = Store::open(
+            environment.disk(),
+            &config.log_directory,
+            &config.base_directory,
+            statite_store::Settings::default(),
+            forward_to(mailbox.clone()),
+        )?;
         tracing::info!(host = %id, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
 
         let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));
@@ -129,7 +126,7 @@ impl Host {
         let monitor = config.bind.metrics.map(monitor).transpose()?;
 
         let live = Live::new(config, context, sky, endpoint, inbox, stored);
-        let live = thread::Builder::new().name("live".into()).spawn(|| Cores::Live.visit(|| live.run()))?;
+        let live = thread::Builder::new().name("live".into()).spawn(|| live.run())?;
         Ok(Self { stopper: Stopper(mailbox), live: Some(live), monitor, _locks: locks })
     }
 

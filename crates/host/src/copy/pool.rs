@@ -11,7 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use statite_membrane::{Cores, Slices};
+use statite_membrane::Slices;
 
 use crate::threads::Spawner;
 
@@ -26,7 +26,6 @@ pub(crate) trait Task: Send + Sync {
 pub(crate) struct Temper {
     pub name: &'static str,
     pub slices: Slices,
-    pub cores: Cores,
     /// How much work may queue for each thread before another is woken.
     pub patience: Duration,
 }
@@ -93,7 +92,6 @@ impl Pool {
 
     fn serve(self: Arc<Self>) {
         statite_membrane::prefer(self.temper.slices);
-        self.temper.cores.enter();
         let me = thread::current();
         let mut state = self.state.lock();
         loop {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use statite_membrane::{Cores, Finish, Wasm, give_way};
+use statite_membrane::{Finish, Wasm, give_way};
 use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
 
 use super::cut::Progress;
@@ -31,9 +31,9 @@ impl Runner {
     /// Returns what to tell the protocol.
     pub fn perform(&mut self, job: Job) -> Option<Input> {
         let report = match job {
-            Job::Free => Cores::Bulk.visit(|| self.machine.take().and(None)),
+            Job::Free => self.machine.take().and(None),
             _ if self.is_discarded() => None,
-            Job::Build(blueprint) => Some(self.adopt(Cores::Bulk.visit(|| self.build(blueprint)))),
+            Job::Build(blueprint) => Some(self.adopt(self.build(blueprint))),
             job => self.machine.take().and_then(|machine| self.perform_on(machine, job)),
         };
         report.filter(|_| !self.is_discarded()).map(|report| Input::Copy {
@@ -50,7 +50,7 @@ impl Runner {
                 Ok(report) => Some(report),
                 Err(divergence) => return Some(CopyReport::Diverged(divergence)),
             },
-            Job::Leap { donor } => return Some(self.adopt(Cores::Bulk.visit(|| self.leap(*machine, donor)))),
+            Job::Leap { donor } => return Some(self.adopt(self.leap(*machine, donor))),
             Job::BeginCut(reply) => reply.send(self.stop_for_cut(|| machine.app.begin_cut())).ok().and(None),
             Job::FinishCut(cut, reply) => {
                 let progress = self.stop_for_cut(|| match machine.app.finish_cut(cut) {

@@ -10,7 +10,6 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, bounded};
 use statite_client::operator::Happening;
 use statite_courier::{Fetched, Transfer};
-use statite_membrane::Cores;
 use statite_protocol::{HostId, Position, SessionId, Stored};
 
 use crate::context::Context;
@@ -128,7 +127,6 @@ impl Shelf {
         self.keeper.run(|| drop(swept));
         self.saver.run(move || {
             let _ = sweeping.recv();
-            Cores::Bulk.enter();
             let saved = cutter.cut(None).and_then(|base| {
                 base.save(session, &context.bases).map(|()| base.position).map_err(|error| error.to_string())
             });
