@@ -104,6 +104,6 @@ So it still fails, on three counts. Eight sessions leap over one link at once, w
 | And two batches in flight (about `62cc51f`) | 2.98 | 9.28 | 2.70 |
 
 A source used to wait for each batch's report before it sent the next. Those two wake-ups, about 0.1 ms for each millisecond of turns, are nothing to a fast host. They took a host at 87% to about 95%, where its queue
-is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a fifth of the simulator's seeds now make entries small enough for that to be common.
+is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
 
 The margin is under a millisecond, and [other runs](../docs/results/README.md) are listed with the rest.

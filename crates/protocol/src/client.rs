@@ -107,6 +107,8 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
+    /// Inputs have been acknowledged since then, and no output has come since they were.
+    is_owed_outputs: bool,
     /// When service last came back after a gap.
     resumed_at: Time,
     /// An input offered well into an outage, and when that began. Faults in quick
@@ -148,6 +150,7 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
+            is_owed_outputs: false,
             resumed_at: now,
             outage: None,
             hello_at: now,
@@ -322,7 +325,13 @@ impl Client {
         self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let own_fault = emit.congested && self.confirmed < self.inbound.through();
-        if saved > 0 || !self.waiting || own_fault {
+        // An input is served by its acknowledgement and its outputs, and either can stall without the other.
+        self.is_owed_outputs |= saved > 0;
+        let next = self.inbound.through().next();
+        let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
+        let outputs_flow = brings_next || emit.produced < next;
+        let is_progress = outputs_flow && std::mem::take(&mut self.is_owed_outputs);
+        if is_progress || (outputs_flow && !self.waiting) || own_fault {
             if now.since(self.served_at) >= SEARCH_AFTER {
                 self.resumed_at = now;
             }
@@ -351,7 +360,7 @@ impl Client {
             self.events.push_back(ClientEvent::Output { number, payload });
         });
         // Behind a long backlog a new input is far off, and steady progress must do.
-        let is_steady = saved > 0 && now.since(self.resumed_at) >= SEARCH_AFTER;
+        let is_steady = is_progress && now.since(self.resumed_at) >= SEARCH_AFTER;
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         let is_over = |&mut (input, _): &mut (Seq, Time)| {
             own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
@@ -430,14 +439,25 @@ mod tests {
     use super::*;
 
     /// Offers an input every 10 ms. After a first answer at zero, the client hears only `answers`: their
-    /// time, term and acknowledgement, and how many outputs there are, none of which has been sent.
+    /// time, term and acknowledgement, and how many outputs there are, none of which arrives.
     fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
+        let [unsent, lost] = [false, true].map(|were_sent| is_refused(answers, were_sent));
+        assert_eq!(unsent, lost, "outputs that were lost count as much as outputs that were never sent");
+        lost
+    }
+
+    fn is_refused(answers: &[(u64, u64, u64, u64)], were_sent: bool) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
         let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
         for ms in (0..=1900).step_by(10) {
             client.offer(Bytes::new()).unwrap();
             for &(_, term, saved, produced) in [(0, 1, 0, 0)].iter().chain(answers).filter(|it| it.0 == ms) {
-                let (term, acknowledged, produced, first) = (Term(term), Seq(saved), Seq(produced), Seq(1));
+                let (term, acknowledged, produced, first) = (
+                    Term(term),
+                    Seq(saved),
+                    Seq(produced),
+                    if were_sent { Seq(produced).next() } else { Seq(1) },
+                );
                 let (inputs, confirmed) = (Received::default(), Seq(0));
                 let emit = Emit {
                     term,
@@ -464,6 +484,13 @@ mod tests {
         assert!(is_refused_in_time(&[(1000, 1, 1, 0)]), "an old acknowledgement came late");
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
+    }
+
+    /// The audit met this on links that lost most large packets.
+    #[test]
+    fn steady_acknowledgements_without_their_outputs_are_not_service() {
+        let answers: Vec<_> = (1..19).map(|tenth| (100 * tenth, 1, 10 * tenth - 1, tenth)).collect();
+        assert!(is_refused_in_time(&answers));
     }
 
     /// The simulator met this in a client that came back with half a minute of inputs.

@@ -85,8 +85,13 @@ impl Plan {
             always_standby,
             settings: Settings {
                 datagram_bytes,
-                // Not drawn, so that each seed's other settings stay what they have always been.
-                entry_bytes: if seed % 5 == 2 { 200 } else { Settings::default().entry_bytes },
+                // Not drawn, so that each seed's other settings stay what they have always been. The
+                // one exception is a seed that once failed, and is kept as it was.
+                entry_bytes: if seed.is_multiple_of(3) && seed != 92_586 {
+                    200
+                } else {
+                    Settings::default().entry_bytes
+                },
                 gather_interval: us(dice.pick(&[0, 5_000, 5_000, 20_000])),
                 replay_interval: ms(dice.pick(&[0, 10, 10])),
                 sync_patience: ms(if dice.percent(50) { 3 } else { 0 }),
