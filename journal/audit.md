@@ -196,6 +196,26 @@ and 11 killed terminals. Every refusal came while all hosts were off or out of r
 three power cuts, two with the disk emptied, and three partitions (from everything, one way, and from the ground), besides five killed terminals. Five of the six struck a source.
 It was replaced in 0.44 s, or in 1.03 s when only the ground had lost it. All final states matched. Median latency was 3.8 ms, and 26 handovers away from faults paused for 5.7 ms at most.
 
+### Three more rounds
+
+Each was on machines of 8 cores, three runs at a time, with [the loud app](../audit/loud.py) in about half. None found a wrong answer, a crash or a divergence. Inputs went unserved only where a plan destroys data.
+
+| Commit | Runs on one machine; across six | Inputs served | Handovers | Faults | Missed |
+|---|---|---|---|---|---|
+| `b7c1cb2` | 120; 2 | 17.5 M | 11,086 | 868 | Promise 10 twice, promise 11 once |
+| `1b5a53f` | 126; 1 | 19.3 M | 18,068 | 946 | Promise 10 three times |
+| `7c2230f`, the last change to the product | 126; 1 | 19.8 M | 7,914 | 1,043 | **Promise 10 four times** |
+
+- **Acknowledgements without outputs put off a refusal**, for up to 4.2 s (loud `bedlam`, seeds 3085 and 3065). A client could not tell that outputs were owed if none had been sent. Every `Emit` now says so (`1b5a53f`).
+  That mended only the end of an outage, and the next round found that one never began while acknowledgements flowed (loud `crews`, seeds 5507 and 5019; `bedlam`, 5320). `7c2230f` counts the two together. Both have tests, and those five seeds now pass.
+- **Promise 10 is still missed under the loud app**, in 4 of 90 runs with several faults at once. Outputs of old inputs that trickle for a quarter of a second count as steady service, and start the client's timer again. Refusals then came
+  after 2.05 to 2.13 s (`crews` 7409 and 7508, `bedlam` 7514), and one session resumed after 2.96 s with none (`bedlam` 7214). No run with the usual app was late. This is not fixed.
+- In the last run across machines, three handovers in the final 1.5 s paused one client for 28 to 39 ms and the other for 9. The cause is unknown.
+- **An urgent base of 8 MiB took 5 s** on a machine with a load of 20, and a single freeze then caused a refusal (`restless`, seed 2062). Late probes had probably throttled it to 1% of its link. A late base now keeps 4%.
+  It did not recur, which is weak evidence, and the new floor has no test. Over about thirty late senders would overfill one link.
+- **Disks that were really nearly full** made their hosts drain within 1.4 s, with no refusal, even when that was all five.
+- Two alarms were judged false: a refusal timed from before its terminal was killed (seed 4001), and acknowledgements that a fault had held until after their host had set (3085).
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -224,6 +244,10 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `02561d6`: `faults.toml` lasts 14 minutes and not 12 | As strict on faults, and **slightly looser overall**: quiet time dilutes the percentiles by up to a seventh. The least number of handovers had not grown with it, and now has; every recorded run exceeds it |
 | `806d96c`, `6adc080`, `f3c650f`: `fleet-150.toml` is longer, with other limits on hosts | As strict as its first version, except that two outages weigh less in 15 minutes than in 5. `6adc080` by itself **loosened** hosts' memory, from 8,000 to 12,800 MiB. It fails all the same |
 | `6adc080`: `fleet-24.toml` is twice as long | Stricter |
+| `5e3df2e`: the lab leaves the disk's interrupt core empty | As strict on faults and limits. It is kinder to syncs, so latencies from before and after cannot be compared |
+| `ebceb75`: only log files in use are damaged | Stricter on live data. The lab no longer damages blank files; the audit still does |
+| `79786ce`: sessions are founded on the least burdened source | The tests are unchanged, but a kill may strike fewer sessions. In `source-loss.toml` twelve kills struck 104, as before |
+| `62cc51f`: the simulator demands a copy of every voter, and has small entries for a third of its seeds | Stricter. The demand failed on one seed, and the product was changed. Seed 92,586 keeps its old entries |
 | `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
@@ -231,25 +255,25 @@ before any other message to that follower, so Raft sees only a slower link. Wait
 
 ## Targets missed
 
-The runs are in [the results](../docs/results/README.md). After the audit's last round the product changed by one line, `57f5b54`, which keeps a multiplication from overflowing.
+The runs are in [the results](../docs/results/README.md), with their commits.
 
 | Target | Limit | Reached |
 |---|---|---|
-| `farm.toml` passes every check | Pause p95 10 ms, p99.9 20 ms, median 3 ms | On one machine 8.9, 25.4 and 2.19 ms; on another 12.0, 21.2 and just over 3.00 |
-| The farm's pause | p95 6.5 ms, p99 10 ms | p95 8.9 and 12.0 ms, p99 20.1 and 14.1 |
-| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | p50 2.19 and 3.00 ms, p99.9 25.4 and 21.2 |
-| Cost with no compute | 20 µs | 74 µs |
-| Memory on the farm | 3.5 states | 3.53 |
-| `source-loss.toml` passes | Pause p95 10 ms | 18.8 ms. Every session did resume within 0.55 s |
-| `faults.toml` passes with three seeds | | Neither of two did: [recovery is slow](faults.md) |
-| `crowded.toml`, the first baseline | Pause p95 10 ms | 18.9 ms |
-| `slow-successor.toml` passes | Catch-up 4 s, pause p95 10 ms, median 3 ms | 12.4 s, 10.24 ms, 3.67 ms |
-| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 120 refusals, 24 s |
-| `long-haul.toml` passes | Growth 1.10, pause 2 ms | 1.19 in link bytes, 1.17 in disk, 1.15 in processor time; 2.9 ms |
-| The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 had 44 refusals |
+| `farm.toml` passes every check | Pause p95 10 ms | 11.0 ms |
+| The farm's pause | p95 6.5 ms, p99 10 ms | 11.0 and 12.1 ms |
+| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.65 and 14.9 ms; 2.24 and 9.9 at `b7c1cb2` |
+| Cost with no compute | 20 µs | 66 µs |
+| `source-loss.toml` passes | Pause p95 10 ms | 12.3 ms, and 10.3 to 12.1 at three earlier commits. Every session did resume within 0.62 s |
+| `faults.toml` passes with three seeds | | Neither of two did: [the pause, and a fault soon after a recovery](faults.md) |
+| Promise 10, under several faults and a loud app | 2 s | 2.96 s |
+| `crowded.toml`, the first baseline | Pause p95 10 ms | 12.1 ms |
+| `slow-successor.toml` passes | Pause p95 10 ms, median 3 ms | 18.4 and 2.86 ms; 11.8 and 3.31 on another machine. One earlier run passed |
+| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 5 refusals and 51 ms on one machine; 220 and 20 s on a slower one |
+| `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
+| The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
 | A host of speed 1.3 | | Runs at 1 |
 
-**The bottleneck** for the pause is now whatever delays a sync: the fence adds little beyond its hop, and the control is about as bad as the pause. On one machine that is the disk which all hosts share
-with each other's bases, at 1.8 bases for each handover. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+**The bottleneck** for the pause is now whatever delays a sync: the fence adds little beyond its hop, and the control is about as bad as the pause. On one machine that is the one virtual disk which all hosts share:
+it stops for 3 to 5 ms every second, and for 10 to 100 ms every 10 to 30 s of a run. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
 which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.

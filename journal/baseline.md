@@ -22,3 +22,18 @@ These six runs alternated, on one otherwise idle virtual machine with 32 AMD EPY
 So its tails overstate what its hosts did. The medians and the cost are the fairer comparison: about 2 ms less pause, 1 ms less latency, and 18% less cost.
 
 The steps between are in [host threads](host-threads.md), [link emulation](link-emulation.md), [early seeding](early-seeding.md), [tail latency](tail-latency.md) and [batching](batching.md).
+
+## Later
+
+The same command and kind of machine, alternating again. Recovery, seeding and catching up had changed, and this scenario shows none of that: the two are alike but for a bad run each, and the new one takes more memory.
+
+| Seed | Commit | Verdict | Pause p50, p95, p99, ms | Control p95, ms | Above the floor p50, p99.9, ms | µs per input | Memory, in states |
+|---|---|---|---|---|---|---|---|
+| 7101 | `a6fc61c` | Passed | 5.0, 8.8, 10.0 | 8.2 | 2.57, 7.8 | 161 | 3.56 |
+| 7101 | `b7c1cb2` | **Failed** | 5.9, **79.4**, 180 | 33.7 | 2.82, **238** | 152 | 3.87 |
+| 7102 | `a6fc61c` | Passed | 5.4, 8.7, 14.5 | 7.8 | 2.52, 8.1 | 146 | 3.58 |
+| 7102 | `b7c1cb2` | Passed | 5.2, 8.5, 9.7 | 7.8 | 2.65, 8.3 | 150 | 3.87 |
+| 7103 | `a6fc61c` | **Failed** | 5.5, **11.8**, 21.3 | 11.3 | 2.79, 13.9 | 158 | 3.60 |
+| 7103 | `b7c1cb2` | Passed | 5.2, 8.0, 17.1 | 7.9 | 2.60, 8.3 | 152 | 3.82 |
+
+I do not know what stalled the second run for up to 300 ms. Its logs were not kept.

@@ -19,4 +19,12 @@ A third seed was stopped in its first minute, since these two had settled the ma
 In seed 1, crews were refounded within a second of the hosts' return. But the first copies were hot 7 s later, and the last after 20. All 48 members load a base and read back their logs at the same moment, here from one disk,
 and a log that is shared by a host's sessions is read whole by each of them. Only 16 of those copies are needed to serve.
 
-The next thing to try is to have followers wait until their source is serving, unless it is out of range, and to read a log once for all of the sessions that want it. Neither is built.
+[Reopening is now about twice as quick](recovery.md), and far quicker if one member survives. The scenario still fails:
+
+| Commit | Sessions, cores | Seed | Verdict | Slowest to resume, s | Pause p95, control p95, ms | What failed |
+|---|---|---|---|---|---|---|
+| about `f2791db` | 4, 8 | 21 | Passed | 1.81 | 6.1, 5.7 | |
+| `b7c1cb2` | 16, 32 | 1 | Failed | 1.81 | 11.4, 13.1 | Pause, p99.9, and eight breaches of promise 11, all after every host had lost power |
+| `1b5a53f` | 16, 32 | 2 | Failed | 1.80 | 17.7, 15.4 | Pause, median, ten breaches of promise 11, and two late successors |
+
+Both full-size runs had the [division of cores](tail-latency.md#5-cores-that-stop) that was later removed. During the first, a probe read 4 KiB from the disk every 5 ms.

@@ -56,6 +56,7 @@ their own cores, and differ in speed. Logs were on a file system of 8 GiB that d
 | `245cd0b` | `fleet-24`, 200 s | 8, 4 | 0.6 | all 19.2 M | 0 | 41.7, 178 | 90.5 | 104* |
 | `ff997a7` | `fleet-24`, 6 min | 16, 8 | 0.9 | all 34.6 M | 0 | 4.8, 20.3 | 25.9 | 160 |
 | `ff997a7` | `fleet-150`, 15 min | 48, 8 | 1.6 | 604.1 of 610.6 M | 44 | 26.7, 397 | 140 | 102 |
+| `1b5a53f` | The same, with `--set hosts.limits.disk_mib=19200` | 48, 8 | 1.2 | all 610.6 M | 6 | 18.3, 108 | 109 | 106 |
 
 \* Its machines were saturated, which makes batches larger. Some earlier runs were made too, and their records were lost.
 
@@ -67,6 +68,9 @@ their own cores, and differ in speed. Logs were on a file system of 8 GiB that d
 - **The logs' file system filled up on 17 of 36.** Forty copies may hold 10 GiB of log, and I had limited hosts' memory and cores, but not their disk. The limit that exists covers logs and bases together.
 - There were 44 refusals with no fault. Most reopened within a minute. **Five sessions stayed refused until the end, one for six minutes**, and a sixth was refused shortly before it. I believe that two of their three logs were on full disks,
   which [cannot free themselves](log-store.md), since a trim must be written first. The hosts' logs were not kept, so that is not shown.
+
+**The second run of 150** served every input, and its power cut and partition cost at most 0.67 s. Hosts on nine machines found their log's disk nearly full, and drained. On six of those, writes failed even so,
+since several hosts shared the disk; but every session reopened. The six refusals had no fault, and 55 successors were late or slow to catch up. The median machine was 71% busy and the emulator 6 ms late at the 99th percentile, so the control is as bad as the pause.
 
 **The 600 were not run.** `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
 the largest machine that we could have has 8 cores and 32 GiB of disk. More machines do not help, since one host is one process. Holding hosts to 5 cores makes the plan fail instead: a source is in range for 83% of the time, and p95 of the hop is 20 ms.

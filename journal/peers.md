@@ -77,3 +77,15 @@ whenever the link is what holds it up (748aaab), and a request lives for two min
 
 On a machine with a load average of 90, the same move sent 41 MB in 27 s. The courier backs off when round trips grow, and
 cannot tell a queue on the link from a thread that waits for a core. That is still so.
+
+## Statite again
+
+At `b7c1cb2`, with `--ways statite`, on a machine with 8 cores. These are medians of three, and every move finished.
+
+| Mbit/s | Pages/s | Pause, ms | Total, s | Sent, MiB |
+|---|---|---|---|---|
+| 1,000 | 4,000 | 4.5 | 3.1 | 187 |
+| 1,000 | 16,000 | 4.4 | 3.3 | 194 |
+| 100 | 4,000 | 4.5 | 21.0 | 209 |
+
+A run of `b10b69a` on a noisier machine of that kind had pauses of 8 to 13 ms, and one of its twelve moves did not finish in the time allowed.

@@ -4,7 +4,7 @@
 20 s, four times. Eight links of 180 Mbit/s lead to the next plane, and need 27 s for the packed state alone. A host is killed
 while it is being seeded for the third pass.
 
-**It does not pass**, though [few windows are missed now](#convoys). No input was lost or answered wrongly.
+**It does not pass**, though on one machine [few windows are missed now](#convoys). No input was lost or answered wrongly.
 
 Machines were virtual, with 8 AMD EPYC cores and nothing else on them. Every row is one run.
 
@@ -89,9 +89,10 @@ the narrowest link needs for that. Sessions are also founded on the least burden
 | Whole, 32 cores | Refusals | Pause p50, p95, ms | Control p95, ms | Dropped from full queues | Unserved at the end |
 |---|---|---|---|---|---|
 | `ff997a7` | 120 | 25.6, 23,687 | 61 | 343,000 | 1.3% |
-| `dea7524`, another machine | 5 | 14.5, 50.9 | 38 | 3,348 | none |
+| `dea7524`, a faster machine | 5 | 14.5, 50.9 | 38 | 3,348 | none |
 
 All five were sessions whose successor was killed. When that host came back empty they turned to it again, for its shorter hop, and so sent two convoys down one link. Fast copies were also leaping over the thin links
-again, for 8 to 36 s. `21d8ec1` deals with both; its run is in [the results](../docs/results/README.md).
+again, for 8 to 36 s. `21d8ec1` was meant to deal with both, and I cannot show that it does. The one whole run since was on the slower machine of the first row, which it overloaded:
+220 refusals, median latency 17 ms above the floor, and slow rounds in every second (`b7c1cb2`). That led to [giving the cores back](tail-latency.md#5-cores-that-stop).
 
 The pause is out of reach on one machine whatever the plan. Before any base moves, median latency is already 4 ms above the floor. The 184 small sessions send too seldom to be batched, and twenty-odd hosts sync for them on one disk.

@@ -4,7 +4,7 @@ A host that replays only a little faster than inputs arrive takes minutes to wor
 is on the way. One that is slower never does, and it may well be the nearest.
 
 [`scenarios/slow-successor.toml`](../scenarios/slow-successor.toml) sends every second handover to a host that manages 5,000 or
-4,600 turns a second against 4,000 inputs, past a nearer one that manages 3,400. It passed only after [the last two changes](#what-made-it-pass) below.
+4,600 turns a second against 4,000 inputs, past a nearer one that manages 3,400. It has [passed once](#two-more-changes), and failed twice since on latency.
 
 Runs were on virtual machines with 8 AMD EPYC cores and nothing else on them; the machines differ, so the control is given
 too. Sixteen sessions do not fit one, so unless it says otherwise a row is a single run of
@@ -95,7 +95,7 @@ scenario's sky now runs six times as fast, with the same real times.
 All sixteen sessions on one machine with 32 cores, at `ff997a7`: no refusal in 72 handovers, pause p95 10.24 ms beside a control of 9.4, median latency 3.67 ms above the floor, and catch-up of up to 12.4 s.
 So it still fails, on three counts. Eight sessions leap over one link at once, which probably makes each leap too long for a host with 15% to spare.
 
-## What made it pass
+## Two more changes
 
 | All sixteen sessions, 32 cores | Catch-up max, s | Pause p95, ms | Above the floor p50, ms |
 |---|---|---|---|
@@ -106,4 +106,4 @@ So it still fails, on three counts. Eight sessions leap over one link at once, w
 A source used to wait for each batch's report before it sent the next. Those two wake-ups, about 0.1 ms for each millisecond of turns, are nothing to a fast host. They took a host at 87% to about 95%, where its queue
 is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
 
-The margin is under a millisecond, and [other runs](../docs/results/README.md) are listed with the rest.
+That run passed, by under a millisecond. [Two later ones](../docs/results/README.md) caught up in time too, but paused 11.8 and 18.4 ms.

@@ -70,7 +70,7 @@ That should have been worth half a millisecond. Pause p50 was 4.81 and 4.69 ms w
 A new trace counted each wait of over 1 ms on a client's path, and what held the core. In 6 s of `crowded.toml` there were about 150, and 98 were behind the thread that unpacks a base. A profile put
 nearly all of that thread in `clear_page_erms`, at 2.5 ms for each huge page where warm memory takes 0.1. The hypervisor was supplying the page, so the core was simply gone, and yielding cannot help.
 
-Hosts now do such work on a third of their cores and serve clients on the rest, and a donor cuts into its last cut's memory (`dea7524`). The same trace then had 35 waits, none of them behind a base.
+So hosts were made to do such work on a third of their cores and serve clients on the rest, and a donor to cut into its last cut's memory (`dea7524`). The same trace then had 35 waits, none of them behind a base.
 The lab also leaves the disk's interrupt core empty (`5e3df2e`), which took syncs of over 10 ms from 41 to 6 in one pair of runs.
 
 `crowded.toml` for 60 s on another machine, alternating. The first three runs had busy neighbours, and lost 44 to 139 core-seconds to them.
@@ -80,7 +80,18 @@ The lab also leaves the disk's interrupt core empty (`5e3df2e`), which took sync
 | `62cc51f`, before | 16.2, 15.8, 24.1 | 12.9, 13.3, 19.6 | 4.4, 3.7, 3.3 | 3.8 |
 | `dea7524` | 15.3, 9.8, 10.8 | 13.3, 11.6, 10.3 | 5.0, 2.9, 2.8 | 4.2 |
 
-So there is one quiet run of the old code against two of the new. I kept it, at the price of that memory. On the development machine it changed nothing that a client could see, for the next reason.
+That is one quiet run of the old code against two of the new, and I took it for a gain. But on the development machine clients saw no change, for the next reason; `baseline.toml` showed none either;
+and `plane-pass.toml`, which nearly fills the machine, went from 120 refusals to 220, with slow rounds of the live thread in every second. **The division of cores was removed in `3370623`.** The reuse of cuts stays.
+
+The first 95 s of `plane-pass.toml`, alternating on that machine, bore that out. The first run had busy neighbours.
+
+| | Pause p95, ms | Above the floor p99.9, ms | Refusals | Longest catch-up, s |
+|---|---|---|---|---|
+| Cores divided (`1b5a53f`) | 549, 115, 87 | 22,938, 316, 127 | 58, 0, 0 | 13, 6, 7 |
+| Not divided (`3370623`) | 65, 28, 43 | 1,439, 62, 64 | 0, 0, 0 | 20, 12, 32 |
+
+It may be a real trade, though. On a half-idle machine, `source-loss.toml` paused 10.3 ms with the division and 12.3 without, and the farm 10.5 and 11.0, with medians over a millisecond apart. Those are single runs an hour apart, and
+the machine seems to have grown slower in between. A division that gives way under load might have both.
 
 ## 6. Overwriting files: a failure
 
