@@ -103,7 +103,7 @@ So it still fails, on three counts. Eight sessions leap over one link at once, w
 | [Bases go one after another](seeding.md#one-base-after-another) | 3.96 | 12.03 | 2.96 |
 | And two batches in flight (about `62cc51f`) | 2.98 | 9.28 | 2.70 |
 
-A source used to wait for each batch's report before it sent the next. Those two wake-ups, about 0.1 ms for each millisecond of turns, are nothing to a fast host. They took a host at 87% to about 95%, where its queue
+A source used to wait for each batch's report before it sent the next. Those two wake-ups, which I estimate at 0.1 ms for each millisecond of turns, are nothing to a fast host. They would take a host at 87% to about 95%, where its queue
 is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
 
 That run passed, by under a millisecond. [Two later ones](../docs/results/README.md) caught up in time too, but paused 11.8 and 18.4 ms.

@@ -68,7 +68,7 @@ That should have been worth half a millisecond. Pause p50 was 4.81 and 4.69 ms w
 ## 5. Cores that stop
 
 A new trace counted each wait of over 1 ms on a client's path, and what held the core. In 6 s of `crowded.toml` there were about 150, and 98 were behind the thread that unpacks a base. A profile put
-nearly all of that thread in `clear_page_erms`, at 2.5 ms for each huge page where warm memory takes 0.1. The hypervisor was supplying the page, so the core was simply gone, and yielding cannot help.
+nearly all of that thread in `clear_page_erms`, which works out at about 2.5 ms for each huge page. Most likely the hypervisor was supplying the page, so that the core was simply gone, and yielding cannot help.
 
 So hosts were made to do such work on a third of their cores and serve clients on the rest, and a donor to cut into its last cut's memory (`dea7524`). The same trace then had 35 waits, none of them behind a base.
 The lab also leaves the disk's interrupt core empty (`5e3df2e`), which took syncs of over 10 ms from 41 to 6 in one pair of runs.
