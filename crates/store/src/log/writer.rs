@@ -1,6 +1,7 @@
 //! Group commit: whatever is waiting becomes one frame, one write and one sync.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,10 +30,29 @@ pub(super) struct Writer {
 /// The segment being filled.
 struct Head {
     file: Box<dyn File>,
+    path: PathBuf,
     header: Header,
     end: u64,
     /// It grows as it is written, which makes each sync slower, because no spare was ready.
     makeshift: bool,
+}
+
+impl Head {
+    /// The header goes with the first frame, or clients would wait for two syncs at each new segment.
+    fn append(&mut self, shared: &Shared, frame: &[u8]) -> Option<()> {
+        let Self { header, end, .. } = *self;
+        if end == header.sector {
+            let mut both = header.encode();
+            both.extend(frame);
+            write_durably(shared, &*self.file, 0, &both)?;
+            shared.catalog.lock().segments.push_back(Segment { path: self.path.clone(), header, end });
+            shared.call_janitor();
+        } else {
+            write_durably(shared, &*self.file, end, frame)?;
+        }
+        self.end += frame.len() as u64;
+        Some(())
+    }
 }
 
 impl Writer {
@@ -77,20 +97,14 @@ impl Writer {
             head.end + self.frame.len() as u64 <= shared.settings.segment_bytes
                 && (!head.makeshift || shared.spares.is_empty())
         };
-        let head = match self.head.take().filter(fits) {
-            Some(head) => head,
-            None => begin_segment(shared)?,
-        };
-        let head = self.head.insert(head);
-
-        let opening = began.elapsed();
+        let head = self.head.take().filter(fits);
+        let head = self.head.insert(head.or_else(|| open_segment(shared))?);
         head.header.seal(&mut self.frame, head.end);
-        write_durably(shared, &*head.file, head.end, &self.frame)?;
+        head.append(shared, &self.frame)?;
         if began.elapsed() > SLOW {
-            tracing::warn!(took = ?began.elapsed(), ?opening, head.makeshift, "a sync of the log was slow");
+            tracing::warn!(took = ?began.elapsed(), head.makeshift, "a sync of the log was slow");
         }
-        let bytes = head.end..head.end + self.frame.len() as u64;
-        head.end = bytes.end;
+        let bytes = head.end - self.frame.len() as u64..head.end;
 
         let records = segment::body(&self.frame).and_then(record::decode);
         let span = Span { segment: head.header.number, bytes };
@@ -104,7 +118,7 @@ impl Writer {
     }
 }
 
-fn begin_segment(shared: &Shared) -> Option<Head> {
+fn open_segment(shared: &Shared) -> Option<Head> {
     let spare = shared.spares.take();
     let makeshift = spare.is_none();
     let path = spare.unwrap_or_else(|| shared.directory.join(segment::fresh_name()));
@@ -117,11 +131,7 @@ fn begin_segment(shared: &Shared) -> Option<Head> {
         Ok(file)
     })?;
     let header = Header::after(shared.catalog.lock().segments.back(), file.sector());
-    write_durably(shared, &*file, 0, &header.encode())?;
-    let end = header.sector;
-    shared.catalog.lock().segments.push_back(Segment { path, header, end });
-    shared.call_janitor();
-    Some(Head { file, header, end, makeshift })
+    Some(Head { file, path, header, end: header.sector, makeshift })
 }
 
 /// A failed sync may have dropped the write and need not fail again, so both are repeated.
