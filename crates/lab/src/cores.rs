@@ -6,8 +6,10 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::mpsc::{self, Sender, TryRecvError};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use statite_sky::Sky;
@@ -36,6 +38,7 @@ struct Reservation {
     allowed: CpuSet,
     /// A name that only one process can hold, so that two labs never poll on the same cores.
     _claim: UnixDatagram,
+    _sentry: Sender<Infallible>,
 }
 
 impl Cores {
@@ -58,10 +61,10 @@ impl Cores {
         let allowed = sched_getaffinity(None).ok()?;
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         // A disk's interrupts often all go to one core, which then also sends it every flush. Whatever
-        // ran there would delay every host's syncs, so that core is left to the disk.
+        // ran there would delay every host's syncs, so that core is kept for the disk.
         let interrupts = device_interrupts(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
         others.sort_by_key(|core| Reverse(interrupts.get(core).copied()));
-        others.remove(0);
+        let disk = others.remove(0);
         let mut take = |count: usize| {
             let left = others.len().checked_sub(count.max(1)).filter(|&left| left > 0)?;
             Some(others.split_off(left))
@@ -70,7 +73,8 @@ impl Cores {
         let _claim =
             UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("statite-lab-cores").ok()?).ok()?;
         keep_to(&others).ok()?;
-        Some(Self { relay, load, reservation: Some(Reservation { thread: gettid(), allowed, _claim }) })
+        let reservation = Reservation { thread: gettid(), allowed, _claim, _sentry: guard(disk)? };
+        Some(Self { relay, load, reservation: Some(reservation) })
     }
 
     /// How many threads should offer so many inputs a second.
@@ -88,6 +92,19 @@ impl Drop for Cores {
             let _ = sched_setaffinity(Some(*thread), allowed);
         }
     }
+}
+
+/// Occupies a core until the sender is dropped, making way at once for whatever has to run there. An
+/// empty core is slow to wake, and attracts the kernel's own chores, some of which take milliseconds.
+fn guard(core: usize) -> Option<Sender<Infallible>> {
+    let (post, relieved) = mpsc::channel();
+    let stand = move || {
+        let is_posted = keep_to(&[core]).is_ok();
+        while is_posted && relieved.try_recv() == Err(TryRecvError::Empty) {
+            std::thread::yield_now();
+        }
+    };
+    std::thread::Builder::new().name("sentry".into()).spawn(stand).ok().map(|_| post)
 }
 
 /// Confines the calling thread.
