@@ -271,7 +271,7 @@ fn deadline(within: Duration) -> Instant {
 /// a busy machine. At a lower priority a base could starve until its source had set.
 fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        statite_membrane::prefer(statite_membrane::Slices::Long);
+        statite_membrane::Side::Background.take();
         body();
     })
 }

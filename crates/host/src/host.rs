@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
+use statite_membrane::Side;
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{HostId, Input};
 use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
@@ -169,7 +170,11 @@ impl Drop for Host {
 
 fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
     move |event| match event {
-        LogEvent::Synced(ticket) => mailbox.input(Input::Synced(ticket)),
+        LogEvent::Synced(ticket) => {
+            mailbox.input(Input::Synced(ticket));
+            // This is the thread that writes the log.
+            Side::Live.take();
+        }
         LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
         LogEvent::Stalled(error) => {
             tracing::error!(%error, "cannot write the log; sessions will leave this host");

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
+use statite_membrane::Side;
 use statite_net::{Endpoint, Grant};
 use statite_protocol::wire::{HostStatus, Request, Response, Role};
 use statite_protocol::{ClientId, Input, Node, SessionId, Stored};
@@ -96,6 +97,7 @@ impl Live {
         let clock = self.context.clock;
         let (mut events, mut actions) = (Vec::new(), Vec::new());
         while !self.may_leave() {
+            Side::Live.take();
             let check = self.leaving.map(|leaving| leaving.next_check);
             self.endpoint.wait(
                 [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min(),
