@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Sender, bounded};
 
-use crate::disk::{Disk, Draft, SLICE, gently};
+use crate::disk::{Disk, Draft, gently};
 
-/// Freeing space takes a disk about half as long as writing it.
-const SHRED: u64 = 2 * SLICE as u64;
+const SLICE: u64 = 512 << 10;
 const MAX_WAITING: usize = 4096;
 
 #[derive(Clone)]
@@ -24,10 +23,8 @@ impl Shredder {
         let (doomed, paths) = bounded::<PathBuf>(MAX_WAITING);
         let shredder = Self { disk: disk.clone(), doomed };
         std::thread::Builder::new().name("shredder".into()).spawn(move || {
-            for path in &paths {
-                // A host that is given bases faster than it frees them must not run out of disk.
-                let shred = SHRED * (1 + paths.len() as u64 / 8);
-                if let Err(error) = remove_in_shreds(&*disk, &path, shred) {
+            for path in paths {
+                if let Err(error) = remove_gently(&*disk, &path) {
                     tracing::warn!(path = %path.display(), %error, "cannot delete until the next start");
                 }
             }
@@ -49,21 +46,17 @@ impl Shredder {
 
 /// Takes seconds for a base. The file must be under a name that nobody will read again.
 pub fn remove_gently(disk: &dyn Disk, path: &Path) -> io::Result<()> {
-    remove_in_shreds(disk, path, SHRED)
-}
-
-fn remove_in_shreds(disk: &dyn Disk, path: &Path, shred: u64) -> io::Result<()> {
     // Should this fail, the file goes in one piece.
-    shrink(disk, path, shred).ok();
+    shrink(disk, path).ok();
     disk.remove(path)
 }
 
-fn shrink(disk: &dyn Disk, path: &Path, shred: u64) -> io::Result<()> {
+fn shrink(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     // Otherwise power loss could bring the old name back, on a file that has been cut short.
     disk.sync_directory(path.parent().unwrap_or(path))?;
     let file = disk.open(path)?;
-    for slices in (1..file.size()?.div_ceil(shred)).rev() {
-        gently(|| file.truncate(slices * shred))?;
+    for slices in (1..file.size()?.div_ceil(SLICE)).rev() {
+        gently(|| file.truncate(slices * SLICE))?;
     }
     Ok(())
 }

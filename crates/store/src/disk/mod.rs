@@ -13,7 +13,7 @@ pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub use stream::FileReader;
-pub(crate) use stream::{Draft, PIECE, Pace, SLICE, gently};
+pub(crate) use stream::{Draft, PIECE, Pace, gently};
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).

@@ -10,11 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{Aligned, Disk, File};
 
-/// The most that one read asks of the disk.
+/// The most that one background read or write asks of the disk.
 pub(crate) const PIECE: usize = 256 << 10;
-/// The most that one background write does. A sync is five trips to the disk if it has to wait for the
-/// one before, and each waits behind a slice from everybody who is writing.
-pub(crate) const SLICE: usize = 64 << 10;
 /// The most that one file leaves in the disk's own cache, for somebody's log sync to flush.
 const UNSYNCED: u64 = 2 << 20;
 const LONGEST_REST: Duration = Duration::from_millis(20);
@@ -39,7 +36,7 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn new(bytes_per_second: u64) -> Self {
         Self {
-            per_piece: Duration::from_secs_f64(SLICE as f64 / bytes_per_second.max(1) as f64),
+            per_piece: Duration::from_secs_f64(PIECE as f64 / bytes_per_second.max(1) as f64),
             next: Arc::new(Mutex::new(Instant::now())),
         }
     }
@@ -101,9 +98,9 @@ impl Draft {
 
 impl Write for Draft {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let taken = bytes.len().min(SLICE - self.piece.len());
+        let taken = bytes.len().min(PIECE - self.piece.len());
         self.piece.extend(&bytes[..taken]);
-        if self.piece.len() == SLICE {
+        if self.piece.len() == PIECE {
             self.write_piece()?;
         }
         Ok(taken)

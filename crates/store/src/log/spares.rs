@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
-use crate::disk::{ALIGNMENT, Aligned, SLICE, gently};
+use crate::disk::{ALIGNMENT, Aligned, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32;
@@ -38,10 +38,10 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     let path = shared.directory.join(segment::fresh_name());
     let file = shared.disk.create(&path)?;
     let size = shared.settings.segment_bytes;
-    let zeros = Aligned::zeroed(SLICE);
-    let fill = |offset: u64| gently(|| file.write_at(offset, &zeros[..SLICE.min((size - offset) as usize)]));
+    let zeros = Aligned::zeroed(PIECE);
+    let fill = |offset: u64| gently(|| file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)]));
     (0..size)
-        .step_by(SLICE)
+        .step_by(PIECE)
         .try_for_each(fill)
         .and_then(|()| file.sync())
         .and_then(|()| shared.disk.sync_directory(&shared.directory))
