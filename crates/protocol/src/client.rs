@@ -359,8 +359,11 @@ impl Client {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
             self.events.push_back(ClientEvent::Output { number, payload });
         });
-        // Behind a long backlog a new input is far off, and steady progress must do.
-        let is_steady = is_progress && now.since(self.resumed_at) >= SEARCH_AFTER;
+        // Behind a long backlog a new input is far off, and steady progress must do. But only progress
+        // that is still being made when the refusal falls due: an earlier spell may have been the last.
+        let is_steady = is_progress
+            && now.since(self.resumed_at) >= SEARCH_AFTER
+            && self.outage.is_some_and(|(_, began)| now + SEARCH_AFTER >= began + REFUSE_AFTER);
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         let is_over = |&mut (input, _): &mut (Seq, Time)| {
             own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
@@ -441,40 +444,51 @@ mod tests {
     /// Offers an input every 10 ms. After a first answer at zero, the client hears only `answers`: their
     /// time, term and acknowledgement, and how many outputs there are, none of which arrives.
     fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
-        let [unsent, lost] = [false, true].map(|were_sent| is_refused(answers, were_sent));
+        let [unsent, lost] = [false, true].map(|were_sent| {
+            let answer = |&(ms, term, saved, produced): &_| {
+                let first = if were_sent { Seq(produced).next() } else { Seq(1) };
+                (ms, Emit { first, ..emit(term, saved, produced) })
+            };
+            is_refused(answers.iter().map(answer))
+        });
         assert_eq!(unsent, lost, "outputs that were lost count as much as outputs that were never sent");
         lost
     }
 
-    fn is_refused(answers: &[(u64, u64, u64, u64)], were_sent: bool) -> bool {
+    fn emit(term: u64, saved: u64, produced: u64) -> Emit {
+        Emit {
+            term: Term(term),
+            acknowledged: Seq(saved),
+            inputs: Received::default(),
+            confirmed: Seq(0),
+            produced: Seq(produced),
+            congested: false,
+            first: Seq(1),
+            outputs: vec![],
+        }
+    }
+
+    fn is_refused(answers: impl Iterator<Item = (u64, Emit)>) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
+        let mut answers = [(0, emit(1, 0, 0))].into_iter().chain(answers).peekable();
         let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
+        let mut refused = false;
         for ms in (0..=1900).step_by(10) {
             client.offer(Bytes::new()).unwrap();
-            for &(_, term, saved, produced) in [(0, 1, 0, 0)].iter().chain(answers).filter(|it| it.0 == ms) {
-                let (term, acknowledged, produced, first) = (
-                    Term(term),
-                    Seq(saved),
-                    Seq(produced),
-                    if were_sent { Seq(produced).next() } else { Seq(1) },
-                );
-                let (inputs, confirmed) = (Received::default(), Seq(0));
-                let emit = Emit {
-                    term,
-                    acknowledged,
-                    inputs,
-                    confirmed,
-                    produced,
-                    congested: false,
-                    first,
-                    outputs: vec![],
-                };
+            if let Some((_, emit)) = answers.next_if(|&(due, _)| due == ms) {
                 client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
             }
             client.poll(at(ms), &mut Vec::new());
-            assert!(ms > 1000 || client.refusal().is_none());
+            refused |= client.refusal().is_some_and(Refusal::can_reopen);
+            assert!(ms > 1000 || !refused);
         }
-        client.refusal().is_some_and(Refusal::can_reopen)
+        refused
+    }
+
+    /// One old input and its output every 100 ms, out of a backlog, from 400 ms until `until`.
+    fn trickle(until: u64) -> impl Iterator<Item = (u64, Emit)> {
+        let answer = |n| Emit { first: Seq(n), outputs: vec![Bytes::new()], ..emit(2, n, 1000) };
+        (400..=until).step_by(100).zip((1..).map(answer))
     }
 
     /// The audit met each of these between faults that came in quick succession.
@@ -483,6 +497,7 @@ mod tests {
         assert!(is_refused_in_time(&[(1000, 2, 3, 0)]), "a new source inherited a few inputs");
         assert!(is_refused_in_time(&[(1000, 1, 1, 0)]), "an old acknowledgement came late");
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
+        assert!(is_refused(trickle(1000)), "old outputs came for a while, and then no more");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
     }
 
@@ -496,6 +511,6 @@ mod tests {
     /// The simulator met this in a client that came back with half a minute of inputs.
     #[test]
     fn steady_progress_through_a_backlog_is_service() {
-        assert!(!is_refused_in_time(&[(400, 2, 1, 0), (600, 2, 2, 0), (800, 2, 3, 0)]));
+        assert!(!is_refused(trickle(1900)));
     }
 }
