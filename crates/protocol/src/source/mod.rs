@@ -33,6 +33,8 @@ use crate::{
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
 /// If clients have a backlog, it has shown by this long after they are first served.
 const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
+/// While a session lacks a steady source or its standby, a base with this long to go does not set out.
+const CAN_WAIT: Duration = Duration::from_secs(4);
 /// An ended session stays this long, so that clients can collect its last outputs.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -302,6 +304,8 @@ impl Source {
         } else {
             Vec::new()
         };
+        let is_hot = |host| hot_followers.contains(&host);
+        let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
             let duty = match self.service {
@@ -312,7 +316,11 @@ impl Source {
             let is_near = matches!(duty, Duty::Successor { near: true, .. });
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
-            let donors = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
+            let mut donors: Vec<_> = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
+            let seed_within = self.placement.seed_within(ctx.now, follower.host());
+            if is_short_handed && seed_within > CAN_WAIT && duty == Duty::Witness {
+                donors.clear();
+            }
             let brief = Brief {
                 term: self.term,
                 stamp: ctx.now,
@@ -320,7 +328,7 @@ impl Source {
                 paces_commit: is_near || crew.is_joint() || nearest.is_none_or(|nearest| nearest == follower),
                 trim_through,
                 donors: self.placement.rank_donors(follower.host(), donors),
-                seed_within: self.placement.seed_within(ctx.now, follower.host()),
+                seed_within,
                 waits_to_load: waiting.contains(&follower),
                 needs: member.needs,
                 turn_rate,
