@@ -9,6 +9,9 @@ use crate::{Action, ClientId, CopyId, HostId, MemberId, Notice, SessionId, Setti
 /// A source plans several times in this, for as long as it leads.
 const PLAN_LIFE: Duration = Duration::from_secs(1);
 
+/// For a write that no commit depends on.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(20);
+
 pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
@@ -102,7 +105,7 @@ impl Context<'_> {
     /// Returns the ticket that will say when the write is on disk.
     pub fn write(&mut self, write: Write) -> Ticket {
         self.host.writes.push((self.session, write));
-        self.sync_within(self.host.settings.sync_patience);
+        self.sync_within(LONGEST_PATIENCE);
         self.host.ticket
     }
 

@@ -239,10 +239,12 @@ impl Seat {
         let exit = self.lead(ctx, tick).or_else(|| self.enquire(ctx));
         self.follow_raft(ctx, None);
 
+        let (consensus, usual) = (&self.member.consensus, ctx.host.settings.sync_patience);
         let patience = match (&self.source, &self.brief) {
-            (Some(source), _) => source.sync_patience(),
-            (None, Some(brief)) if !brief.paces_commit && brief.term == self.member.consensus.term() => {
-                Duration::MAX
+            (Some(source), _) => source.sync_patience().min(usual),
+            (None, Some(brief)) if !brief.paces_commit && brief.term == consensus.term() => {
+                let is_learner = consensus.log().newest_crew().learners.contains(&consensus.me);
+                if is_learner { Duration::MAX } else { usual }
             }
             (None, _) => Duration::ZERO,
         };
