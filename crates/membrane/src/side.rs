@@ -1,15 +1,15 @@
 //! Keeps the threads that clients wait for and those that move state on different cores, while there is room.
 //!
 //! A thread is often woken onto a busy core though others are idle, and background work cannot always
-//! make way: in a virtual machine, first touching a huge page takes milliseconds. But no fixed division
-//! suits every load, and hosts that share a machine know nothing of each other. So each thread watches
-//! how long it waits for a core, and one that finds its side crowded uses both for a while.
+//! make way: in a virtual machine, first touching a huge page takes milliseconds. But a machine that is
+//! nearly full cannot afford a border, and hosts that share one know nothing of each other. So a process
+//! adds up how long its threads wait for a core, and lifts the border while either side is crowded.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::{Slices, prefer};
@@ -17,8 +17,10 @@ use crate::{Slices, prefer};
 /// With fewer, neither kind of work can spare the other a core.
 const LEAST_CORES: usize = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// How long a thread that found its side crowded stays away from it.
-const ROAM_FOR: Duration = Duration::from_secs(1);
+const JUDGE_EVERY: Duration = Duration::from_millis(250);
+/// Less waiting than this between two judgements is chance, however little work there was.
+const LEAST_WAIT: Duration = Duration::from_millis(30);
+const LIFT_FOR: Duration = Duration::from_secs(3);
 
 /// The process's cores. They are read by the first thread to take a side, before any is confined.
 static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
@@ -26,9 +28,11 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     (0..CpuSet::MAX_CPU).filter(|&core| given.is_set(core)).collect()
 });
 
+static BORDER: LazyLock<Mutex<Border>> = LazyLock::new(|| Border::new(Instant::now()).into());
+
 thread_local!(static PLACE: Cell<Option<Place>> = const { Cell::new(None) });
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Side {
     /// Work that a client is waiting for.
     Live,
@@ -36,80 +40,120 @@ pub enum Side {
 }
 
 impl Side {
-    /// Puts this thread on this side, and must then be called often, as [`give_way`](crate::give_way)
-    /// does. Like any hint to the scheduler, it may do nothing.
+    /// Puts this thread on this side. It must then be called often, or [`give_way`](crate::give_way) must.
+    /// Like any hint to the scheduler, it may do nothing.
     pub fn take(self) {
-        if PLACE.get().is_some() {
-            return look_around();
+        if PLACE.get().is_none() {
+            prefer(if matches!(self, Self::Live) { Slices::Short } else { Slices::Long });
+            let (look_at, reported) = (Instant::now(), Times::default());
+            PLACE.set(Some(Place { side: self, look_at, reported, is_confined: None }));
         }
-        prefer(if self == Self::Live { Slices::Short } else { Slices::Long });
-        let waited = time_waited().filter(|_| CORES.len() >= LEAST_CORES);
-        let place = Place { side: self, looked_at: Instant::now(), waited, roams_until: None };
-        PLACE.set(Some(place));
-        if waited.is_some() {
-            confine(place.cores(CORES.len()));
+        look_around();
+    }
+
+    /// How long its threads may wait for each second that they run.
+    fn patience(self) -> f32 {
+        match self {
+            Self::Live => 0.7,
+            Self::Background => 1.5,
         }
     }
 
-    /// The share of its time that a thread may spend waiting for a core.
-    fn patience(self) -> f32 {
-        match self {
-            Self::Live => 0.25,
-            Self::Background => 0.6,
-        }
+    fn cores(self) -> &'static [usize] {
+        let (live, background) = CORES.split_at(CORES.len() / 2);
+        if matches!(self, Self::Live) { live } else { background }
     }
+}
+
+/// One thread's.
+#[derive(Clone, Copy)]
+struct Place {
+    side: Side,
+    look_at: Instant,
+    reported: Times,
+    /// Unknown at first, since a thread starts with the cores of whichever made it.
+    is_confined: Option<bool>,
+}
+
+pub(crate) fn is_in_use() -> bool {
+    LazyLock::get(&CORES).is_some()
 }
 
 /// Does nothing on a thread that has taken no side.
 pub(crate) fn look_around() {
-    let is_due = |place: &Place| place.waited.is_some() && place.looked_at.elapsed() >= LOOK_EVERY;
-    let Some(before) = PLACE.get().filter(is_due) else { return };
-    let after = before.after_looking(Instant::now(), time_waited());
-    PLACE.set(Some(after));
-    if after.cores(CORES.len()) != before.cores(CORES.len()) {
-        confine(after.cores(CORES.len()));
+    let Some(place) = PLACE.get().filter(|_| CORES.len() >= LEAST_CORES) else { return };
+    let now = Instant::now();
+    if now < place.look_at {
+        return;
+    }
+    let place = Place { look_at: now + LOOK_EVERY, ..place };
+    PLACE.set(Some(place));
+    // A live thread must not wait for the lock, and can as well report next time.
+    let Some((times, mut border)) = Times::of_this_thread().zip(BORDER.try_lock()) else { return };
+    border.report(now, place.side, times.since(place.reported));
+    let stands = border.stands(now);
+    drop(border);
+
+    PLACE.set(Some(Place { reported: times, is_confined: Some(stands), ..place }));
+    if place.is_confined != Some(stands) {
+        let mut set = CpuSet::new();
+        if stands { place.side.cores() } else { &CORES }.iter().for_each(|&core| set.set(core));
+        sched_setaffinity(None, &set).ok();
     }
 }
 
-#[derive(Clone, Copy)]
-struct Place {
-    side: Side,
-    looked_at: Instant,
-    /// In all, up to `looked_at`. A thread that cannot tell is not confined.
-    waited: Option<Duration>,
-    roams_until: Option<Instant>,
+struct Border {
+    judged_at: Instant,
+    /// For each side, since then.
+    totals: [Times; 2],
+    lifted_until: Instant,
 }
 
-impl Place {
-    fn after_looking(self, now: Instant, waited: Option<Duration>) -> Self {
-        let allowed = (now - self.looked_at).mul_f32(self.side.patience());
-        let is_crowded = waited.zip(self.waited).is_none_or(|(new, old)| new.saturating_sub(old) > allowed);
-        let roams_until =
-            if is_crowded { Some(now + ROAM_FOR) } else { self.roams_until.filter(|&until| now < until) };
-        Self { looked_at: now, waited, roams_until, ..self }
+impl Border {
+    fn new(now: Instant) -> Self {
+        Self { judged_at: now, totals: Default::default(), lifted_until: now }
     }
 
-    /// Which of `count` cores the thread may use.
-    fn cores(&self, count: usize) -> Range<usize> {
-        let border = count * 7 / 12;
-        match self.side {
-            _ if self.roams_until.is_some() => 0..count,
-            Side::Live => 0..border,
-            Side::Background => border..count,
+    fn stands(&self, now: Instant) -> bool {
+        now >= self.lifted_until
+    }
+
+    fn report(&mut self, now: Instant, side: Side, times: Times) {
+        let total = &mut self.totals[side as usize];
+        (total.ran, total.waited) = (total.ran + times.ran, total.waited + times.waited);
+        if now < self.judged_at + JUDGE_EVERY {
+            return;
         }
+        // Lifting the border shortens the waits, which is no reason to put it back.
+        let strictness = if self.stands(now) { 1.0 } else { 0.6 };
+        let is_crowded = |side: Side| {
+            let Times { ran, waited } = self.totals[side as usize];
+            waited > ran.mul_f32(strictness * side.patience()).max(LEAST_WAIT)
+        };
+        if is_crowded(Side::Live) || is_crowded(Side::Background) {
+            self.lifted_until = now + LIFT_FOR;
+        }
+        (self.judged_at, self.totals) = (now, Default::default());
     }
 }
 
-fn confine(cores: Range<usize>) {
-    let mut set = CpuSet::new();
-    CORES[cores].iter().for_each(|&core| set.set(core));
-    sched_setaffinity(None, &set).ok();
+#[derive(Clone, Copy, Default)]
+struct Times {
+    ran: Duration,
+    /// Ready to run, but not running.
+    waited: Duration,
 }
 
-/// For how long this thread has been ready to run without running.
-fn time_waited() -> Option<Duration> {
-    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    figures.split_whitespace().nth(1)?.parse().ok().map(Duration::from_nanos)
+impl Times {
+    fn of_this_thread() -> Option<Self> {
+        let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        let mut figures = figures.split(' ').map(|nanos| nanos.parse().ok().map(Duration::from_nanos));
+        Some(Self { ran: figures.next()??, waited: figures.next()?? })
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self { ran: self.ran.saturating_sub(earlier.ran), waited: self.waited.saturating_sub(earlier.waited) }
+    }
 }
 
 #[cfg(test)]
@@ -117,17 +161,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_thread_leaves_a_crowded_side_and_comes_back_once_it_has_stopped_waiting() {
+    fn the_border_is_lifted_while_a_side_is_crowded_and_put_back_when_there_is_room() {
         let (start, ms) = (Instant::now(), Duration::from_millis);
-        let mut place = Place { side: Side::Live, looked_at: start, waited: Some(ms(0)), roams_until: None };
-        let mut look = |at, waited| {
-            place = place.after_looking(start + ms(at), Some(ms(waited)));
-            place.cores(12)
+        let mut border = Border::new(start);
+        let mut stands_after = |at, side, ran, waited| {
+            border.report(start + ms(at), side, Times { ran: ms(ran), waited: ms(waited) });
+            border.stands(start + ms(at))
         };
-        assert_eq!(look(100, 10), 0..7);
-        assert_eq!(look(200, 60), 0..12);
-        assert_eq!(look(1000, 500), 0..12, "the whole machine is crowded");
-        assert_eq!(look(1900, 510), 0..12);
-        assert_eq!(look(2100, 520), 0..7);
+        assert!(stands_after(300, Side::Live, 1, 10), "one wait on an idle host says nothing");
+        assert!(stands_after(600, Side::Background, 100, 120));
+        assert!(!stands_after(900, Side::Live, 100, 120));
+        assert!(!stands_after(3000, Side::Live, 100, 60));
+        assert!(!stands_after(5000, Side::Live, 100, 10), "it was still busy two seconds ago");
+        assert!(stands_after(6100, Side::Live, 100, 10));
     }
 }
