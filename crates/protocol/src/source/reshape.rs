@@ -22,6 +22,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 const OFFER_LIFE: Duration = Duration::from_secs(2);
 /// Changes that can wait do so this long after a fence, while clients settle on the new source.
 const SETTLE: Duration = Duration::from_millis(600);
+/// Advice can waver, and dismissing a learner throws away as much of its base as has been sent.
+const SECOND_THOUGHTS: Duration = Duration::from_secs(2);
 
 struct Invitation {
     since: Time,
@@ -30,13 +32,20 @@ struct Invitation {
 
 pub(super) struct Reshaper {
     invitations: BTreeMap<HostId, Invitation>,
+    /// The learners that the advice has no use for.
+    spare_since: BTreeMap<MemberId, Time>,
     resend_at: Time,
     settled_at: Time,
 }
 
 impl Reshaper {
     pub fn new(now: Time) -> Self {
-        Self { invitations: BTreeMap::new(), resend_at: now, settled_at: now + SETTLE }
+        Self {
+            invitations: BTreeMap::new(),
+            spare_since: BTreeMap::new(),
+            resend_at: now,
+            settled_at: now + SETTLE,
+        }
     }
 
     pub fn on_accept(&mut self, member: MemberId) {
@@ -79,7 +88,7 @@ impl Reshaper {
         let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
         self.invite(ctx, member, roster, placement, &expected);
         let next = swap(now, member, roster, placement, &wanted)
-            .or_else(|| dismiss(ctx, &crew, roster, placement, &expected));
+            .or_else(|| self.dismiss(ctx, &crew, roster, placement, &expected));
         if let Some(next) = next.or_else(|| self.enrol(&crew)) {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);
@@ -153,6 +162,38 @@ impl Reshaper {
         }
     }
 
+    fn dismiss(
+        &mut self,
+        ctx: &mut Context,
+        crew: &Crew,
+        roster: &Roster,
+        placement: &mut Placement,
+        wanted: &[HostId],
+    ) -> Option<Crew> {
+        let now = ctx.now;
+        // While clients wait, whichever host in range is hot first will serve, whatever the advice.
+        let is_stranded = !placement.is_in_range(ctx.host.id, now);
+        let is_of_use = |host| wanted.contains(&host) || (is_stranded && placement.is_in_range(host, now));
+        let spare = crew.learners.iter().filter(|learner| !is_of_use(learner.host()));
+        self.spare_since = spare.map(|&it| (it, self.spare_since.get(&it).copied().unwrap_or(now))).collect();
+
+        let is_in_the_way = crew.learners.len() >= MAX_LEARNERS && !self.invitations.is_empty();
+        let has_had_its_time = |learner: &MemberId| {
+            let must_go = is_in_the_way || placement.is_shunned(learner.host());
+            self.spare_since.get(learner).is_some_and(|&since| must_go || now.since(since) > SECOND_THOUGHTS)
+        };
+        let useless = |(member, follower): &(MemberId, &Follower)| {
+            crew.learners.contains(member) && (follower.is_lost(now) || has_had_its_time(member))
+        };
+        let (learner, follower) = roster.iter().find(useless)?;
+        if follower.is_missing(now) {
+            placement.shun(ctx, learner.host(), Shunned::Silent);
+        }
+        let mut next = crew.clone();
+        next.learners.retain(|&member| member != learner);
+        Some(next)
+    }
+
     fn enrol(&mut self, crew: &Crew) -> Option<Crew> {
         let is_new = |member: &MemberId| !crew.contains(*member) && crew.learners.len() < MAX_LEARNERS;
         let learner = self.invitations.values().filter_map(|invitation| invitation.accepted).find(is_new)?;
@@ -171,29 +212,6 @@ fn wanted_hosts(member: &Member, roster: &Roster, placement: &Placement) -> Vec<
     let restarted =
         roster.iter().filter(|(voter, follower)| scarce && voters.contains(voter) && follower.is_dead());
     placement.wanted().iter().copied().chain(restarted.map(|(voter, _)| voter.host())).collect()
-}
-
-fn dismiss(
-    ctx: &mut Context,
-    crew: &Crew,
-    roster: &Roster,
-    placement: &mut Placement,
-    wanted: &[HostId],
-) -> Option<Crew> {
-    let now = ctx.now;
-    // While clients wait, whichever host in range is hot first will serve, whatever the advice.
-    let is_stranded = !placement.is_in_range(ctx.host.id, now);
-    let is_of_use = |host| wanted.contains(&host) || (is_stranded && placement.is_in_range(host, now));
-    let useless = |(member, follower): &(MemberId, &Follower)| {
-        crew.learners.contains(member) && (follower.is_lost(now) || !is_of_use(member.host()))
-    };
-    let (learner, follower) = roster.iter().find(useless)?;
-    if follower.is_missing(now) {
-        placement.shun(ctx, learner.host(), Shunned::Silent);
-    }
-    let mut next = crew.clone();
-    next.learners.retain(|&member| member != learner);
-    Some(next)
 }
 
 fn swap(
