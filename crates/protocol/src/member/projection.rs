@@ -26,6 +26,8 @@ const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
+/// A copy that has been hot and is less far behind than this has only met a busy moment on its host.
+const LEAST_RELAPSE: Duration = Duration::from_millis(800);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
 const STRAINED: f32 = 0.6;
 /// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
@@ -248,7 +250,8 @@ impl Projection {
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each leap has fewer pages to fetch than the last, and so should take less time.
         let promising = self.futile_leaps < FUTILE_LEAPS && forecast.replay_needs > self.last_leap * 2;
-        let is_far = forecast.behind > LEAST_LEAP && !self.is_hot(ctx.now);
+        let least = if self.cold_since.is_some() { LEAST_LEAP } else { LEAST_RELAPSE };
+        let is_far = forecast.behind > least && !self.is_hot(ctx.now);
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let can_sustain = load.is_some_and(|load| load < 1.0);
