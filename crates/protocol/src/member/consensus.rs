@@ -288,13 +288,15 @@ impl Consensus {
 
     /// Returns whether any of this member's writes were waiting for `ticket`.
     pub fn on_synced(&mut self, ctx: &mut Context, ticket: Ticket) -> bool {
-        let waiting = self.unsynced.len();
+        if self.unsynced.front().is_none_or(|write| write.ticket > ticket) {
+            return false;
+        }
         while let Some(write) = self.unsynced.pop_front_if(|write| write.ticket <= ticket) {
             self.unsynced_bytes -= write.bytes;
             self.raft.on_persist_entries(write.through.index.0, write.through.term.0);
         }
         self.absorb(ctx);
-        self.unsynced.len() < waiting
+        true
     }
 
     pub fn on_log_read(&mut self, now: Time, from: Index, entries: Vec<Entry>) {
