@@ -1,6 +1,7 @@
 //! The pump's half of donating: decides when each request gets its cut, and when its pieces leave.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -45,6 +46,7 @@ struct Shipment {
     hashes: (Sender<Bytes>, Receiver<Bytes>),
     /// None while it waits for its turn to be cut. Dropping it stops the worker.
     worker: Option<(Receiver<Packed>, Arc<Progress>)>,
+    cut_at: Option<Instant>,
     sent: u64,
     consumed: u64,
     rate: f64,
@@ -53,6 +55,26 @@ struct Shipment {
 }
 
 impl Shipment {
+    fn new(to: HostId, id: TransferId, want: Want, size: u64, time: Range<Instant>) -> Self {
+        Self {
+            to,
+            id,
+            want,
+            size,
+            began: time.start,
+            deadline: time.end,
+            vital: false,
+            heard: time.start,
+            hashes: crossbeam_channel::bounded(1),
+            worker: None,
+            cut_at: None,
+            sent: 0,
+            consumed: 0,
+            rate: 0.0,
+            paced: None,
+        }
+    }
+
     fn progress(&self) -> Option<&Progress> {
         self.worker.as_ref().map(|(_, progress)| &**progress)
     }
@@ -75,7 +97,8 @@ impl Shipment {
     /// has been cut grows old, so only one that is late overtakes it.
     fn rank(&self, now: Instant) -> impl Ord + use<> {
         let is_late = self.is_late(now);
-        (self.is_base(), !(self.vital && is_late), !is_late, !is_late && self.worker.is_none(), self.deadline)
+        let turn = (!is_late).then_some((self.cut_at.is_none(), self.cut_at));
+        (self.is_base(), !(self.vital && is_late), turn, self.deadline)
     }
 
     fn is_base(&self) -> bool {
@@ -158,24 +181,8 @@ impl Shipments {
         match message {
             ToDonor::Ask { id, .. } if find(&self.queue, id).is_some() => {}
             ToDonor::Ask { id, want, within } => {
-                let (deadline, hashes) = (deadline(within), crossbeam_channel::bounded(1));
-                let (worker, sent, consumed, rate, paced) = (None, 0, 0, 0.0, None);
-                let new = Shipment {
-                    to,
-                    id,
-                    want,
-                    size: if let Want::Base(session) = want { self.stock.donor.size(session) } else { 0 },
-                    began: now,
-                    deadline,
-                    vital: false,
-                    heard: now,
-                    hashes,
-                    worker,
-                    sent,
-                    consumed,
-                    rate,
-                    paced,
-                };
+                let size = if let Want::Base(session) = want { self.stock.donor.size(session) } else { 0 };
+                let new = Shipment::new(to, id, want, size, now..deadline(within));
                 if self.queue.len() == MAX_SHIPMENTS {
                     return new.refuse("it has too many requests waiting".into(), endpoint);
                 }
@@ -273,7 +280,7 @@ impl Shipments {
             }
             let shipment = &mut self.queue[at];
             let (mut outlet, packed) = Outlet::new(shipment.id, endpoint.waker());
-            shipment.worker = Some((packed, outlet.progress.clone()));
+            (shipment.worker, shipment.cut_at) = (Some((packed, outlet.progress.clone())), Some(now));
             let (stock, want, hashes) = (self.stock.clone(), shipment.want, shipment.hashes.1.clone());
             let work = move || {
                 let outcome = stock.send(want, &hashes, &mut outlet);
@@ -303,5 +310,26 @@ impl Shipments {
             let path = &self.paths[&shipment.to];
             endpoint.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::SessionId;
+
+    use super::*;
+
+    /// The next base is cut just before the last has gone. One was once overtaken at that point by
+    /// each of four in turn, and arrived 27 s old.
+    #[test]
+    fn a_base_that_has_been_cut_is_overtaken_only_by_one_that_is_late() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let base = |due, cut: Option<u64>| Shipment {
+            cut_at: cut.map(at),
+            ..Shipment::new(HostId(0), TransferId(0), Want::Base(SessionId([0; 16])), 1, start..at(due))
+        };
+        let in_order = [base(6, None), base(50, Some(0)), base(30, Some(4)), base(20, None), base(40, None)];
+        assert!(in_order.is_sorted_by_key(|shipment| shipment.rank(at(5))));
     }
 }
