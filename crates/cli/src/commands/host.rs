@@ -99,8 +99,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
             let _flushed_on_drop = start_logging(args.log_format, args.log);
             let rig = args.rig.then(Rig::attach).transpose().into_diagnostic()?;
-            // Threads start where their maker is, and those that serve clients then change sides.
-            statite_membrane::Side::Background.take();
             let host = match &rig {
                 Some(rig) => Host::start(&config, rig.clone()).inspect(|_| rig.listening()),
                 None => Host::start(&config, Arc::new(RealEnvironment)),
