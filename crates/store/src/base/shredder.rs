@@ -4,12 +4,16 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, bounded};
 
 use crate::disk::{Disk, Draft, gently};
 
 const SLICE: u64 = 512 << 10;
+/// With this much room on the disk, freeing more is put off while others are using it.
+const PLENTY: u64 = 8 << 30;
+const LONGEST_REST: Duration = Duration::from_millis(30);
 const MAX_WAITING: usize = 4096;
 
 #[derive(Clone)]
@@ -55,8 +59,17 @@ fn shrink(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     // Otherwise power loss could bring the old name back, on a file that has been cut short.
     disk.sync_directory(path.parent().unwrap_or(path))?;
     let file = disk.open(path)?;
+    let can_wait = disk.room(path).is_some_and(|room| room > PLENTY);
+    let mut quickest = Duration::MAX;
     for slices in (1..file.size()?.div_ceil(SLICE)).rev() {
-        gently(|| file.truncate(slices * SLICE))?;
+        let began = Instant::now();
+        let took = gently(|| file.truncate(slices * SLICE).map(|()| began.elapsed()))?;
+        quickest = quickest.min(took).max(Duration::from_micros(1));
+        // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
+        if can_wait {
+            let queued = took.saturating_sub(quickest);
+            std::thread::sleep(queued.mul_f64(4.0 * queued.div_duration_f64(quickest)).min(LONGEST_REST));
+        }
     }
     Ok(())
 }
