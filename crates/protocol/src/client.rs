@@ -107,8 +107,8 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
-    /// Inputs have been acknowledged since then, and no output has come since they were.
-    is_owed_outputs: bool,
+    /// When inputs were last acknowledged, if no output has come since.
+    owed_outputs_since: Option<Time>,
     /// When service last came back after a gap.
     resumed_at: Time,
     /// An input offered well into an outage, and when that began. Faults in quick
@@ -150,7 +150,7 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
-            is_owed_outputs: false,
+            owed_outputs_since: None,
             resumed_at: now,
             outage: None,
             hello_at: now,
@@ -187,7 +187,12 @@ impl Client {
 
     /// Lets the session forget outputs up to `through`. A client that stops confirming is pushed back.
     pub fn confirm(&mut self, through: Seq) {
-        self.confirmed = self.confirmed.max(through.min(self.inbound.through()));
+        let through = through.min(self.inbound.through());
+        // The source may be waiting for this, and no input is going that it could ride on.
+        if through > self.confirmed && self.congested && !self.settings.confirm_on_delivery {
+            self.inbound.report_now(Time::ZERO);
+        }
+        self.confirmed = self.confirmed.max(through);
     }
 
     pub fn set_hosts_in_range(&mut self, hosts: &[HostId]) {
@@ -326,19 +331,17 @@ impl Client {
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let own_fault = emit.congested && self.confirmed < self.inbound.through();
         // An input is served by its acknowledgement and its outputs, and either can stall without the other.
-        self.is_owed_outputs |= saved > 0;
+        if saved > 0 {
+            self.owed_outputs_since = Some(now);
+        }
         let next = self.inbound.through().next();
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
         let outputs_flow = brings_next || emit.produced < next;
-        let is_progress = outputs_flow && std::mem::take(&mut self.is_owed_outputs);
-        if is_progress || (outputs_flow && !self.waiting) || own_fault {
-            if now.since(self.served_at) >= SEARCH_AFTER {
-                self.resumed_at = now;
-            }
-            self.served_at = now;
-            if self.refusal.take().is_some() {
-                self.events.push_back(ClientEvent::Reopened);
-            }
+        // Outputs that come late show that the session served then, and not that it still does.
+        let progress = self.owed_outputs_since.take_if(|_| outputs_flow);
+        let is_content = (outputs_flow && !self.waiting) || own_fault;
+        if let Some(served_at) = if is_content { Some(now) } else { progress } {
+            self.on_service(now, served_at);
         }
         if saved > 0 {
             for payload in self.unacknowledged.drain(..saved as usize) {
@@ -361,7 +364,7 @@ impl Client {
         });
         // Behind a long backlog a new input is far off, and steady progress must do. But only progress
         // that is still being made when the refusal falls due: an earlier spell may have been the last.
-        let is_steady = is_progress
+        let is_steady = progress.is_some()
             && now.since(self.resumed_at) >= SEARCH_AFTER
             && self.outage.is_some_and(|(_, began)| now + SEARCH_AFTER >= began + REFUSE_AFTER);
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
@@ -369,6 +372,16 @@ impl Client {
             own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
         };
         self.outage.take_if(is_over);
+    }
+
+    fn on_service(&mut self, now: Time, served_at: Time) {
+        if now.since(self.served_at) >= SEARCH_AFTER {
+            self.resumed_at = now;
+        }
+        self.served_at = self.served_at.max(served_at);
+        if now < self.served_at + REFUSE_AFTER && self.refusal.take().is_some() {
+            self.events.push_back(ClientEvent::Reopened);
+        }
     }
 
     fn hear(&mut self, now: Time, reason: Reason) {
@@ -499,6 +512,13 @@ mod tests {
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
         assert!(is_refused(trickle(1000)), "old outputs came for a while, and then no more");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
+    }
+
+    /// The simulator met this in outputs that were held up after every host had lost power.
+    #[test]
+    fn outputs_that_come_late_do_not_put_off_a_refusal() {
+        let late = Emit { outputs: vec![Bytes::new()], ..emit(1, 5, 1) };
+        assert!(is_refused([(50, emit(1, 5, 1)), (240, late)].into_iter()));
     }
 
     /// The audit met this on links that lost most large packets.

@@ -134,7 +134,12 @@ impl Service {
         let due = if !self.queue.is_empty() || closing || self.trust != Trust::Established {
             ctx.now
         } else if self.gates.values().any(Gate::has_confirmation) {
-            self.next_timer.min(self.last_batch + CONFIRM_AFTER)
+            // Only a confirmation that is in the log lets a braked client go on.
+            let is_awaited = |(&client, gate): (_, &Gate)| {
+                gate.has_confirmation() && copy.account(client).is_some_and(Account::is_braked)
+            };
+            let patience = if self.gates.iter().any(is_awaited) { Duration::ZERO } else { CONFIRM_AFTER };
+            self.next_timer.min(self.last_batch + patience)
         } else {
             self.next_timer
         };
