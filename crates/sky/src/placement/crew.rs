@@ -157,6 +157,8 @@ impl Planner<'_> {
             pair.iter().any(|c| c.window.is_some_and(|window| window.contains(needed_until)));
         if covered_until < needed_until {
             standby += if covers_the_end { cost::STANDBY_ENDING / 2.0 } else { cost::STANDBY_ENDING };
+            // Of two members that both set too soon, the one that sets later is the one to keep.
+            standby += cost::BASE * (needed_until - covered_until) / self.timing.replace;
         }
         // The source can set so soon after its fence that the successor has no time to seed a standby.
         let sets_soon = self.long_pass_ends(view).is_some_and(|set| set < self.now + self.timing.replace);
