@@ -2,6 +2,7 @@
 //! the checks of what that application is told and when.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,8 @@ use crate::trace::tell;
 use crate::world::{Event, World};
 
 const RESUMPTION: Duration = ms(2_000);
+/// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
+const NEARLY_A_BRAKE: usize = 3900 << 10;
 
 #[derive(Debug)]
 pub enum TerminalEvent {
@@ -55,6 +58,11 @@ pub struct Terminal {
     pub refusal: Option<Refusal>,
     /// When it was last acknowledged or refused, or a refusal ended.
     answered_at: Duration,
+    /// The size of the outputs that the application has taken and not confirmed.
+    unsaved_bytes: usize,
+    congested: bool,
+    /// When the session was waiting for the application to confirm. The last may not have ended.
+    withheld: Vec<Range<Duration>>,
     /// When the last fault on this client ends. No wait is held against the session before then.
     pub excused_until: Duration,
     /// How long the inputs that it collected meanwhile may take to run.
@@ -79,6 +87,9 @@ impl Terminal {
             term: Term(0),
             refusal: None,
             answered_at: joins,
+            unsaved_bytes: 0,
+            congested: false,
+            withheld: Vec::new(),
             excused_until: Duration::ZERO,
             backlog_work: Duration::ZERO,
             asleep_until: joins,
@@ -98,6 +109,7 @@ impl Terminal {
         let Self { acknowledged, delivered, digest, .. } = *self;
         self.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
         self.client.confirm(delivered);
+        self.unsaved_bytes = 0;
     }
 
     /// The application starts again at `when`, from what it had saved, and offers the rest anew.
@@ -115,6 +127,7 @@ impl Terminal {
         self.client = Client::new(start, settings, self.clock.read(when));
         self.unacknowledged.iter().for_each(|(_, payload)| _ = self.client.offer(payload.clone()));
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
+        (self.unsaved_bytes, self.congested) = (0, false);
     }
 
     pub fn excuse(&mut self, now: Duration, until: Duration) {
@@ -126,7 +139,19 @@ impl Terminal {
 
     fn waited(&self, now: Duration, grace: Duration) -> Duration {
         let since = self.unacknowledged.front().map_or(now, |(offered, _)| *offered);
-        now.saturating_sub(since.max(self.excused_until + grace))
+        let since = since.max(self.excused_until + grace);
+        let withheld =
+            self.withheld.iter().map(|span| span.end.min(now).saturating_sub(span.start.max(since)));
+        now.saturating_sub(since + withheld.sum())
+    }
+
+    fn note_withholding(&mut self, now: Duration) {
+        let withholds = self.congested && self.unsaved_bytes > NEARLY_A_BRAKE;
+        match self.withheld.last_mut().filter(|span| span.end == Duration::MAX) {
+            Some(span) if !withholds => span.end = now,
+            None if withholds => self.withheld.push(now..Duration::MAX),
+            _ => {}
+        }
     }
 }
 
@@ -197,6 +222,9 @@ impl World {
             self.check_wait(index)?;
             while let Some(event) = self.terminals[index].client.next_event() {
                 self.on_client_event(index, event)?;
+            }
+            if !self.plan.client_settings.confirm_on_delivery {
+                self.terminals[index].note_withholding(now);
             }
             let terminal = &self.terminals[index];
             wake = terminal.clock.reaches(terminal.client.deadline());
@@ -270,11 +298,12 @@ impl World {
                 );
                 oracle.delivered(terminal.id, terminal.term, number, &payload)?;
                 (terminal.delivered, terminal.digest) = (number, terminal.digest.chain(&payload));
+                terminal.unsaved_bytes += payload.len();
                 self.fingerprint = self.fingerprint.chain(&payload);
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
             ClientEvent::Reopened => (terminal.refusal, terminal.answered_at) = (None, now),
-            ClientEvent::Congested(_) => {}
+            ClientEvent::Congested(congested) => terminal.congested = congested,
         }
         Ok(())
     }

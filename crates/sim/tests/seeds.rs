@@ -27,7 +27,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
 /// Each of these once refused a session that could have been served, or left its crew unsound.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [24_995, 39_889, 52_048, 92_586] {
+    for seed in [22_562, 24_995, 36_894, 39_889, 52_048, 92_586] {
         let sweep = sweep(seed..seed + 1, 1, |_| {});
         assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
     }
