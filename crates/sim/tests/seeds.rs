@@ -5,7 +5,7 @@ use statite_sim::{Detail, Footprint, Plan, Trace, World, run, sweep};
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
-    let sweep = sweep(0..400, 4, |_| {});
+    let sweep = sweep(0..800, 4, |_| {});
     let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
