@@ -94,3 +94,18 @@ The farm got worse at first (`b10b69a`). A base that was alone on its link still
 A base now takes at least 15% of its path, and keeps its place unless another is late (`632a4fc`).
 
 **A faster log made a new burst.** Once old log could be read quickly, ten sessions caught a returning member up at once, and `source-loss.toml` dropped 12,767 packets from full queues. They now take turns (`7c12ab7`), and two runs since dropped none and 3,316. What a source still has in memory is not paced, and may be the rest.
+
+## Two ways in which a base was wasted
+
+**It was overtaken at the finish.** One standby in a farm of 221 seedings took 5.2 s to get hot, and no other took over 1.9. The next base is cut when the last has a quarter of a second to go, and among those that had been cut, the earlier deadline went first. So
+a base that had come first with a later deadline lost its place to four others in turn, each time with a few megabytes left, and arrived 27 s old. Cuts that are on time now keep their order (`f29eace`). The rule's own comment had said so all along, and no test did.
+
+**Its learner was dismissed.** Advice on who is upcoming depends on whether the successor is hot, and on a full machine that flickers. Each flicker dismissed a learner, and the next advice invited it back, with nothing of its base. Hosts that had fallen 150 ms behind
+also leapt, which made the machine fuller. A learner now gets two seconds' grace (`1dc6bc4`), and a copy that has been hot replays anything under 0.8 s (`9b050a3`).
+
+| The start of `plane-pass.toml` | Seedings | Members sealed | Leaps |
+|---|---|---|---|
+| `7c2230f`, 60 s | 349 | 146 | 64 |
+| `30c201b`, 30 s | 203 | 11 | 3 |
+
+Two hundred seedings are needed. The runs differ in length, so halve the first row's excess.

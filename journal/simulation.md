@@ -162,3 +162,14 @@ that could have been served.
 | 92,586 | A source that had set dismissed a learner in range, for a host that had just come back empty | It keeps every learner in range |
 
 The first was new. The other two were old, and 100,000 seeds had missed them. With all three fixed, `statite sim --count 150000` has no failure (`ff997a7`).
+
+## A sweep that was too short
+
+`7c2230f` had passed 40,000 seeds. A later sweep of 110,000 failed ten, and `7c2230f` itself fails four of the 30,000 after its own.
+
+| Seeds | What happened | Remedy |
+|---|---|---|
+| 82 and most others | Outputs that were held up for a second counted as service when they came, so a refusal came after more than 2 s | They count from when their inputs were acknowledged (`0203dc1`) |
+| 22,562 | Two members would both set too soon, and cost the same. The one with 78 ms left was kept, and the one with 4 s let go. The source was then killed | The later one is preferred (`04c4915`) |
+| 36,894 | A braked client's confirmation waited up to 300 ms to be sent and logged | Neither waits under a brake (`0203dc1`) |
+| 36,894 again | The simulated application then confirmed nothing for 1.6 s, and the session rightly waited | **The check was changed** (`e0b0e5f`): such time is not held against the session |

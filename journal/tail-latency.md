@@ -106,8 +106,7 @@ with fresh files and 1.0 with reused ones. So this time I built it: bases and se
 
 It gained nothing and held on to gigabytes, so it was removed in `417565d`. I still do not know what causes the long stalls. That small program never met one of over 15 ms in 90 s.
 
-## What is left
+## What was left
 
-The disk under all hosts still stalls for 10 to 100 ms now and then, at moments that match nothing that a host does; on the development machine, some came every
-two minutes to the second. An acknowledgement needs a second disk, and here every second disk is the same one. On a machine whose syncs are slower, or whose
-cores are shared with other tenants, the control alone is over 10 ms. [The results](../docs/results/README.md) have both kinds.
+The disk under all hosts still stalled for 10 to 100 ms now and then. An acknowledgement needs a second disk, and here every second disk is the same one. [The next round](sharing-a-machine.md) found that the stall
+of each second was not the disk's at all, and brought back a division of the cores that gives way.
