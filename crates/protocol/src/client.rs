@@ -17,6 +17,8 @@ const SEARCH_AFTER: Duration = Duration::from_millis(250);
 const COMPLAIN_AFTER: Duration = Duration::from_millis(600);
 /// After this long, the client reports a refusal itself, within the two seconds promised.
 const REFUSE_AFTER: Duration = Duration::from_millis(1800);
+/// An outage may have begun this long before the last of the outputs that were already on their way.
+const TRAILING: Duration = Duration::from_millis(400);
 /// Charged for each unacknowledged input beside its bytes.
 const INPUT_OVERHEAD: usize = 32;
 
@@ -107,6 +109,8 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
+    /// When it was last served with no output still to come.
+    caught_up_at: Time,
     /// When inputs were last acknowledged, if no output has come since.
     owed_outputs_since: Option<Time>,
     /// When service last came back after a gap.
@@ -150,6 +154,7 @@ impl Client {
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
+            caught_up_at: now,
             owed_outputs_since: None,
             resumed_at: now,
             outage: None,
@@ -248,7 +253,9 @@ impl Client {
         self.waiting = !self.unacknowledged.is_empty();
         let unserved = now.since(self.served_at);
         if self.waiting && self.source.is_some() && self.refusal.is_none() && unserved >= SEARCH_AFTER {
-            self.outage.get_or_insert((self.offered(), self.served_at));
+            let trailed = self.served_at.since(self.caught_up_at).min(TRAILING);
+            let began = Time::at(self.served_at.since(Time::ZERO) - trailed);
+            self.outage.get_or_insert((self.offered(), began));
         }
         if now >= self.refuse_at() {
             self.outage = None;
@@ -362,6 +369,9 @@ impl Client {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
             self.events.push_back(ClientEvent::Output { number, payload });
         });
+        if self.inbound.through() >= emit.produced || own_fault {
+            self.caught_up_at = self.served_at;
+        }
         // Behind a long backlog a new input is far off, and steady progress must do. But only progress
         // that is still being made when the refusal falls due: an earlier spell may have been the last.
         let is_steady = progress.is_some()
@@ -492,16 +502,18 @@ mod tests {
                 client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
             }
             client.poll(at(ms), &mut Vec::new());
-            refused |= client.refusal().is_some_and(Refusal::can_reopen);
+            let was_refused =
+                std::mem::replace(&mut refused, client.refusal().is_some_and(Refusal::can_reopen));
             assert!(ms > 1000 || !refused);
+            assert!(refused || !was_refused, "a refusal was taken back at {ms} ms");
         }
         refused
     }
 
-    /// One old input and its output every 100 ms, out of a backlog, from 400 ms until `until`.
-    fn trickle(until: u64) -> impl Iterator<Item = (u64, Emit)> {
+    /// One old input and its output at each of these times, out of a backlog.
+    fn trickle(times: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, Emit)> {
         let answer = |n| Emit { first: Seq(n), outputs: vec![Bytes::new()], ..emit(2, n, 1000) };
-        (400..=until).step_by(100).zip((1..).map(answer))
+        times.zip((1..).map(answer))
     }
 
     /// The audit met each of these between faults that came in quick succession.
@@ -510,7 +522,11 @@ mod tests {
         assert!(is_refused_in_time(&[(1000, 2, 3, 0)]), "a new source inherited a few inputs");
         assert!(is_refused_in_time(&[(1000, 1, 1, 0)]), "an old acknowledgement came late");
         assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
-        assert!(is_refused(trickle(1000)), "old outputs came for a while, and then no more");
+        assert!(
+            is_refused(trickle((400..=1000).step_by(100))),
+            "old outputs came for a while, and then no more"
+        );
+        assert!(is_refused(trickle((100..=300).step_by(100))), "old outputs trailed the fault");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
     }
 
@@ -531,6 +547,8 @@ mod tests {
     /// The simulator met this in a client that came back with half a minute of inputs.
     #[test]
     fn steady_progress_through_a_backlog_is_service() {
-        assert!(!is_refused(trickle(1900)));
+        assert!(!is_refused(trickle((400..=1800).step_by(200))));
+        let silent: Vec<_> = (2..10).map(|fifth| (200 * fifth, 2, fifth - 1, 0)).collect();
+        assert!(!is_refused_in_time(&silent), "the app has no outputs");
     }
 }
