@@ -23,7 +23,7 @@ use crate::world::{Event, World};
 
 const RESUMPTION: Duration = ms(2_000);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
-const NEARLY_A_BRAKE: usize = 3900 << 10;
+const NEARLY_A_BRAKE: usize = 4032 << 10;
 
 #[derive(Debug)]
 pub enum TerminalEvent {
@@ -139,10 +139,12 @@ impl Terminal {
 
     fn waited(&self, now: Duration, grace: Duration) -> Duration {
         let since = self.unacknowledged.front().map_or(now, |(offered, _)| *offered);
-        let since = since.max(self.excused_until + grace);
-        let withheld =
-            self.withheld.iter().map(|span| span.end.min(now).saturating_sub(span.start.max(since)));
-        now.saturating_sub(since + withheld.sum())
+        now.saturating_sub(since.max(self.excused_until + grace))
+    }
+
+    /// How much of the time since `since` the session has had to wait for the application.
+    fn withheld_since(&self, since: Duration, now: Duration) -> Duration {
+        self.withheld.iter().map(|span| span.end.min(now).saturating_sub(span.start.max(since))).sum()
     }
 
     fn note_withholding(&mut self, now: Duration) {
@@ -241,6 +243,7 @@ impl World {
         let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
         let (waited, input) = (terminal.waited(now, terminal.backlog_work), terminal.acknowledged.next());
         if self.is_gentle(index) {
+            let waited = waited - terminal.withheld_since(now - waited, now);
             ensure!(
                 waited <= RESUMPTION,
                 Resumption,
