@@ -249,6 +249,10 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `79786ce`: sessions are founded on the least burdened source | The tests are unchanged, but a kill may strike fewer sessions. In `source-loss.toml` twelve kills struck 104, as before |
 | `62cc51f`: the simulator demands a copy of every voter, and has small entries for a third of its seeds | Stricter. The demand failed on one seed, and the product was changed. Seed 92,586 keeps its old entries |
 | `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
+| `e0b0e5f`: the simulator excuses a client's withholding of confirmation | Justified, but **not quite as strict**: it also excused the check that a client is told something. That check has been put back, and the threshold raised |
+| `f464be9`: the fixed seeds are 800, not 400, after none of them aimed a fault at a leap | As strict. It is a superset with the same assertions |
+| `1314f7b`: the client's tests deliver outputs | **Not quite as strict**: a refusal that was taken back would have passed, and the backlog case was eased. Both have been put back. The old backlog case had to go, since it demanded the bug |
+| `fd2097a`, `03d4c3c`, `3d0fb8a`: the lab keeps the disk's core awake, keeps its checkers off the live cores, and frees wiped disks more slowly | As strict on faults and limits. They are kinder to latency, so figures from before and after cannot be compared. The waking thread takes a core that cost does not count |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.

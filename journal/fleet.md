@@ -74,4 +74,4 @@ since several hosts shared the disk; but every session reopened. The six refusal
 
 **The 600 were not run.** `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
 the largest machine that we could have has 8 cores and 32 GiB of disk. More machines do not help, since one host is one process. Holding hosts to 5 cores makes the plan fail instead: a source is in range for 83% of the time, and p95 of the hop is 20 ms.
-A host that large would also need more than one live thread, which is full at about 25 sources.
+A host that large would also need more than one live thread, which is full at about 25 sources, and [slows its clients from about 15](sharing-a-machine.md#what-is-left).

@@ -40,7 +40,7 @@ The rows are single runs whose faults hit different crews, so only the trend mea
 ## What is left
 
 **`faults.toml` still fails**, now after the reopening. In seed 1 (`b7c1cb2`) fifteen sessions were back within 5 s of the last host. But the sky had moved on meanwhile, so every crew then wanted up to three bases at once, and those
-took the disk from the standbys and from the sixteenth session. The next fault came 8 s after the hosts' return, killed the only hot copies, and cost 20 s. Nothing yet holds back bases that are merely upcoming while a crew has no standby.
+took the disk from the standbys and from the sixteenth session. The next fault came 8 s after the hosts' return, killed the only hot copies, and cost 20 s. Since `524275c`, a base with over 4 s to go does not set out while its crew has no standby; [faults.md](faults.md) has the run after that.
 
 Sixteen bases are 3.2 GB, so on one disk the last cannot be loaded in under 2 s. Restart, replay and the clients' backlog add about a second each. That is the whole allowance, and the standbys' loads
 compete for it. Satellites would each have their own disk. Under real windows a base can be minutes old, and replaying from it takes 6% of that.

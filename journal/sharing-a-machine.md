@@ -61,8 +61,9 @@ Hundreds of replays each waited too little to leave, and together they waited a 
 | Small slices (`03d4c3c`) | 30.0, 18.6 | 3,118 | **7** |
 | About `1b91b18` | 11.6, 13.2 | 1,466 | 0 |
 | `3d0fb8a` | 10.4, 11.7 | 1,045 | 0 |
+| `e0b0e5f` | 20.6, 11.1 | 1,091 | 0 |
 
-The last run is in [the results](../docs/results/README.md).
+The last two builds differ in nothing that touches the tail. In the last run one stall of 20 ms fell in a second in which both sites were handing over, and p95 is the eighth worst of 156.
 
 ## What failed
 
@@ -81,3 +82,7 @@ Clients could send their inputs to the successor too, just before a fence. But t
 
 Under `source-loss.toml` a probe that does nothing but sync saw over 10 ms in 13 seconds of 292. A pause looks at one second, and the limit is on the worst 5%. So on this machine that scenario sits on its limit, whatever the runtime does
 short of writing fewer bases.
+
+The farm has a bottleneck of its own, and that one is the runtime's. Its sky puts 15 to 21 sources on one host for minutes at a time. With up to 13 on each host, median latency was mostly 2.2 to 2.8 ms above the floor. With 15 or more it
+was over 4 ms for tens of seconds, and the worst input of each second then took 8 to 11 ms more (`e0b0e5f`). The likely cause is that host's one live thread, which already shows 85% busy at about ten. Placement does not see it:
+a host's measured load is its apps' time alone. The next step is to count that thread in the load, or to give a host several.
