@@ -216,6 +216,21 @@ Each was on machines of 8 cores, three runs at a time, with [the loud app](../au
 - **Disks that were really nearly full** made their hosts drain within 1.4 s, with no refusal, even when that was all five.
 - Two alarms were judged false: a refusal timed from before its terminal was killed (seed 4001), and acknowledgements that a fault had held until after their host had set (3085).
 
+### Two rounds after the tail work
+
+Neither found a wrong answer, a crash or a divergence, nor a refusal that promise 11 forbids. Inputs went unserved only where a plan destroys data.
+
+| Commit | Runs on one machine; across six | Inputs served | Handovers | Faults | Missed |
+|---|---|---|---|---|---|
+| `e0b0e5f` | 114; 1 | 17.4 M | 10,580 | 917 | Promise 10 four times, by up to 0.10 s |
+| `18ad9f3`, after the last change to the product | 120; 2 | 19.3 M | 10,370 | 1,039 | **Promise 10 once, by 0.04 s** |
+
+- **A trickle early in an outage no longer starts the timer again** (`1314f7b`). The four seeds of the round before then passed. But outputs that trailed a fault by 0.3 s still put off its beginning (loud `crews`, seeds 9000, 9200, 9217 and 9417).
+  An outage is now dated from when the client was last caught up, by at most 0.4 s. All 30 loud `crews` runs then passed, those four among them. No test pins that cap.
+- **The miss that is left** is loud `blackouts`, seed 11214. The audit dates a blackout from before it kills the first host, and the source lived 0.17 s longer. The clients were congested, so the new allowance did not apply. By the checker's rule it stands.
+- Across machines, pause p95 was 12 ms in the first round and **42 to 43 ms** in the second. Those were different machines, the times include Python's, and there is no control. The cause was not found.
+- Two alarms were judged false: a refusal timed from before its terminal was killed (seed 9901), and a packet that a fault had held for 0.7 s, until after its host had set (11405).
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -249,9 +264,9 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `79786ce`: sessions are founded on the least burdened source | The tests are unchanged, but a kill may strike fewer sessions. In `source-loss.toml` twelve kills struck 104, as before |
 | `62cc51f`: the simulator demands a copy of every voter, and has small entries for a third of its seeds | Stricter. The demand failed on one seed, and the product was changed. Seed 92,586 keeps its old entries |
 | `fc306d8`: the planted early acknowledgement | The same bug, on the lines that moved. It was read and not run |
-| `e0b0e5f`: the simulator excuses a client's withholding of confirmation | Justified, but **not quite as strict**: it also excused the check that a client is told something. That check has been put back, and the threshold raised |
+| `e0b0e5f`: the simulator excuses a client's withholding of confirmation | Justified, but **not quite as strict**: it also excused the check that a client is told something. That check has been put back, and the threshold raised. A second reading accepted it, though the check on waiting keeps that one excuse |
 | `f464be9`: the fixed seeds are 800, not 400, after none of them aimed a fault at a leap | As strict. It is a superset with the same assertions |
-| `1314f7b`: the client's tests deliver outputs | **Not quite as strict**: a refusal that was taken back would have passed, and the backlog case was eased. Both have been put back. The old backlog case had to go, since it demanded the bug |
+| `1314f7b`: the client's tests deliver outputs | **Not quite as strict**: a refusal that was taken back would have passed, and the backlog case was eased. Both have been put back, and a second reading found them as strict. The old backlog case had to go, since it demanded the bug |
 | `fd2097a`, `03d4c3c`, `3d0fb8a`: the lab keeps the disk's core awake, keeps its checkers off the live cores, and frees wiped disks more slowly | As strict on faults and limits. They are kinder to latency, so figures from before and after cannot be compared. The waking thread takes a core that cost does not count |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
