@@ -37,3 +37,18 @@ The same command and kind of machine, alternating again. Recovery, seeding and c
 | 7103 | `b7c1cb2` | Passed | 5.2, 8.0, 17.1 | 7.9 | 2.60, 8.3 | 152 | 3.82 |
 
 I do not know what stalled the second run for up to 300 ms. Its logs were not kept.
+
+## After the tail work
+
+The same again, after [the work on disk and scheduler](sharing-a-machine.md). Each binary brings its own lab, and part of that work was in the lab.
+
+| Seed | Commit | Verdict | Pause p50, p95, p99, ms | Control p95, ms | Above the floor p50, p99.9, ms | µs per input | Longest catch-up, s |
+|---|---|---|---|---|---|---|---|
+| 301 | `28a734c` | **Failed** | 5.4, **13.1**, 20.1 | 14.1 | 2.72, 11.9 | 168 | 0.97 |
+| 301 | `e0b0e5f` | **Failed** | 5.2, **10.25**, 19.2 | 8.6 | 2.60, 9.1 | 152 | 0.47 |
+| 302 | `28a734c` | Passed | 5.2, 7.5, 15.8 | 9.6 | 2.61, 8.8 | 153 | 2.07 |
+| 302 | `e0b0e5f` | Passed | 5.2, 7.9, 13.5 | 9.9 | 2.54, 8.9 | 149 | 0.55 |
+| 303 | `28a734c` | **Failed** | 7.5, **26.6**, 329 | 31.1 | 2.68, **233** | 150 | 2.31 |
+| 303 | `e0b0e5f` | Passed | 5.1, 7.8, 10.7 | 8.1 | 2.51, 7.7 | 147 | 0.56 |
+
+The pause is better in two pairs of three, and cost and median latency a little better in all three. But only the gain in catching up is larger than the old commit's own spread.

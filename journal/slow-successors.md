@@ -107,3 +107,5 @@ A source used to wait for each batch's report before it sent the next. Those two
 is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
 
 That run passed, by under a millisecond. [Two later ones](../docs/results/README.md) caught up in time too, but paused 11.8 and 18.4 ms.
+
+At `18ad9f3` it paused 12.4 ms, and one catch-up took 4.83 s. That copy leapt five times, and the last two left it no nearer than the third had. Leaps that gain nothing are given up only after three.
