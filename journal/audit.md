@@ -278,21 +278,21 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 
 | Target | Limit | Reached |
 |---|---|---|
-| `farm.toml` passes every check | Pause p95 10 ms | 11.0 ms |
-| The farm's pause | p95 6.5 ms, p99 10 ms | 11.0 and 12.1 ms |
-| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.65 and 14.9 ms; 2.24 and 9.9 at `b7c1cb2` |
+| `farm.toml` passes every check | Pause p95 10 ms | 13.0 ms. Two runs just before paused 8.9 and 10.4 |
+| The farm's pause | p95 6.5 ms, p99 10 ms | 13.0 and 22.3 ms |
+| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.88 and 13.7 ms; 2.43 and 9.4 at `1b91b18` |
 | Cost with no compute | 20 µs | 66 µs |
-| `source-loss.toml` passes | Pause p95 10 ms | 12.3 ms, and 10.3 to 12.1 at three earlier commits. Every session did resume within 0.62 s |
-| `faults.toml` passes with three seeds | | Neither of two did: [the pause, and a fault soon after a recovery](faults.md) |
-| Promise 10, under several faults and a loud app | 2 s | 2.96 s |
-| `crowded.toml`, the first baseline | Pause p95 10 ms | 12.1 ms |
-| `slow-successor.toml` passes | Pause p95 10 ms, median 3 ms | 18.4 and 2.86 ms; 11.8 and 3.31 on another machine. One earlier run passed |
-| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 5 refusals and 51 ms on one machine; 220 and 20 s on a slower one |
+| `source-loss.toml` passes | Pause p95 10 ms | 20.6 ms, and 10.4 just before. Every session did resume within 0.61 s |
+| `faults.toml` passes with three seeds | | Seed 1 does not: [the pause, and a fault soon after a recovery](faults.md). The others were not run on the last code |
+| Promise 10, with every host killed under a loud app | 2 s | 2.04 s |
+| `crowded.toml`, the first baseline | Pause p95 10 ms | 37.4 ms with busy neighbours; 12.1 at `b7c1cb2` |
+| `slow-successor.toml` passes | Pause p95 10 ms, catch-up 4 s | 12.4 ms and 4.83 s. One earlier run passed |
+| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 365 refusals and 65 s; 5 and 51 ms at `dea7524` |
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
 | The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
 | A host of speed 1.3 | | Runs at 1 |
 
-**The bottleneck** for the pause is now whatever delays a sync: the fence adds little beyond its hop, and the control is about as bad as the pause. On one machine that is the one virtual disk which all hosts share:
-it stops for 3 to 5 ms every second, and for 10 to 100 ms every 10 to 30 s of a run. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. Under a fast sky it is [the one disk](sharing-a-machine.md) that all hosts' bases and logs share. On the farm it is
+probably the live thread of a host with 15 or more sources. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
 which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.

@@ -28,3 +28,6 @@ and a log that is shared by a host's sessions is read whole by each of them. Onl
 | `1b5a53f` | 16, 32 | 2 | Failed | 1.80 | 17.7, 15.4 | Pause, median, ten breaches of promise 11, and two late successors |
 
 Both full-size runs had the [division of cores](tail-latency.md#5-cores-that-stop) that was later removed. During the first, a probe read 4 KiB from the disk every 5 ms.
+
+With bases that can wait held back while a crew lacks its standby, seed 1 at `18ad9f3` had four breaches where it had eight. All four were sessions whose successor was killed at a fence, 12 s after every host had lost power.
+Pause p95 was 12.8 ms beside a control of 13.0, and p99.9 was 1.4 s above the floor. Seeds 2 and 3 were not run.
