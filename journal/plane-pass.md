@@ -97,10 +97,16 @@ again, for 8 to 36 s. `21d8ec1` was meant to deal with both, and I cannot show t
 
 The pause is out of reach on one machine whatever the plan. Before any base moves, median latency is already 4 ms above the floor. The 184 small sessions send too seldom to be batched, and twenty-odd hosts sync for them on one disk.
 
-## The worst run yet
+## On a full machine
 
 At `18ad9f3`, on the machine that had given 5 refusals, there were **365**, and the longest wait was 142 s. Median latency was 16 ms above the floor, hosts were passed over as silent 833 times, and full queues dropped 293,000 packets.
 Every input was served in the end, and none wrongly.
 
-The machine is full: hosts and checkers use 18 of the 21 cores that the lab leaves them. In a first minute, `7c2230f` was as far above the floor as a build from this round, about 9 ms, where `dea7524` had been 5.8 over its whole run. So the overload is not new. But there is
-no whole run of `7c2230f`, and **this may be a regression**. The first suspects are the holding back of bases while a standby is not hot (`524275c`), which on a full machine is often, and the [sides](sharing-a-machine.md). Whole runs of both commits should come first.
+The machine is full: hosts and checkers use 18 of the 21 cores that the lab leaves them. I suspected this round's changes, so the code from before them was run ten minutes later with `--duration 185s`, which takes in two passes. Each is one run.
+
+| Commit | Refusals in 100 s | In 185 s | Above the floor in the median second, ms |
+|---|---|---|---|
+| `28a734c` | 152 | 395 | 15.8 |
+| `18ad9f3` | 17 | 112 | 9.9 |
+
+So the newer code does better. What took 5 refusals to hundreds lies between `dea7524` and `28a734c`, or in the machine, and has not been found.
