@@ -108,4 +108,4 @@ also leapt, which made the machine fuller. A learner now gets two seconds' grace
 | `7c2230f`, 60 s | 349 | 146 | 64 |
 | `30c201b`, 30 s | 203 | 11 | 3 |
 
-Two hundred seedings are needed. The runs differ in length, so halve the first row's excess.
+Two hundred seedings are needed. The first run is twice as long, so the rows overstate the gain.

@@ -33,7 +33,7 @@ often waits for the one before, so it meets that queue about five times.
 
 ## What was kept
 
-**The disk's interrupt core no longer sleeps** (`fd2097a`, in the lab). The stall of 4 ms each second was a kernel thread, `kdamond`, which cannot be interrupted. Leaving that core empty had made it that thread's favourite,
+**The disk's interrupt core no longer sleeps** (`fd2097a`, in the lab). The stall of 4 ms each second was, by the traces, a kernel thread, `kdamond`, which cannot be interrupted. Leaving that core empty had made it that thread's favourite,
 and every flush passes through the core. With a thread of the lab's yielding there, a probe's worst sync in a second of light load fell from 2 to 12 ms to 1 to 3. The kernel thread now delays one host at a time, twice a second.
 
 **Live and background threads keep to different halves of the cores** (`membrane/src/side.rs`). Even with fifteen cores idle, this kernel put a third of the live threads' wake-ups on a busy one.
@@ -67,7 +67,7 @@ The last two builds differ in nothing that touches the tail. In the last run one
 
 ## What failed
 
-- **Slices of 64 KiB** (`8c39bc0`, removed in `d2383e0`). In three runs of 60 s, two had a fifth as many syncs over 4 ms. But a host has one slice outstanding, so a busy disk gave it about 130 MB/s where its deadlines needed 210. The short runs
+- **Slices of 64 KiB** (`8c39bc0`, removed in `d2383e0`). In three runs of 60 s, two had a fifth as many syncs over 4 ms. But a host has one slice outstanding, so by my estimate a busy disk gave it 130 MB/s where its deadlines needed 210. The short runs
   had only put work off, and the whole one missed windows. I was also reading old records on that machine meanwhile, which will not have helped.
 - **Real-time priority** for the live threads ended their waiting, 0.04 cores from 0.3. One round then took 797 ms, probably spinning on a lock whose holder it had displaced. It also needs a privilege.
 - **Keeping all the live cores awake** made rounds a little shorter, and syncs 70% longer, in one pair of runs. The disk is probably served by the same physical cores.
@@ -84,5 +84,5 @@ Under `source-loss.toml` a probe that does nothing but sync saw over 10 ms in 13
 short of writing fewer bases.
 
 The farm has a bottleneck of its own, and that one is the runtime's. Its sky puts 15 to 21 sources on one host for minutes at a time. With up to 13 on each host, median latency was mostly 2.2 to 2.8 ms above the floor. With 15 or more it
-was over 4 ms for tens of seconds, and the worst input of each second then took 8 to 11 ms more (`e0b0e5f`). The likely cause is that host's one live thread, which already shows 85% busy at about ten. Placement does not see it:
+was over 4 ms for tens of seconds, and the worst input of each second then took 8 to 11 ms more (`e0b0e5f`). The likely cause is that host's one live thread, which was already 85% busy at the start of `cost.toml`, with sources spread over more hosts. Placement does not see it:
 a host's measured load is its apps' time alone. The next step is to count that thread in the load, or to give a host several.
