@@ -1,9 +1,10 @@
 //! A disk in memory that is as treacherous as the [`Disk`] contract permits, for tests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -24,12 +25,14 @@ struct State {
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
     room: Option<u64>,
+    sync_delays: VecDeque<Duration>,
 }
 
 #[derive(Clone, Default)]
 struct Contents {
     synced: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    failed_syncs: u64,
 }
 
 impl Contents {
@@ -54,6 +57,11 @@ impl MemoryDisk {
         self.0.lock().changes_until_failure = None;
     }
 
+    /// Makes the next syncs of files take this long, one after another.
+    pub fn delay_syncs(&self, delays: impl IntoIterator<Item = Duration>) {
+        self.0.lock().sync_delays.extend(delays);
+    }
+
     /// Says that it has this much space left, whatever is written.
     pub fn claim_room(&self, bytes: u64) {
         self.0.lock().room = Some(bytes);
@@ -74,11 +82,10 @@ impl MemoryDisk {
             false => &state.synced_names,
         };
         Self(Arc::new(Mutex::new(State {
-            room: None,
             names: names.clone(),
             synced_names: names.clone(),
             files,
-            changes_until_failure: None,
+            ..State::default()
         })))
     }
 
@@ -112,8 +119,8 @@ impl MemoryDisk {
     }
 
     fn file(&self, number: usize) -> Box<dyn File> {
-        let disk = self.clone();
-        Box::new(MemoryFile { disk, number })
+        let known_failures = self.0.lock().files[number].failed_syncs.into();
+        Box::new(MemoryFile { disk: self.clone(), number, known_failures })
     }
 }
 
@@ -137,6 +144,7 @@ impl Disk for MemoryDisk {
         let number = state.files.len();
         state.files.push(Contents::default());
         state.names.insert(path.to_owned(), number);
+        drop(state);
         Ok(self.file(number))
     }
 
@@ -172,6 +180,7 @@ impl Disk for MemoryDisk {
 struct MemoryFile {
     disk: MemoryDisk,
     number: usize,
+    known_failures: Mutex<u64>,
 }
 
 impl File for MemoryFile {
@@ -204,14 +213,18 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let delay = self.disk.0.lock().sync_delays.pop_front();
+        std::thread::sleep(delay.unwrap_or_default());
         let outcome = self.disk.change().map(drop);
         let file = &mut self.disk.0.lock().files[self.number];
+        file.failed_syncs += u64::from(outcome.is_err());
         // As on Linux, a failed sync keeps some of the writes and forgets about the others.
         let mut toss = false;
         file.settle(|| {
             toss = !toss;
             toss || outcome.is_ok()
         });
-        outcome
+        let known = std::mem::replace(&mut *self.known_failures.lock(), file.failed_syncs);
+        outcome.and(if known == file.failed_syncs { Ok(()) } else { Err(ErrorKind::StorageFull.into()) })
     }
 }
