@@ -101,7 +101,7 @@ pub(crate) fn receive_base(
 ) -> Result<Fetched, Error> {
     // A fetch that is refused, or still waiting its turn, has no file.
     inlet.fill()?;
-    let arrival = bases.receive(inlet)?;
+    let arrival = bases.receive(inlet, reception.haste.clone())?;
     let preamble = arrival.preamble();
     check_session(preamble, session)?;
     let position = preamble.position;

@@ -12,6 +12,7 @@ use statite_protocol::HostId;
 
 use crate::Error;
 use crate::pipe::{Arrived, CREDIT_STEP, Reception};
+use crate::schedule::is_late;
 use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
 pub(crate) struct Fetch {
@@ -151,6 +152,9 @@ impl Fetches {
             let consumed = fetch.reception.consumed.load(Relaxed);
             if fetch.next_pulse <= now || consumed / CREDIT_STEP != fetch.credited / CREDIT_STEP {
                 let within = fetch.deadline.saturating_duration_since(now);
+                if is_late(fetch.deadline.saturating_duration_since(fetch.asked), within) {
+                    fetch.reception.haste.press();
+                }
                 let vital = fetch.reception.vital.load(Relaxed);
                 Message::Donor(ToDonor::Waiting { id, consumed, within, vital }).send(endpoint, fetch.donor);
                 (fetch.credited, fetch.next_pulse) = (consumed, now + PULSE);

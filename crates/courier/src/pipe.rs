@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender};
 use statite_membrane::give_way;
 use statite_net::Waker;
+use statite_store::Haste;
 
 use crate::Error;
 use crate::wire::{Message, PIECE, ToReceiver, TransferId};
@@ -110,6 +111,8 @@ pub(crate) struct Reception {
     pub consumed: AtomicU64,
     pub keep: AtomicBool,
     pub vital: AtomicBool,
+    /// Pressed once the fetch is down to its slack.
+    pub haste: Haste,
     pub cancelled: AtomicBool,
 }
 

@@ -173,7 +173,7 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
         LogEvent::Synced(ticket) => {
             mailbox.input(Input::Synced(ticket));
             // This is the thread that writes the log.
-            Side::Live.take();
+            Side::Urgent.take();
         }
         LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
         LogEvent::Stalled(error) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::disk::{Disk, Draft, FileReader, Pace};
+use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
 
 pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
 
@@ -29,7 +29,7 @@ impl Bundles {
             return Err(io::Error::new(ErrorKind::InvalidInput, what));
         }
         let hash = blake3::hash(bundle).into();
-        let mut draft = Draft::create(&*self.disk, &self.directory, self.pace.clone())?;
+        let mut draft = Draft::create(&*self.disk, &self.directory, self.pace.clone(), Haste::default())?;
         (draft.write_all(&(bundle.len() as u64).to_le_bytes()))
             .and_then(|()| draft.write_all(bundle))
             .and_then(|()| draft.publish(&*self.disk, &self.path(&hash)))

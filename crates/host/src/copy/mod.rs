@@ -45,7 +45,7 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(spawner: &Spawner) -> Self {
-        let urgent = Temper { name: "run", side: Side::Live, patience: Duration::from_micros(250) };
+        let urgent = Temper { name: "run", side: Side::Urgent, patience: Duration::from_micros(250) };
         let background =
             Temper { name: "replay", side: Side::Background, patience: Duration::from_millis(4) };
         Self {

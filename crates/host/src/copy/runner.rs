@@ -8,7 +8,7 @@ use statite_membrane::{Finish, Wasm, give_way};
 use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
 
 use super::cut::Progress;
-use super::speed::Governor;
+use super::speed::{Governor, Stopwatch};
 use super::{Job, Signs};
 use crate::context::Context;
 
@@ -74,10 +74,10 @@ impl Runner {
     }
 
     fn run(&mut self, machine: &mut Machine<Wasm>, batch: Batch) -> CopyReport {
-        let began = Instant::now();
+        let work = Stopwatch::start();
         let ran = machine.run(batch);
         self.context.metrics.turns_run.inc_by(ran.outcome.turns.into());
-        let usage = self.usage(began, ran.outcome.turns, machine);
+        let usage = self.usage(work, ran.outcome.turns, machine);
         CopyReport::Ran { ran, usage }
     }
 
@@ -87,7 +87,7 @@ impl Runner {
         entries: &[Entry],
         eager: bool,
     ) -> Result<CopyReport, Divergence> {
-        let began = Instant::now();
+        let work = Stopwatch::start();
         let mut outcomes = Vec::with_capacity(entries.len());
         for entry in entries.iter().take_while(|_| !self.is_discarded()) {
             outcomes.push(machine.replay(entry)?);
@@ -97,15 +97,15 @@ impl Runner {
         }
         let turns: u32 = outcomes.iter().map(|done| done.turns).sum();
         self.context.metrics.turns_replayed.inc_by(turns.into());
-        let usage = self.usage(began, turns, machine);
+        let usage = self.usage(work, turns, machine);
         Ok(CopyReport::Replayed { outcomes, usage })
     }
 
     /// Measured on the clock, so that a host whose processors are overbooked counts as slow.
-    fn usage(&mut self, began: Instant, turns: u32, machine: &Machine<Wasm>) -> Usage {
+    fn usage(&mut self, work: Stopwatch, turns: u32, machine: &Machine<Wasm>) -> Usage {
         let environment = &self.context.environment;
-        self.governor.stretch(began.elapsed(), environment.speed(), environment.least_turn_time() * turns);
-        let busy = began.elapsed();
+        self.governor.stretch(work, environment.speed(), environment.least_turn_time() * turns);
+        let busy = work.began.elapsed();
         self.context.metrics.app_seconds.inc_by(busy.as_secs_f64());
         let state_bytes = machine.app.memory_len() as u64;
         self.signs.state_bytes.store(state_bytes, Ordering::Relaxed);

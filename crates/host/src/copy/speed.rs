@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use statite_membrane::time_run;
+
 /// A shorter sleep costs as much processor time as it gives up, so those are saved up.
 const LEAST_SLEEP: f64 = 200e-6;
 /// The most overshoot that is made up for by sleeping less later.
@@ -15,11 +17,26 @@ pub(super) struct Governor {
     owed: f64,
 }
 
+/// When a piece of work began, by the clock and by its thread's processor time.
+#[derive(Clone, Copy)]
+pub(super) struct Stopwatch {
+    pub began: Instant,
+    had_run: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { began: Instant::now(), had_run: time_run() }
+    }
+}
+
 impl Governor {
-    /// Waits until work that took `worked` would have been done at `speed`, and at least `least`.
-    pub fn stretch(&mut self, worked: Duration, speed: f64, least: Duration) {
-        let worked = worked.as_secs_f64();
-        self.owed += (worked / speed.clamp(LEAST_SPEED, 1.0)).max(least.as_secs_f64()) - worked;
+    /// Waits until the work would have been done at `speed`, and has taken at least `least`. Time that
+    /// the thread spent waiting for a core would be no longer on a slower one, and is not stretched.
+    pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) {
+        let worked = time_run().saturating_sub(work.had_run).as_secs_f64();
+        let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
+        self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
         if self.owed >= LEAST_SLEEP {
             let lay_down = Instant::now();
             thread::sleep(Duration::from_secs_f64(self.owed));

@@ -99,9 +99,12 @@ impl Live {
         while !self.may_leave() {
             Side::Live.take();
             let check = self.leaving.map(|leaving| leaving.next_check);
-            self.endpoint.wait(
-                [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min(),
-            );
+            let until =
+                [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min();
+            if until.is_none() {
+                Side::retire_live();
+            }
+            self.endpoint.wait(until);
             let began = Instant::now();
 
             self.endpoint.receive(&mut events);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use statite_protocol::{Index, Position, SessionId, Term};
 
-use crate::disk::{Disk, Draft, FileReader, Pace};
+use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
 use shredder::Shredder;
 pub use shredder::remove_gently;
@@ -48,7 +48,7 @@ impl Bases {
     /// Stores a base that was cut on this host. It is durable when this returns.
     pub fn save(&self, preamble: &Preamble, memory: &[u8]) -> io::Result<()> {
         assert_eq!(memory.len() as u64, preamble.memory_len);
-        let mut writer = BaseWriter::begin(self.draft()?, preamble)?;
+        let mut writer = BaseWriter::begin(self.draft(Haste::default())?, preamble)?;
         for (number, chunk) in memory.chunks(CHUNK).enumerate() {
             writer.chunk(number, chunk)?;
         }
@@ -56,8 +56,8 @@ impl Bases {
     }
 
     /// Starts on a base that another host sends. It is stored as it arrives, without recoding.
-    pub fn receive<R: Read>(&self, input: R) -> io::Result<Arrival<R>> {
-        BaseReader::begin(Tee { input, copy: self.draft()? }).map(Arrival)
+    pub fn receive<R: Read>(&self, input: R, haste: Haste) -> io::Result<Arrival<R>> {
+        BaseReader::begin(Tee { input, copy: self.draft(haste)? }).map(Arrival)
     }
 
     /// Reads the preamble. The caller then makes a zeroed memory for [`BaseReader::finish`].
@@ -99,8 +99,8 @@ impl Bases {
         bases.try_for_each(|(_, position)| self.remove(session, position))
     }
 
-    fn draft(&self) -> io::Result<BaseDraft> {
-        let draft = Draft::create(&*self.disk, &self.directory, self.pace.clone())?;
+    fn draft(&self, haste: Haste) -> io::Result<BaseDraft> {
+        let draft = Draft::create(&*self.disk, &self.directory, self.pace.clone(), haste)?;
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
     }
 

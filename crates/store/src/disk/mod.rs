@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
-pub use stream::FileReader;
 pub(crate) use stream::{Draft, PIECE, Pace, gently};
+pub use stream::{FileReader, Haste};
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).

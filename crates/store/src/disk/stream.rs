@@ -4,6 +4,8 @@
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -27,29 +29,75 @@ pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
 
 /// Spreads the pieces of all a host's bases evenly over time, and gives the disk one at a time. If they
 /// could pile up whenever it was slow, each step of a log's sync would wait behind them all.
+///
+/// Others may share the disk. A piece that takes much longer than the quickest has met their queue, and
+/// then only pressing ones follow it at once.
 #[derive(Clone)]
 pub(crate) struct Pace {
     per_piece: Duration,
-    next: Arc<Mutex<Instant>>,
+    turns: Arc<Mutex<Turns>>,
+}
+
+struct Turns {
+    next: Instant,
+    /// The same for a piece that can wait.
+    next_at_leisure: Instant,
+    quickest: Duration,
+}
+
+impl Turns {
+    /// How long to leave the disk to others after a piece that `took` so long.
+    fn rest_after(&mut self, took: Duration) -> Duration {
+        const MOST: Duration = Duration::from_millis(4);
+        // It creeps up, so that a disk which has become slower is not taken for a busy one for ever.
+        self.quickest = took.min(self.quickest + self.quickest / 4096);
+        (2 * took.saturating_sub(2 * self.quickest)).min(MOST)
+    }
 }
 
 impl Pace {
     pub fn new(bytes_per_second: u64) -> Self {
+        let now = Instant::now();
+        let turns = Turns { next: now, next_at_leisure: now, quickest: Duration::from_secs(1) };
         Self {
             per_piece: Duration::from_secs_f64(PIECE as f64 / bytes_per_second.max(1) as f64),
-            next: Arc::new(Mutex::new(Instant::now())),
+            turns: Arc::new(turns.into()),
         }
     }
 
-    fn in_turn<T>(&self, piece: impl FnOnce() -> T) -> T {
-        let mut next = self.next.lock();
+    fn in_turn<T>(&self, haste: &Haste, bytes: usize, piece: impl FnOnce() -> T) -> T {
+        let mut turns = self.turns.lock();
+        while !haste.is_pressing()
+            && let Some(rest) = turns.next_at_leisure.checked_duration_since(Instant::now())
+        {
+            MutexGuard::unlocked(&mut turns, || std::thread::sleep(rest));
+        }
         let now = Instant::now();
-        let turn = now.max(*next);
-        *next = turn + self.per_piece;
+        let turn = now.max(turns.next);
+        turns.next = turn + self.per_piece;
         std::thread::sleep(turn - now);
+
+        let began = Instant::now();
         let outcome = piece();
-        MutexGuard::unlock_fair(next);
+        if bytes == PIECE {
+            turns.next_at_leisure = Instant::now() + turns.rest_after(began.elapsed());
+        }
+        MutexGuard::unlock_fair(turns);
         outcome
+    }
+}
+
+/// Whether a file that is being written can still give way to others. Clones share one answer.
+#[derive(Clone, Debug, Default)]
+pub struct Haste(Arc<AtomicBool>);
+
+impl Haste {
+    pub fn press(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    fn is_pressing(&self) -> bool {
+        self.0.load(Relaxed)
     }
 }
 
@@ -58,6 +106,7 @@ pub(crate) struct Draft {
     pub path: PathBuf,
     file: Box<dyn File>,
     pace: Pace,
+    haste: Haste,
     piece: Aligned,
     written: u64,
 }
@@ -69,10 +118,10 @@ impl Draft {
         format!("{:016x}.{}", rand::random::<u64>(), Self::EXTENSION)
     }
 
-    pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace) -> io::Result<Self> {
+    pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
         let file = disk.create(&path)?;
-        Ok(Self { path, file, pace, piece: Aligned::default(), written: 0 })
+        Ok(Self { path, file, pace, haste, piece: Aligned::default(), written: 0 })
     }
 
     /// Gives the file its real name. After any crash, that name is either absent or complete.
@@ -86,7 +135,7 @@ impl Draft {
 
     fn write_piece(&mut self) -> io::Result<()> {
         let end = self.written + self.piece.len() as u64;
-        self.pace.in_turn(|| {
+        self.pace.in_turn(&self.haste, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
             if end.is_multiple_of(UNSYNCED) { self.file.sync() } else { Ok(()) }
         })?;
@@ -137,5 +186,20 @@ impl Read for FileReader {
         let read = (&self.piece[self.consumed..]).read(buffer)?;
         self.consumed += read;
         Ok(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_disk_earns_a_rest_and_a_slow_one_does_not() {
+        let pace = Pace::new(1);
+        let rest_after = |us| pace.turns.lock().rest_after(Duration::from_micros(us)).as_micros();
+        assert_eq!([rest_after(2000), rest_after(3000), rest_after(200), rest_after(300)], [0; 4]);
+        assert!((1100..=1200).contains(&rest_after(1000)));
+        assert_eq!(rest_after(1_000_000), 4000);
+        assert_eq!((0..10_000).map(|_| rest_after(2000)).last(), Some(0), "it has been slow for a while");
     }
 }

@@ -12,7 +12,7 @@ use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record};
 use crate::disk::PIECE;
 
 /// A batch that is due waits no longer than about this for a frame that is still being synced.
-const STAGGER: Duration = Duration::from_micros(600);
+const STAGGER: Duration = Duration::from_micros(1200);
 
 /// Which writer is asking.
 #[derive(Clone, Copy, PartialEq)]
