@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
-use statite_membrane::Image;
+use statite_membrane::{Image, Slices, prefer};
 use statite_net::{BindError, Endpoint, Waker};
 use statite_protocol::{HostId, Position, SessionId};
 use statite_sky::Route;
@@ -271,7 +271,7 @@ fn deadline(within: Duration) -> Instant {
 /// a busy machine. At a lower priority a base could starve until its source had set.
 fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        statite_membrane::Side::Background.take();
+        prefer(Slices::Long);
         body();
     })
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::{fs, io, thread};
 
+use rustix::thread::{Pid, gettid};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
-use statite_membrane::Side;
+use statite_membrane::{Slices, prefer};
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{HostId, Input};
 use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
@@ -23,7 +24,7 @@ use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
 use crate::monitor::{Metrics, Monitor};
 use crate::threads::Spawner;
-use crate::{Environment, HostConfig};
+use crate::{Environment, HostConfig, usher};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
@@ -56,6 +57,7 @@ pub enum HostError {
 pub struct Host {
     stopper: Stopper,
     live: Option<JoinHandle<Result<(), HostError>>>,
+    live_id: Pid,
     monitor: Option<Monitor>,
     _locks: Vec<fs::File>,
 }
@@ -127,8 +129,13 @@ impl Host {
         let monitor = config.bind.metrics.map(monitor).transpose()?;
 
         let live = Live::new(config, context, sky, endpoint, inbox, stored);
-        let live = thread::Builder::new().name("live".into()).spawn(|| live.run())?;
-        Ok(Self { stopper: Stopper(mailbox), live: Some(live), monitor, _locks: locks })
+        let (introduce, live_id) = crossbeam_channel::bounded(1);
+        let live = thread::Builder::new().name("live".into()).spawn(move || {
+            introduce.send(gettid()).ok();
+            live.run()
+        })?;
+        let live_id = live_id.recv().expect("the thread's first act");
+        Ok(Self { stopper: Stopper(mailbox), live: Some(live), live_id, monitor, _locks: locks })
     }
 
     pub fn stopper(&self) -> Stopper {
@@ -151,6 +158,7 @@ impl Host {
             signals.next();
             stopper.stop();
         })?;
+        usher::start(self.live_id)?;
         self.wait().inspect(|()| tracing::info!("stopped"))
     }
 
@@ -172,8 +180,9 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
     move |event| match event {
         LogEvent::Synced(ticket) => {
             mailbox.input(Input::Synced(ticket));
-            // This is the thread that writes the log.
-            Side::Urgent.take();
+            // This is one of the threads that write the log.
+            thread_local!(static HURRIED: () = prefer(Slices::Short));
+            HURRIED.with(|()| ());
         }
         LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
         LogEvent::Stalled(error) => {

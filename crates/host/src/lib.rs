@@ -27,7 +27,9 @@ mod monitor;
 mod planner;
 mod service;
 mod threads;
+mod usher;
 
 pub use config::HostConfig;
 pub use environment::{Environment, RealEnvironment};
 pub use host::{Host, HostError, Stopper};
+pub use usher::keep_off_live_cores;

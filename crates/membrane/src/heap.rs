@@ -10,7 +10,7 @@ use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
 /// spent a quarter of the live thread's time on that.
 pub use mimalloc::MiMalloc as Heap;
 
-use crate::{Side, Slices, prefer, side};
+use crate::{Slices, prefer};
 
 /// The bindings have no name for this option, so it is changed only if it has its usual value.
 const PURGE_DELAY: (mi_option_t, libc::c_long) = (15, 1000);
@@ -31,10 +31,6 @@ pub fn sweep_heap_in_background() -> io::Result<()> {
         prefer(Slices::Long);
         loop {
             thread::sleep(SWEEP_EVERY);
-            // The process may yet narrow its cores, so the first to take a side must be another thread.
-            if side::is_in_use() {
-                Side::Background.take();
-            }
             // SAFETY: it touches only memory that is free.
             unsafe { mi_collect(true) };
         }

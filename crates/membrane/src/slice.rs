@@ -23,7 +23,6 @@ pub fn give_way() {
     thread_local!(static OFFERED: Cell<Instant> = Cell::new(Instant::now()));
     if OFFERED.get().elapsed() >= EVERY {
         std::thread::yield_now();
-        crate::side::look_around();
         OFFERED.set(Instant::now());
     }
 }

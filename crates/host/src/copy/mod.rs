@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::{Cut, Side};
+use statite_membrane::{Cut, Slices};
 use statite_protocol::{Batch, CopyId, Entry, HostId, SessionId};
 
 pub(crate) use self::build::{Blueprint, Seed, restore};
@@ -45,9 +45,8 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(spawner: &Spawner) -> Self {
-        let urgent = Temper { name: "run", side: Side::Urgent, patience: Duration::from_micros(250) };
-        let background =
-            Temper { name: "replay", side: Side::Background, patience: Duration::from_millis(4) };
+        let urgent = Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250) };
+        let background = Temper { name: "replay", slices: Slices::Long, patience: Duration::from_millis(4) };
         Self {
             urgent: Pool::new(urgent, spawner),
             background: Pool::new(background, spawner),

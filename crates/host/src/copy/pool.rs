@@ -11,7 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use statite_membrane::Side;
+use statite_membrane::{Slices, prefer};
 
 use crate::threads::Spawner;
 
@@ -25,7 +25,7 @@ pub(crate) trait Task: Send + Sync {
 #[derive(Clone, Copy)]
 pub(crate) struct Temper {
     pub name: &'static str,
-    pub side: Side,
+    pub slices: Slices,
     /// How much work may queue for each thread before another is woken.
     pub patience: Duration,
 }
@@ -91,6 +91,7 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
+        prefer(self.temper.slices);
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
@@ -101,7 +102,6 @@ impl Pool {
                 state.working.push((me.id(), now + expected));
                 self.has_work.store(!state.queue.is_empty(), Ordering::Relaxed);
                 self.rouse_locked(state, now);
-                self.temper.side.take();
                 task.work();
                 state = self.state.lock();
                 state.working.retain(|&(id, _)| id != me.id());

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use statite_membrane::time_run;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A shorter sleep costs as much processor time as it gives up, so those are saved up.
 const LEAST_SLEEP: f64 = 200e-6;
@@ -43,4 +43,9 @@ impl Governor {
             self.owed = (self.owed - lay_down.elapsed().as_secs_f64()).max(-MOST_CREDIT);
         }
     }
+}
+
+/// The processor time that this thread has had.
+fn time_run() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

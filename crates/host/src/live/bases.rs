@@ -10,7 +10,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, bounded};
 use statite_client::operator::Happening;
 use statite_courier::{Fetched, Transfer};
-use statite_membrane::Side;
+use statite_membrane::{Slices, prefer};
 use statite_protocol::{HostId, Position, SessionId, Stored};
 
 use crate::context::Context;
@@ -127,7 +127,7 @@ impl Shelf {
         let (swept, sweeping) = bounded::<()>(0);
         self.keeper.run(|| drop(swept));
         self.saver.run(move || {
-            Side::Background.take();
+            prefer(Slices::Long);
             let _ = sweeping.recv();
             let saved = cutter.cut(None).and_then(|base| {
                 base.save(session, &context.bases).map(|()| base.position).map_err(|error| error.to_string())

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use statite_membrane::Side;
+use statite_membrane::{Slices, prefer};
 use statite_net::{Endpoint, Grant};
 use statite_protocol::wire::{HostStatus, Request, Response, Role};
 use statite_protocol::{ClientId, Input, Node, SessionId, Stored};
@@ -94,16 +94,13 @@ impl Live {
     }
 
     pub fn run(mut self) -> Result<(), HostError> {
+        prefer(Slices::Short);
         let clock = self.context.clock;
         let (mut events, mut actions) = (Vec::new(), Vec::new());
         while !self.may_leave() {
-            Side::Live.take();
             let check = self.leaving.map(|leaving| leaving.next_check);
             let until =
                 [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min();
-            if until.is_none() {
-                Side::retire_live();
-            }
             self.endpoint.wait(until);
             let began = Instant::now();
 

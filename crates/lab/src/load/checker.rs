@@ -50,7 +50,8 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
     let Session { number, plan, gauges, journal, .. } = session;
     // On Linux this is the priority of the calling thread alone.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-    statite_membrane::Side::Background.take();
+    statite_membrane::prefer(statite_membrane::Slices::Long);
+    statite_host::keep_off_live_cores();
     let reference = Reference::new(&world.bundle, &app_settings(&plan.load, session.seed));
     let oracle = NeverMoved::new(reference.doing("start the reference run")?, &gauges.settled);
     let (subject, sky) = (
