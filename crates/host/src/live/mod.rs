@@ -5,6 +5,7 @@
 
 mod act;
 mod bases;
+mod cadence;
 mod desk;
 mod peers;
 mod receive;
@@ -22,6 +23,7 @@ use statite_sky::Sky;
 
 pub(crate) use self::bases::Arrival;
 use self::bases::Shelf;
+use self::cadence::Cadence;
 use crate::context::Context;
 use crate::copy::LiveCopy;
 use crate::mail::Mail;
@@ -53,7 +55,7 @@ pub(crate) struct Live {
     greet_at: Option<Instant>,
     disk_failing: bool,
     disk_cramped: bool,
-    round_interval: Duration,
+    cadence: Cadence,
     drain_time: Duration,
     leaving: Option<Leaving>,
 }
@@ -82,7 +84,7 @@ impl Live {
             planner: Planner::new(&context, sky),
             clients: HashMap::new(),
             greet_at: None,
-            round_interval: config.protocol.round_interval,
+            cadence: Cadence::new(config.protocol.round_interval),
             drain_time: config.drain_time,
             disk_failing: false,
             disk_cramped: false,
@@ -124,8 +126,7 @@ impl Live {
             if began.elapsed() > SLOW_ROUND {
                 tracing::warn!(took = ?began.elapsed(), "a round of the live thread was slow");
             }
-            // Nothing can wake this sleep, which also saves every sender the cost of trying.
-            std::thread::sleep(self.round_interval.saturating_sub(began.elapsed()));
+            self.cadence.rest(began);
         }
         Ok(())
     }
