@@ -17,7 +17,7 @@ use crate::{
 const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
 /// A copy with little speed to spare tries changed pages if replay needs longer than this.
-const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1200);
+const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1500);
 /// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
 const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
@@ -258,7 +258,11 @@ impl Projection {
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
-            CatchUp::Either if self.is_strained => forecast.replay_needs > LONGEST_STRAINED_REPLAY,
+            // So little is gained in each of the forecast's windows that only the measured load is steady enough.
+            CatchUp::Either if self.is_strained => load.is_some_and(|load| {
+                forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load)
+                    > LONGEST_STRAINED_REPLAY.as_secs_f32()
+            }),
             CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };
         if wanted && gains && can_sustain {

@@ -25,6 +25,7 @@ struct State {
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
     room: Option<u64>,
+    syncs: u64,
     sync_delays: VecDeque<Duration>,
 }
 
@@ -87,6 +88,11 @@ impl MemoryDisk {
             files,
             ..State::default()
         })))
+    }
+
+    /// How many syncs of files have ended.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -216,7 +222,9 @@ impl File for MemoryFile {
         let delay = self.disk.0.lock().sync_delays.pop_front();
         std::thread::sleep(delay.unwrap_or_default());
         let outcome = self.disk.change().map(drop);
-        let file = &mut self.disk.0.lock().files[self.number];
+        let state = &mut *self.disk.0.lock();
+        let file = &mut state.files[self.number];
+        state.syncs += 1;
         file.failed_syncs += u64::from(outcome.is_err());
         // As on Linux, a failed sync keeps some of the writes and forgets about the others.
         let mut toss = false;

@@ -55,6 +55,33 @@ proptest! {
         }
     }
 
+    /// Some syncs are slow enough for later frames to overtake them, and the disk fails among those.
+    #[test]
+    fn frames_that_overtake_each_other_are_kept_in_order(
+        batches in batches(24),
+        delays in prop::collection::vec(0..8_u64, 24),
+        changes in 0..60_u64,
+        heals: bool,
+        seed: u64,
+    ) {
+        let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
+        host.disk.delay_syncs(delays.into_iter().map(Duration::from_millis));
+        host.disk.fail_after(changes);
+        let mut history = vec![Model::found_by(&host)];
+        for batch in &batches {
+            let mut model = history.last().unwrap().clone();
+            host.submit(model.grant(batch, &mut stamp), Duration::ZERO);
+            history.push(model);
+            std::thread::sleep(Duration::from_micros(1300));
+        }
+        if !host.settle() && heals {
+            host.disk.heal();
+            while !host.settle() {}
+        }
+        let synced = host.synced.0 as usize;
+        prop_assert!(history[synced..].contains(&Model::found_by(&host.lose_power(seed))));
+    }
+
     #[test]
     fn a_disk_that_fails_and_heals_loses_nothing(batches in batches(80), changes in 0..150_u64, seed: u64) {
         let mut host = Host::start(MemoryDisk::default());
