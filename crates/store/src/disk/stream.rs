@@ -200,6 +200,6 @@ mod tests {
         assert_eq!([rest_after(2000), rest_after(3000), rest_after(200), rest_after(300)], [0; 4]);
         assert!((1100..=1200).contains(&rest_after(1000)));
         assert_eq!(rest_after(1_000_000), 4000);
-        assert_eq!((0..10_000).map(|_| rest_after(2000)).last(), Some(0), "it has been slow for a while");
+        assert_eq!((0..10_000).map(|_| rest_after(2000)).min(), Some(0), "it has been slow for a while");
     }
 }

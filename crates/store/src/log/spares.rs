@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
-use crate::disk::{ALIGNMENT, Aligned, PIECE, gently};
+use crate::disk::{Aligned, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32;
@@ -57,7 +57,8 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
         if shared.spares.0.lock().len() >= MOST || !(size / 2..=size).contains(&file.size()?) {
             return Ok(false);
         }
-        file.write_at(0, &Aligned::zeroed(ALIGNMENT))?;
+        // The header's sector alone. A write that tore could otherwise leave it standing over broken frames.
+        file.write_at(0, &Aligned::zeroed(file.sector()))?;
         file.sync().map(|()| true)
     };
     // A full disk may refuse the write, and is better off with the space anyway.

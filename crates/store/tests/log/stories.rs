@@ -67,14 +67,17 @@ fn overtake_a_slow_sync(host: &mut Host, delay: Duration) -> Vec<Entry> {
     entries
 }
 
-/// Its spare is ready, so the next sync is a writer's.
+/// It has a segment with room and a spare, so the next syncs are the writers'.
 fn host_at_rest() -> Host {
     let mut host = host_with_sessions(1);
-    eventually("a spare", || host.disk.used_bytes() > SEGMENT);
-    std::thread::sleep(Duration::from_millis(200));
-    host.write(session(0), Write::Papers("papers".into()));
-    eventually("another spare", || host.disk.used_bytes() > 2 * SEGMENT);
-    std::thread::sleep(Duration::from_millis(200));
+    for _ in 0..2 {
+        eventually("the janitor's rest", || {
+            let before = host.disk.syncs();
+            std::thread::sleep(Duration::from_millis(300));
+            host.disk.syncs() == before
+        });
+        host.write(session(0), Write::Papers("papers".into()));
+    }
     host
 }
 
@@ -85,6 +88,26 @@ fn a_frame_that_overtakes_another_counts_only_once_that_one_does() {
     assert!(host.events.is_empty() && host.entries(session(0), 1).is_empty());
     assert!(host.settle());
     assert_eq!(host.lose_power(0).entries(session(0), 1), entries);
+}
+
+/// Blanking a segment once wrote over its first frames too. If those sectors arrived and the header's did not,
+/// the chain broke at its oldest link, and the whole log was dropped.
+#[test]
+fn power_loss_while_a_segment_is_being_recycled_loses_nothing() {
+    let mut host = host_with_sessions(1);
+    host.disk.delay_syncs([Duration::from_millis(2); 1000]);
+    for index in 1..=120 {
+        let (newest, trim) = (entry(at(1, index + 1), 3000), Write::Trim(at(1, index)));
+        host.submit(
+            vec![(session(0), trim), (session(0), Write::Append(vec![newest.clone()]))],
+            Duration::ZERO,
+        );
+        assert!(host.settle());
+        for seed in 4 * index..4 * index + 4 {
+            let found = Host::start(host.disk.after_power_loss(seed)).entries(session(0), index + 1);
+            assert!(found == [newest.clone()], "entry {index} was lost");
+        }
+    }
 }
 
 #[test]
