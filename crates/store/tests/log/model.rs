@@ -35,7 +35,8 @@ pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
         2 => Just(Wish::Papers),
         20 => sizes().prop_map(|sizes| Wish::Append { replacing: 0, sizes }),
         4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| Wish::Append { replacing, sizes }),
-        1 => (0..50_u64).prop_map(Wish::Restart),
+        // A log restarts only at an entry, and none has index zero.
+        1 => (1..50_u64).prop_map(Wish::Restart),
         6 => (0..6_usize).prop_map(|keeping| Wish::Trim { keeping }),
         1 => Just(Wish::Retire),
     ];
