@@ -92,3 +92,11 @@ sectors, and reopen. They passed at once, so I planted five bugs, one at a time:
 Freeing space takes a record in the log, and a session is released only by a crew that can still commit. So when two of a crew's three disks are full, nothing can help, and [five sessions once stayed refused](fleet.md) for what was probably that reason.
 Freeing segments ahead of their record would risk acknowledged entries at the next power cut, and a reserve file only moves the cliff. The host now drains itself while 256 MiB are left, when its logs can still be trimmed and retired (`ed4ede5`). A disk that
 something else fills faster than that is still stuck until someone makes room.
+
+## A torn write that could drop the whole log
+
+To recycle a segment, the janitor wrote 4 KiB of zeros over its start. On a disk with sectors of 512 bytes that is the header and seven sectors of frames. If power failed then, and some of the seven arrived but the header's did not,
+the oldest segment was left standing with a broken frame. Reopening stops at the first such frame, so **the host lost its whole log**. One host's log can be lost without harm. Two of a crew in the same power cut could have lost acknowledged inputs, and the session would have ended as `lost`.
+
+The bug was as old as recycling. The tests' disk failed only between operations and synced in no time, so a snapshot almost never fell between that write and its sync. It showed as soon as [a new test](a-core-and-a-queue.md#frames-that-overtake) made syncs slow.
+The janitor now blanks the header's sector alone (`d2e8fb2`). `power_loss_while_a_segment_is_being_recycled_loses_nothing` fails within six entries without that.

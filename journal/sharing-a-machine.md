@@ -36,7 +36,7 @@ often waits for the one before, so it meets that queue about five times.
 **The disk's interrupt core no longer sleeps** (`fd2097a`, in the lab). The stall of 4 ms each second was, by the traces, a kernel thread, `kdamond`, which cannot be interrupted. Leaving that core empty had made it that thread's favourite,
 and every flush passes through the core. With a thread of the lab's yielding there, a probe's worst sync in a second of light load fell from 2 to 12 ms to 1 to 3. The kernel thread now delays one host at a time, twice a second.
 
-**Live and background threads keep to different halves of the cores** (`membrane/src/side.rs`). Even with fifteen cores idle, this kernel put a third of the live threads' wake-ups on a busy one.
+**Live and background threads keep to different halves of the cores** ([since replaced](a-core-and-a-queue.md)). Even with fifteen cores idle, this kernel put a third of the live threads' wake-ups on a busy one.
 
 | `source-loss.toml`, 52 to 60 s | Stalls over 10 ms, per session hour |
 |---|---|

@@ -10,6 +10,7 @@
 //! | the courier's | Move bases, pages and bundles over the bulk socket |
 //! | one for each session's `service` | Makes its effects, in order |
 //! | `planner` | Asks the sky where sessions should be |
+//! | `usher` | Finds the live thread a core of its own |
 //!
 //! A host knows nothing of emulation. All that it takes from its machine is an [`Environment`].
 
