@@ -254,30 +254,35 @@ impl Projection {
         let is_far = forecast.behind > least && !self.is_hot(ctx.now);
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
-        let can_sustain = load.is_some_and(|load| load < 1.0);
+        let Some(load) = load.filter(|&load| load < 1.0) else { return };
+        // One window's forecast is at the mercy of a busy moment, and the load is measured over several.
+        let at_load = forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load);
+        let at_load = Duration::try_from_secs_f32(at_load).unwrap_or(Duration::MAX);
+        // The longer the backlog, the more a needless leap would take of the link.
+        let is_measured = self
+            .cold_since
+            .is_none_or(|since| ctx.now.since(since) > (forecast.behind / 20).min(LONGEST_REPLAY));
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
-            // So little is gained in each of the forecast's windows that only the measured load is steady enough.
-            CatchUp::Either if self.is_strained => load.is_some_and(|load| {
-                forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load)
-                    > LONGEST_STRAINED_REPLAY.as_secs_f32()
-            }),
+            CatchUp::Either if !is_measured => false,
+            CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
+            // A backlog that built up while a base was on its way says how slow the link is.
+            CatchUp::Either if self.origin == Origin::Fetch => {
+                let replay_needs = at_load.min(forecast.replay_needs);
+                forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(forecast.behind / 4 * 3)
+            }
             CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };
-        if wanted && gains && can_sustain {
+        if wanted && gains {
             self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
             self.order(ctx, Order::Leap { donor });
             ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
         }
     }
 
-    /// For a copy with speed to spare.
+    /// For a copy with speed to spare, that was built from this host's own disk.
     fn has_too_far_to_replay(&self, now: Time, Forecast { behind, replay_needs }: Forecast) -> bool {
-        if self.origin == Origin::Fetch {
-            // A backlog that built up while a base was on its way says how slow the link is.
-            return behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(behind / 4);
-        }
         let is_fresh = self.cold_since.is_some_and(|since| now.since(since) < LONGEST_REPLAY);
         let least = if is_fresh { LEAST_BACKLOG_FROM_DISK } else { LEAST_BACKLOG };
         behind > least && replay_needs > LONGEST_REPLAY
