@@ -180,7 +180,7 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
     move |event| match event {
         LogEvent::Synced(ticket) => {
             mailbox.input(Input::Synced(ticket));
-            // This is one of the threads that write the log.
+            // This is the thread that writes the log.
             thread_local!(static HURRIED: () = prefer(Slices::Short));
             HURRIED.with(|()| ());
         }

@@ -25,7 +25,6 @@ struct State {
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
     room: Option<u64>,
-    syncs: u64,
     sync_delays: VecDeque<Duration>,
 }
 
@@ -33,7 +32,6 @@ struct State {
 struct Contents {
     synced: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
-    failed_syncs: u64,
 }
 
 impl Contents {
@@ -90,11 +88,6 @@ impl MemoryDisk {
         })))
     }
 
-    /// How many syncs of files have ended.
-    pub fn syncs(&self) -> u64 {
-        self.0.lock().syncs
-    }
-
     pub fn used_bytes(&self) -> usize {
         let state = self.0.lock();
         let sizes = state.names.values().map(|&n| state.files[n].synced.len());
@@ -125,8 +118,8 @@ impl MemoryDisk {
     }
 
     fn file(&self, number: usize) -> Box<dyn File> {
-        let known_failures = self.0.lock().files[number].failed_syncs.into();
-        Box::new(MemoryFile { disk: self.clone(), number, known_failures })
+        let disk = self.clone();
+        Box::new(MemoryFile { disk, number })
     }
 }
 
@@ -150,7 +143,6 @@ impl Disk for MemoryDisk {
         let number = state.files.len();
         state.files.push(Contents::default());
         state.names.insert(path.to_owned(), number);
-        drop(state);
         Ok(self.file(number))
     }
 
@@ -186,7 +178,6 @@ impl Disk for MemoryDisk {
 struct MemoryFile {
     disk: MemoryDisk,
     number: usize,
-    known_failures: Mutex<u64>,
 }
 
 impl File for MemoryFile {
@@ -220,19 +211,15 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let delay = self.disk.0.lock().sync_delays.pop_front();
-        std::thread::sleep(delay.unwrap_or_default());
+        delay.into_iter().for_each(std::thread::sleep);
         let outcome = self.disk.change().map(drop);
-        let state = &mut *self.disk.0.lock();
-        let file = &mut state.files[self.number];
-        state.syncs += 1;
-        file.failed_syncs += u64::from(outcome.is_err());
+        let file = &mut self.disk.0.lock().files[self.number];
         // As on Linux, a failed sync keeps some of the writes and forgets about the others.
         let mut toss = false;
         file.settle(|| {
             toss = !toss;
             toss || outcome.is_ok()
         });
-        let known = std::mem::replace(&mut *self.known_failures.lock(), file.failed_syncs);
-        outcome.and(if known == file.failed_syncs { Ok(()) } else { Err(ErrorKind::StorageFull.into()) })
+        outcome
     }
 }

@@ -50,7 +50,7 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure, nothing written since the last success may be assumed to be on the disk,
-    /// even if a later sync succeeds. It has to be written again. Every handle that is open on the file
-    /// at the time learns of the failure, at its own next sync.
+    /// even if a later sync succeeds. It has to be written again. Only the caller may ever learn of the
+    /// failure, so a file must have one writer at a time.
     fn sync(&self) -> io::Result<()>;
 }

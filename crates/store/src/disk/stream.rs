@@ -67,7 +67,8 @@ impl Pace {
 
     fn in_turn<T>(&self, haste: &Haste, bytes: usize, piece: impl FnOnce() -> T) -> T {
         let mut turns = self.turns.lock();
-        while !haste.is_pressing()
+        // Only once, or pressing pieces could keep this one waiting for ever.
+        if !haste.is_pressing()
             && let Some(rest) = turns.next_at_leisure.checked_duration_since(Instant::now())
         {
             MutexGuard::unlocked(&mut turns, || std::thread::sleep(rest));

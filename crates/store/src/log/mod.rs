@@ -31,6 +31,7 @@ use crate::{At, Settings, StoreError};
 use catalog::Catalog;
 use queue::Queue;
 use spares::Spares;
+use writer::Writer;
 
 pub const MAX_BATCH_BYTES: usize = 128 << 20;
 pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
@@ -121,7 +122,7 @@ impl Log {
             report,
         });
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
-        log.spawn("log-writer", |shared| _ = writer::run(&shared, remnants))?;
+        log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
         log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
@@ -129,7 +130,7 @@ impl Log {
 
     /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk.
     ///
-    /// Its sync starts within `patience`, or as soon as a writer is free. A sync costs far more
+    /// Its sync starts within `patience`, or as soon as the disk is free. A sync costs far more
     /// than the bytes in it, so give all the patience there is. An empty batch hurries the others.
     pub fn submit(
         &self,

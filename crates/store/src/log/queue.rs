@@ -1,7 +1,7 @@
-//! Work waiting for the writers, and when it has to start.
+//! Work waiting for the writer, and when it has to start.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex};
@@ -10,18 +10,6 @@ use statite_protocol::{Entry, SessionId, Ticket, Write};
 use super::segment::SegmentNumber;
 use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record};
 use crate::disk::PIECE;
-
-/// A batch that is due waits no longer than about this for a frame that is still being synced.
-const STAGGER: Duration = Duration::from_micros(1200);
-
-/// Which writer is asking.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Hand {
-    /// Takes whatever is due. On a quick disk it is the only one that ever wakes.
-    First,
-    /// Takes what is due while the disk keeps the first one waiting.
-    Relief,
-}
 
 pub(super) struct Batch {
     pub ticket: Ticket,
@@ -44,10 +32,7 @@ pub(super) enum Cargo {
 #[derive(Default)]
 pub(super) struct Queue {
     state: Mutex<State>,
-    /// Wakes the first hand.
     changed: Condvar,
-    /// Wakes a relief.
-    overdue: Condvar,
 }
 
 #[derive(Default)]
@@ -57,22 +42,7 @@ struct State {
     bytes: usize,
     due: Option<Instant>,
     last_taken: Option<Instant>,
-    first_is_free: bool,
-    /// A relief has been woken for what is waiting.
-    relief_called: bool,
     closed: bool,
-}
-
-impl State {
-    fn has_work_for(&self, hand: Hand, now: Instant) -> bool {
-        let is_due = self.due.is_some_and(|due| due <= now);
-        match hand {
-            Hand::First => is_due || self.carry.is_some(),
-            Hand::Relief => {
-                is_due && !self.first_is_free && self.last_taken.is_some_and(|at| at + STAGGER <= now)
-            }
-        }
-    }
 }
 
 impl Queue {
@@ -89,15 +59,10 @@ impl Queue {
         state.batches.push_back(Batch { ticket, writes, bytes });
         state.bytes += bytes;
         // Waking a thread costs more than the rest of this function, so only news does it.
-        let is_news = state.due.is_none_or(|earlier| due < earlier);
-        state.due = if is_news { Some(due) } else { state.due };
-        if is_news && state.first_is_free {
+        if state.due.is_none_or(|earlier| due < earlier) {
+            state.due = Some(due);
             drop(state);
             self.changed.notify_one();
-        } else if !state.relief_called && state.has_work_for(Hand::Relief, Instant::now()) {
-            state.relief_called = true;
-            drop(state);
-            self.overdue.notify_one();
         }
         Ok(())
     }
@@ -109,24 +74,19 @@ impl Queue {
         self.changed.notify_one();
     }
 
-    /// Waits until there is something for this hand to take. `None` once closed.
-    pub fn wait(&self, hand: Hand) -> Option<()> {
+    /// Waits until something is due, and takes one frame's worth. `None` once closed.
+    pub fn take(&self) -> Option<(Option<Carry>, Vec<Batch>)> {
         let mut state = self.state.lock();
-        while !state.closed && !state.has_work_for(hand, Instant::now()) {
-            state.first_is_free |= hand == Hand::First;
-            match (hand, state.due) {
-                (Hand::First, Some(due)) => drop(self.changed.wait_until(&mut state, due)),
-                (Hand::First, None) => self.changed.wait(&mut state),
-                (Hand::Relief, _) => self.overdue.wait(&mut state),
+        while state.carry.is_none() && !state.closed {
+            match state.due {
+                Some(due) if due <= Instant::now() => break,
+                Some(due) => drop(self.changed.wait_until(&mut state, due)),
+                None => self.changed.wait(&mut state),
             }
         }
-        state.first_is_free &= hand != Hand::First;
-        (!state.closed).then_some(())
-    }
-
-    /// Takes one frame's worth, which is nothing if another writer was quicker.
-    pub fn take(&self) -> (Option<Carry>, Vec<Batch>) {
-        let mut state = self.state.lock();
+        if state.closed {
+            return None;
+        }
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while bytes < 4 * PIECE
             && let Some(batch) = state.batches.pop_front()
@@ -135,10 +95,10 @@ impl Queue {
             batches.push(batch);
         }
         state.bytes -= bytes;
-        (state.last_taken, state.relief_called) = (Some(Instant::now()), false);
+        state.last_taken = Some(Instant::now());
         // A backlog is worked off at once: somebody impatient may be at its end.
         state.due = state.batches.front().and(state.last_taken);
-        (state.carry.take(), batches)
+        Some((state.carry.take(), batches))
     }
 
     pub fn last_taken(&self) -> Option<Instant> {
@@ -153,6 +113,5 @@ impl Queue {
         let mut state = self.state.lock();
         (state.closed, state.carry) = (true, None);
         self.changed.notify_one();
-        self.overdue.notify_all();
     }
 }

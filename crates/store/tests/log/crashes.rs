@@ -55,9 +55,9 @@ proptest! {
         }
     }
 
-    /// Some syncs are slow enough for later frames to overtake them, and the disk fails among those.
+    /// Syncs take time, so power can fail between any write and its sync.
     #[test]
-    fn frames_that_overtake_each_other_are_kept_in_order(
+    fn power_loss_in_the_middle_of_slow_syncs_keeps_every_synced_batch(
         batches in batches(24),
         delays in prop::collection::vec(0..8_u64, 24),
         changes in 0..60_u64,

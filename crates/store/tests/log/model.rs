@@ -35,8 +35,7 @@ pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
         2 => Just(Wish::Papers),
         20 => sizes().prop_map(|sizes| Wish::Append { replacing: 0, sizes }),
         4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| Wish::Append { replacing, sizes }),
-        // A log restarts only at an entry, and none has index zero.
-        1 => (1..50_u64).prop_map(Wish::Restart),
+        1 => (0..50_u64).prop_map(Wish::Restart),
         6 => (0..6_usize).prop_map(|keeping| Wish::Trim { keeping }),
         1 => Just(Wish::Retire),
     ];
@@ -77,7 +76,9 @@ impl Model {
                 Write::Append(new.collect())
             }
             Wish::Restart(index) => {
-                (*start, *entries) = (at(stamp, *index), Vec::new());
+                // Only the start of all logs has index zero, and it has no term.
+                let position = if *index == 0 { Position::GENESIS } else { at(stamp, *index) };
+                (*start, *entries) = (position, Vec::new());
                 Write::Restart(*start)
             }
             Wish::Trim { keeping } => {

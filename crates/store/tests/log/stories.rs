@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::{Entry, Index, Stored, Ticket, Write};
+use statite_protocol::{Index, Stored, Ticket, Write};
 use statite_store::{LogEvent, MAX_BATCH_BYTES, MemoryDisk, Refused};
 
 use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
@@ -49,45 +49,6 @@ fn a_patient_batch_waits_until_an_impatient_one_takes_it_along() {
     host.submit(Vec::new(), Duration::ZERO);
     assert!(host.settle());
     assert_eq!(host.entries(session(0), 1).len(), 1);
-}
-
-/// Submits an entry whose sync takes `delay`, and more behind it until one of those is on the disk.
-fn overtake_a_slow_sync(host: &mut Host, delay: Duration) -> Vec<Entry> {
-    let mut entries = vec![entry(at(1, 1), 10)];
-    host.disk.delay_syncs([delay]);
-    let before = host.disk.syncs();
-    eventually("a later sync", || {
-        let newest = entries.last().unwrap().clone();
-        entries.push(entry(at(1, newest.position.index.0 + 1), 10));
-        host.submit(vec![(session(0), Write::Append(vec![newest]))], Duration::ZERO);
-        std::thread::sleep(Duration::from_millis(20));
-        host.disk.syncs() > before
-    });
-    entries.pop();
-    entries
-}
-
-/// It has a segment with room and a spare, so the next syncs are the writers'.
-fn host_at_rest() -> Host {
-    let mut host = host_with_sessions(1);
-    for _ in 0..2 {
-        eventually("the janitor's rest", || {
-            let before = host.disk.syncs();
-            std::thread::sleep(Duration::from_millis(300));
-            host.disk.syncs() == before
-        });
-        host.write(session(0), Write::Papers("papers".into()));
-    }
-    host
-}
-
-#[test]
-fn a_frame_that_overtakes_another_counts_only_once_that_one_does() {
-    let mut host = host_at_rest();
-    let entries = overtake_a_slow_sync(&mut host, Duration::from_secs(2));
-    assert!(host.events.is_empty() && host.entries(session(0), 1).is_empty());
-    assert!(host.settle());
-    assert_eq!(host.lose_power(0).entries(session(0), 1), entries);
 }
 
 /// Blanking a segment once wrote over its first frames too. If those sectors arrived and the header's did not,
