@@ -46,7 +46,12 @@ Resting needs no agreement between hosts, and a frozen host cannot hold it up. A
 ### Frames that overtake
 
 I expected this to halve the tail, since a batch would no longer wait for the frame before it. Started eagerly it gained nothing: with a new frame every 0.25 or 0.6 ms, each sync took 1.7 times as long, because the device was what was full. Only as a hedge does it help,
-by about a fifth at p99.9 in each of two trials, for no processor time that I could measure. That is a thin return for five writers where there was one, and it is the first thing that I would take out. Its test did find [a bug that lost data](log-store.md#a-torn-write-that-could-drop-the-whole-log).
+by about a fifth at p99.9 in each of two trials, for no processor time that I could measure.
+
+**It was also unsafe, and was removed** (`cbb9e1a`, removed in `bcaf44b`). I had given each writer its own handle, since Linux reports a failed writeback to every handle. The audit pointed out that the log bypasses the cache, where a failed flush
+may be reported to its caller alone. One writer's failure could then drop another's frame, which would be acknowledged. I had changed the tests' disk to match my belief, so they could not see it. Resting was never measured without overtaking.
+
+Its test did find [a bug that lost data](log-store.md#a-torn-write-that-could-drop-the-whole-log).
 
 ### The long stalls
 
@@ -69,6 +74,29 @@ A host of speed 0.5 slept for as long as a batch had taken by the clock, so a wa
 
 `plane-pass.toml` fills the machine, and every round then costs a wait for a core as well as its work. A live thread that waits more than 0.8 of the time it runs now spreads its rounds out, by up to 1.2 ms (`host/src/live/cadence.rs`).
 [With cores to spare that only adds latency](batching.md), so it closes them up again.
+
+## What clients saw
+
+The median is better on this machine, and **I cannot show that the pause is**. Both scenarios passed once, on a commit that has since been found unsafe, and neither passes on the last. Each cell is the only whole run of that commit.
+
+| Commit | `farm.toml`: pause p95, control p95, above the floor p50, ms | `source-loss.toml`: the same |
+|---|---|---|
+| Before (`18ad9f3`, `e0b0e5f`) | 13.0, 12.1, 2.88 | 20.6, 11.1, 2.58 |
+| `b1e9dab` | 9.5, 10.3, 2.08: passed | 9.7, 11.9, 2.26: passed |
+| `82c6ca8` | 9.9, 10.1, 2.33: failed on p99.9 | Stopped in its second minute, to remove the overtaking |
+| `bcaf44b` | 13.1, 9.9, 2.12 | 11.1, 11.6, 2.24 |
+
+The control's p95 is about the limit itself, and a run's p95 is its sixth to eighth worst handover. So either scenario passes or fails by which seconds the machine's stalls fall in.
+
+**On another kind of machine the pause was worse.** These are the first 55 s of `baseline.toml`, about 50 handovers, alternating on 32 AMD cores with nothing else on them.
+
+| Seed | `18ad9f3`: pause p95, control p95, above the floor p50, ms; µs under load | `82c6ca8` |
+|---|---|---|
+| 71 | 6.0, 6.2, 2.47; 151 | 8.3, 7.7, 2.54; 156 |
+| 72 | 6.2, 6.0, 2.53; 153 | 7.1, 6.6, 2.46; 155 |
+| 73 | 7.9, 7.1, 2.65; 153 | 8.8, 7.0, 2.37; 153 |
+
+All three pairs go the same way, by 0.8 to 2.3 ms. I have not found why. Turns and syncs again share cores with the threads that unpack bases, which the halves had prevented, and that is where I would look first.
 
 ## Wrong guesses
 

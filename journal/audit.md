@@ -231,6 +231,20 @@ Neither found a wrong answer, a crash or a divergence, nor a refusal that promis
 - Across machines, pause p95 was 12 ms in the first round and **42 to 43 ms** in the second. Those were different machines, the times include Python's, and there is no control. The cause was not found.
 - Two alarms were judged false: a refusal timed from before its terminal was killed (seed 9901), and a packet that a fault had held for 0.7 s, until after its host had set (11405).
 
+### Two rounds after the work on cores
+
+Neither found a wrong answer, a crash or a divergence, nor a refusal that promise 11 forbids. Inputs went unserved only where a plan destroys data. A sixth of the runs had a disk capped at 2,000 operations a second.
+
+| Commit | Runs on one machine; across machines | Inputs served | Handovers | Faults | Missed |
+|---|---|---|---|---|---|
+| `82c6ca8` | 126; 1 | 19.1 M | 5,664 | 955 | Promise 10 twice: 2.17 s (loud `blackouts`, 11214) and 2.01 s (`blackouts`, 13507) |
+| `bcaf44b`, after the last change to the product | 126; 1 | 18.9 M | 5,969 | 957 | **Promise 10 twice**: 2.02 s (loud `blackouts`, 15000) and 3.67 s (15900) |
+
+- **Reading found a way to lose an acknowledged frame** that no run did, in [the log's several writers](a-core-and-a-queue.md#frames-that-overtake). They were removed.
+- The small misses are all service that trailed a blackout. The first round's two seeds passed in the second with no change to the timer, so that was chance.
+- In 15900 a terminal was killed just as its refusal fell due, and the new one began its wait afresh. Earlier rounds had called that a false alarm. It is now on the page of promises as an exception.
+- Across machines, pause p95 was **45 ms** in the first round, with slow disks for part of it, and 10.4 in the second. There were only 27 and 12 samples, and no control.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -268,6 +282,9 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `f464be9`: the fixed seeds are 800, not 400, after none of them aimed a fault at a leap | As strict. It is a superset with the same assertions |
 | `1314f7b`: the client's tests deliver outputs | **Not quite as strict**: a refusal that was taken back would have passed, and the backlog case was eased. Both have been put back, and a second reading found them as strict. The old backlog case had to go, since it demanded the bug |
 | `fd2097a`, `03d4c3c`, `3d0fb8a`: the lab keeps the disk's core awake, keeps its checkers off the live cores, and frees wiped disks more slowly | As strict on faults and limits. They are kinder to latency, so figures from before and after cannot be compared. The waking thread takes a core that cost does not count |
+| `b1e9dab`, `bcaf44b`: the log's model restarted at index zero with a term, which no log can, and failed once in 20,000 cases | Leaving that index out was **not as strict**, since every founding writes it. It now has no term there, and a second reading accepted that. That this was the failure's cause is reasoned, not reproduced |
+| `cbb9e1a`: the tests' disk reported a failed sync to every handle | **Not as strict**, and it hid a real risk. Put back in `bcaf44b` |
+| `4de4206`: a slow host stretches processor time, not time on the clock | More faithful, but **kinder** wherever a speed is below 1. No limit changed. Latencies from before and after cannot be compared |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.

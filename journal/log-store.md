@@ -98,5 +98,5 @@ something else fills faster than that is still stuck until someone makes room.
 To recycle a segment, the janitor wrote 4 KiB of zeros over its start. On a disk with sectors of 512 bytes that is the header and seven sectors of frames. If power failed then, and some of the seven arrived but the header's did not,
 the oldest segment was left standing with a broken frame. Reopening stops at the first such frame, so **the host lost its whole log**. One host's log can be lost without harm. Two of a crew in the same power cut could have lost acknowledged inputs, and the session would have ended as `lost`.
 
-The bug was as old as recycling. The tests' disk failed only between operations and synced in no time, so a snapshot almost never fell between that write and its sync. It showed as soon as [a new test](a-core-and-a-queue.md#frames-that-overtake) made syncs slow.
+The tests' disk failed only between operations and synced in no time, so a snapshot almost never fell between that write and its sync. It showed as soon as [a new test](a-core-and-a-queue.md#frames-that-overtake) made syncs slow.
 The janitor now blanks the header's sector alone (`d2e8fb2`). `power_loss_while_a_segment_is_being_recycled_loses_nothing` fails within six entries without that.

@@ -110,3 +110,18 @@ The machine is full: hosts and checkers use 18 of the 21 cores that the lab leav
 | `18ad9f3` | 17 | 112 | 9.9 |
 
 So the newer code does better. What took 5 refusals to hundreds lies between `dea7524` and `28a734c`, or in the machine, and has not been found.
+
+## No window missed
+
+Two changes took the refusals away. Each row is one whole run on that same machine.
+
+| Commit | Change | Refusals | Pause p50, p95, max, ms | Control p95, ms | Above the floor p50, p99.9, ms | Leaps | Late successors |
+|---|---|---|---|---|---|---|---|
+| `18ad9f3` | | 365 | 32.5, 64,785, 142,000 | 167 | 16.0, 129,171 | | |
+| `b1e9dab` | [Rounds spread out when cores are scarce](a-core-and-a-queue.md#when-cores-run-out), among that round's others | 4 | 8.7, 22.3, 4,735 | 31.1 | 6.6, 965 | 58 | 34 |
+| `82c6ca8` | Leaps only on a measured load | **0** | 7.0, 14.1, 31.3 | 20.1 | 5.9, 33.2 | 2 | 3 |
+
+In the second run, copies whose base had trickled for a minute leapt within two seconds of having it, on the word of one or two windows' forecast. Those leaps took up to 26 s, ahead of every base on their link, and I had assumed a quarter of the backlog where they took from a third
+of it to all. A copy now measures for a twentieth of its backlog first. Unless it is strained, it leaps only if its smoothed load and its forecast both say that replay needs over three quarters of the backlog.
+
+The scenario still fails, on the pause, the median, p99.9 and those successors. The machine is still full.

@@ -44,3 +44,8 @@ took the disk from the standbys and from the sixteenth session. The next fault c
 
 Sixteen bases are 3.2 GB, so on one disk the last cannot be loaded in under 2 s. Restart, replay and the clients' backlog add about a second each. That is the whole allowance, and the standbys' loads
 compete for it. Satellites would each have their own disk. Under real windows a base can be minutes old, and replaying from it takes 6% of that.
+
+## More loads at once
+
+A host loaded four bases at a time, which I had thought enough to keep a disk busy. But a load is mostly unpacking. It now takes one for every two cores, up to twelve (`82c6ca8`). In one pair of runs with two total power losses each, the last
+session reopened after 2.2 and 7.3 s before, and 2.5 and 4.6 s after. The first came later, at 3.1 s against 1.8 in the second loss. That is weak evidence, but the promise is about the last.

@@ -109,3 +109,6 @@ is several times as long. The catch is a batch that stops short, whose successor
 That run passed, by under a millisecond. [Two later ones](../docs/results/README.md) caught up in time too, but paused 11.8 and 18.4 ms.
 
 At `18ad9f3` it paused 12.4 ms, and one catch-up took 4.83 s. That copy leapt five times, and the last two left it no nearer than the third had. Leaps that gain nothing are given up only after three.
+
+A leap takes about half a second however little has changed, and leaves 0.15 to 0.3 s to replay. Whether that is worth another leap was judged by one window's forecast, which is mostly noise when replay gains only 15%. It is now judged by the smoothed load, against 1.5 s and not 1.2 (`5b94819`).
+At `b1e9dab` the slowest catch-up took 3.42 s, with 64 leaps where a run just before had 90. The pause was 11.3 ms, so it failed on that alone.

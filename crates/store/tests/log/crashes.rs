@@ -55,9 +55,9 @@ proptest! {
         }
     }
 
-    /// Syncs take time, so power can fail between any write and its sync.
+    /// Syncs take time, so power can fail between a write of the janitor's and its sync.
     #[test]
-    fn power_loss_in_the_middle_of_slow_syncs_keeps_every_synced_batch(
+    fn a_disk_that_is_slow_and_then_fails_keeps_every_synced_batch(
         batches in batches(24),
         delays in prop::collection::vec(0..8_u64, 24),
         changes in 0..60_u64,
