@@ -295,21 +295,20 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 
 | Target | Limit | Reached |
 |---|---|---|
-| `farm.toml` passes every check | Pause p95 10 ms | 13.0 ms. Two runs just before paused 8.9 and 10.4 |
-| The farm's pause | p95 6.5 ms, p99 10 ms | 13.0 and 22.3 ms |
-| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.88 and 13.7 ms; 2.43 and 9.4 at `1b91b18` |
-| Cost with no compute | 20 µs | 66 µs |
-| `source-loss.toml` passes | Pause p95 10 ms | 20.6 ms, and 10.4 just before. Every session did resume within 0.61 s |
+| `farm.toml` passes every check | Pause p95 10 ms | 13.1 ms. It passed once, at 9.5, on `b1e9dab` |
+| The farm's pause | p95 6.5 ms, p99 10 ms | 13.1 and 21.6 ms |
+| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.12 ms. The p99.9 was 8.9, but 11.5 and 26.6 just before |
+| Cost with no compute | 20 µs | 66 µs (`b7c1cb2`) |
+| `source-loss.toml` passes | Pause p95 10 ms | 11.1 ms. It passed once, at 9.7, on `b1e9dab`. Every session did resume within 0.52 s |
 | `faults.toml` passes with three seeds | | Seed 1 does not: [the pause, and a fault soon after a recovery](faults.md). The others were not run on the last code |
-| Promise 10, with every host killed under a loud app | 2 s | 2.04 s |
+| Promise 10, with every host killed | 2 s | 2.02 to 2.17 s, and 3.67 s if the terminal is killed too |
 | `crowded.toml`, the first baseline | Pause p95 10 ms | 37.4 ms with busy neighbours; 12.1 at `b7c1cb2` |
-| `slow-successor.toml` passes | Pause p95 10 ms, catch-up 4 s | 12.4 ms and 4.83 s. One earlier run passed |
-| `plane-pass.toml` passes | No refusal, pause p95 10 ms | 365 refusals and 65 s; 5 and 51 ms at `dea7524` |
+| `slow-successor.toml` passes | Pause p95 10 ms, p99.9 20 ms | 11.5 and 28.2 ms. One earlier run passed |
+| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, catch-up 4 s | 14.1 ms, 5.9 ms and 7.0 s, with no refusal |
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
 | The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
 | A host of speed 1.3 | | Runs at 1 |
 
-**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. Under a fast sky it is [the one disk](sharing-a-machine.md) that all hosts' bases and logs share. On the farm it is
-probably the live thread of a host with 15 or more sources. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is stalls of the whole machine's one disk, and of whichever core the kernel takes for itself, which [together fill about the 5% that the limit allows](a-core-and-a-queue.md). For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
 which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.
