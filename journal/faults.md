@@ -32,5 +32,5 @@ Both full-size runs had the [division of cores](tail-latency.md#5-cores-that-sto
 With bases that can wait held back while a crew lacks its standby, seed 1 at `18ad9f3` had four breaches where it had eight. All four were sessions whose successor was killed at a fence, 12 s after every host had lost power.
 Pause p95 was 12.8 ms beside a control of 13.0, and p99.9 was 1.4 s above the floor. Seeds 2 and 3 were not run.
 
-At `bcaf44b`, seed 1 had three breaches, and this time with no fault near: those sessions were refused 21 s after every host had lost power. Pause p95 was 13.4 ms beside a control of 12.7, and p99.9 was 0.56 s above the floor.
+At `bcaf44b`, seed 1 had three breaches, 21 s after every host had lost power and 5 s after a member was killed. In the one that I traced, the successor's base took 14 s where it had 6, and the source set first. Pause p95 was 13.4 ms beside a control of 12.7, and p99.9 was 0.56 s above the floor.
 Seeds 2 and 3 were not run.
