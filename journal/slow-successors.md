@@ -111,4 +111,4 @@ That run passed, by under a millisecond. [Two later ones](../docs/results/README
 At `18ad9f3` it paused 12.4 ms, and one catch-up took 4.83 s. That copy leapt five times, and the last two left it no nearer than the third had. Leaps that gain nothing are given up only after three.
 
 A leap takes about half a second however little has changed, and leaves 0.15 to 0.3 s to replay. Whether that is worth another leap was judged by one window's forecast, which is mostly noise when replay gains only 15%. It is now judged by the smoothed load, against 1.5 s and not 1.2 (`5b94819`).
-At `b1e9dab` the slowest catch-up took 3.42 s, with 64 leaps where a run just before had 90. The pause was 11.3 ms, so it failed on that alone.
+At `b1e9dab` the slowest catch-up took 3.42 s, with 64 leaps where a run just before had 90. The pause was 11.3 ms, so it failed on that alone. At `bcaf44b` it was 3.49 s with 77 leaps, and the pause and p99.9 both failed.
