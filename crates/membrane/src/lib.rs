@@ -37,6 +37,6 @@ pub use heap::{Heap, sweep_heap_in_background};
 pub use image::{Image, ImageError, PAGE, page_hash};
 pub use load::{Program, Reason, Rejection, Summary, check};
 pub use manifest::{Capabilities, Capability, Limits, Manifest, ManifestError};
-pub use slice::{Slices, give_way, prefer};
+pub use slice::{Slices, give_way, prefer, time_run_by};
 pub use tape::Reading;
 pub use wasm::Wasm;

@@ -47,3 +47,14 @@ pub fn prefer(slices: Slices) {
         }
     }
 }
+
+/// The processor time that a thread of this process has had, up to this instant. What `/proc` says of a
+/// running thread is only as new as the last tick.
+pub fn time_run_by(thread: libc::pid_t) -> Option<Duration> {
+    // This is how Linux names a thread's clock. The library's call for it takes no thread number.
+    let clock = (!thread << 3) | 6;
+    let mut time = libc::timespec::default();
+    // SAFETY: the kernel writes one `timespec`, or nothing.
+    let is_read = unsafe { libc::clock_gettime(clock, &raw mut time) } == 0;
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}

@@ -5,12 +5,17 @@
 //! keeps the process's other threads off every core that is claimed. All of this is a hint to the
 //! scheduler, and whatever fails is left undone.
 
+mod lookout;
+
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use statite_membrane::{Slices, prefer, time_run_by};
+
+use self::lookout::Lookout;
 
 /// With fewer, none can be spared.
 const LEAST_CORES: usize = 8;
@@ -41,10 +46,15 @@ fn serve(live: Pid, cores: &[usize]) -> Option<()> {
     let mut claims = Claims::new("statite-core", claimable);
     let (mut looked_at, mut ran, mut idle) = (Instant::now(), Duration::ZERO, None);
     let (mut seated, mut pause) = ((None, cores.to_vec()), DOZE);
+    let mut lookout = Lookout::new(live)?;
+    prefer(Slices::Short);
     loop {
-        thread::sleep(pause);
+        match &seated {
+            (Some(own), open) => lookout.watch(pause, *own, open),
+            (None, _) => thread::sleep(pause),
+        }
         let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        let ran_before = std::mem::replace(&mut ran, time_run(live)?);
+        let ran_before = std::mem::replace(&mut ran, time_run_by(live.as_raw_nonzero().get())?);
         let busy = (ran - ran_before).div_duration_f32(span);
         let is_dozing = busy < BUSY / 20.0 && claims.own().is_none();
         pause = if is_dozing { DOZE } else { LOOK_EVERY };
@@ -119,12 +129,6 @@ fn confine(thread: Option<Pid>, cores: &[usize]) {
 fn threads() -> impl Iterator<Item = Pid> {
     let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-}
-
-fn time_run(thread: Pid) -> Option<Duration> {
-    let figures =
-        fs::read_to_string(format!("/proc/self/task/{}/schedstat", thread.as_raw_nonzero())).ok()?;
-    figures.split(' ').next()?.parse().ok().map(Duration::from_nanos)
 }
 
 /// The mean over `cores`, from the text of `/proc/stat`.
