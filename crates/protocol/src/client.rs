@@ -17,7 +17,7 @@ const SEARCH_AFTER: Duration = Duration::from_millis(250);
 const COMPLAIN_AFTER: Duration = Duration::from_millis(600);
 /// After this long, the client reports a refusal itself, within the two seconds promised.
 const REFUSE_AFTER: Duration = Duration::from_millis(1800);
-/// An outage may have begun this long before the last of the outputs that were already on their way.
+/// An outage may have begun this long before the last service, if that was of older inputs.
 const TRAILING: Duration = Duration::from_millis(400);
 /// Charged for each unacknowledged input beside its bytes.
 const INPUT_OVERHEAD: usize = 32;
@@ -109,8 +109,10 @@ pub struct Client {
 
     events: VecDeque<ClientEvent>,
     served_at: Time,
-    /// When it was last served with no output still to come.
+    /// Everything offered before this has been served, so no earlier fault can still matter.
     caught_up_at: Time,
+    /// The last input that had been offered at some instant, and that instant.
+    marker: Option<(Seq, Time)>,
     /// When inputs were last acknowledged, if no output has come since.
     owed_outputs_since: Option<Time>,
     /// When service last came back after a gap.
@@ -155,6 +157,7 @@ impl Client {
             events: VecDeque::new(),
             served_at: now,
             caught_up_at: now,
+            marker: None,
             owed_outputs_since: None,
             resumed_at: now,
             outage: None,
@@ -251,6 +254,7 @@ impl Client {
             return;
         }
         self.waiting = !self.unacknowledged.is_empty();
+        self.marker.get_or_insert((self.offered(), now));
         let unserved = now.since(self.served_at);
         if self.waiting && self.source.is_some() && self.refusal.is_none() && unserved >= SEARCH_AFTER {
             let trailed = self.served_at.since(self.caught_up_at).min(TRAILING);
@@ -369,15 +373,15 @@ impl Client {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
             self.events.push_back(ClientEvent::Output { number, payload });
         });
-        if self.inbound.through() >= emit.produced || own_fault {
-            self.caught_up_at = self.served_at;
+        let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
+        if let Some((_, at)) = self.marker.take_if(|&mut (input, _)| is_answered(input)) {
+            self.caught_up_at = at;
         }
         // Behind a long backlog a new input is far off, and steady progress must do. But only progress
         // that is still being made when the refusal falls due: an earlier spell may have been the last.
         let is_steady = progress.is_some()
             && now.since(self.resumed_at) >= SEARCH_AFTER
             && self.outage.is_some_and(|(_, began)| now + SEARCH_AFTER >= began + REFUSE_AFTER);
-        let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         let is_over = |&mut (input, _): &mut (Seq, Time)| {
             own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
         };
@@ -528,6 +532,13 @@ mod tests {
         );
         assert!(is_refused(trickle((100..=300).step_by(100))), "old outputs trailed the fault");
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
+    }
+
+    /// The audit met both in hosts that were killed one after another.
+    #[test]
+    fn a_source_that_outlives_its_crew_for_a_moment_does_not_put_off_a_refusal() {
+        let old_inputs = (1..=3).map(|n| (100 * n, emit(1, n, 0)));
+        assert!(is_refused(old_inputs), "it acknowledged inputs from before the fault");
     }
 
     /// The simulator met this in outputs that were held up after every host had lost power.
