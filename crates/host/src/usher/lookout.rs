@@ -1,7 +1,8 @@
 //! Gets the live thread out from behind whatever takes its core.
 //!
 //! A claim keeps off only hosts' own threads. Anything else may still run there, some of the kernel's
-//! chores for over 10 ms on end, and a thread that may use no other core can only wait.
+//! chores for over 10 ms on end. A thread that may use no other core can only wait, and one that may is
+//! not moved before the next tick.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,9 +14,9 @@ use statite_membrane::time_run_by;
 
 use super::confine;
 
-const GLANCE_EVERY: Duration = Duration::from_micros(700);
+const GLANCE_EVERY: Duration = Duration::from_micros(800);
 /// A thread that has only just been woken is running after this long.
-const WAKING: Duration = Duration::from_micros(150);
+const WAKING: Duration = Duration::from_micros(250);
 /// How long the intruder is given to finish.
 const REFUGE: Duration = Duration::from_millis(15);
 
@@ -31,19 +32,21 @@ impl Lookout {
         Some(Self { live, status, had_run: None })
     }
 
-    /// Returns after about `span`, with the live thread on its `own` core.
-    pub fn watch(&mut self, span: Duration, own: usize, open: &[usize]) {
-        let began = Instant::now();
+    /// Returns after about `span`, with the live thread back at `home`.
+    pub fn watch(&mut self, span: Duration, home: &[usize], open: &[usize]) {
+        let (began, mut fled_at) = (Instant::now(), None);
         while began.elapsed() < span {
             sleep(GLANCE_EVERY);
             if self.is_kept_waiting() {
                 // This core is known to be working, and is about to be free.
                 confine(Some(self.live), &[sched_getcpu()]);
                 confine(Some(self.live), open);
-                sleep(REFUGE);
-                confine(Some(self.live), &[own]);
+                fled_at = Some(Instant::now());
+            } else if fled_at.take_if(|at| at.elapsed() > REFUGE).is_some() {
+                confine(Some(self.live), home);
             }
         }
+        confine(Some(self.live), home);
     }
 
     fn is_kept_waiting(&mut self) -> bool {
@@ -64,5 +67,50 @@ impl Lookout {
         // The line begins with the thread's number, its name in brackets, and its state.
         let mut line = [0; 40];
         self.status.read_at(&mut line, 0).is_ok() && line.windows(3).any(|bytes| bytes == b") R")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::mpsc;
+    use std::thread;
+
+    use rustix::thread::gettid;
+
+    use super::*;
+    use crate::usher::given_cores;
+
+    fn soon(mut holds: impl FnMut() -> bool) -> bool {
+        (0..10_000).inspect(|_| sleep(GLANCE_EVERY)).any(|_| holds())
+    }
+
+    #[test]
+    fn a_thread_that_is_crowded_off_its_core_is_found_waiting() {
+        let (core, done, (started, threads)) = (given_cores()[0], AtomicBool::new(false), mpsc::channel());
+        let crowd = || {
+            confine(None, &[core]);
+            started.send(gettid()).unwrap();
+            while !done.load(Relaxed) {
+                std::hint::spin_loop();
+            }
+        };
+        let found = thread::scope(|scope| {
+            (0..4).for_each(|_| drop(scope.spawn(crowd)));
+            let mut lookout = Lookout::new(threads.recv().unwrap()).unwrap();
+            let found = soon(|| lookout.is_kept_waiting());
+            done.store(true, Relaxed);
+            found
+        });
+        assert!(found);
+    }
+
+    #[test]
+    fn a_thread_that_sleeps_does_not_want_to_run() {
+        let ((started, thread), (_wake, woken)) = (mpsc::channel(), mpsc::channel::<()>());
+        thread::spawn(move || (started.send(gettid()), woken.recv()));
+        let mut lookout = Lookout::new(thread.recv().unwrap()).unwrap();
+        assert!(soon(|| !lookout.wants_to_run()));
+        assert!((0..20).all(|_| !lookout.is_kept_waiting()));
     }
 }

@@ -71,8 +71,14 @@ impl Testbed {
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
         let cores = Cores::reserve(scenario, sky);
+        // Its threads begin on the cores of the thread that starts them.
+        let start = || {
+            statite_host::keep_off_live_cores();
+            Emulator::start(sky.clone(), emulation(blueprint, &cores))
+        };
         let emulator =
-            Emulator::start(sky.clone(), emulation(blueprint, &cores)).doing("start the link emulator")?;
+            std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
+                .doing("start the link emulator")?;
         let key = blueprint.fleet.key.clone();
         let book = address_book(&emulator, sky);
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
