@@ -36,7 +36,7 @@ pub(super) fn waiting(
     let crew = member.consensus.crew();
     let mut bases = roster.bases(member);
     if waited < ROLL_CALL && bases.len() < crew.voters.len() {
-        return crew.electors().collect();
+        return crew.members().collect();
     }
     let window = |holder: MemberId| placement.window(holder.host(), now);
     bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
@@ -46,7 +46,10 @@ pub(super) fn waiting(
         |wanted| holders().filter(|&(holder, stage)| stage == wanted && !window(holder).is_zero()).count();
     let one_may_begin = in_range(Stage::Cold) == 0 && in_range(Stage::Hot) < NEEDED;
     let unloaded = holders().filter(|&(_, stage)| stage == Stage::Unloaded);
-    unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder).collect()
+    let voters = unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder);
+    // A learner may have kept a base too. It can serve sooner only if no voter is in range.
+    let none_is_hot_yet = in_range(Stage::Hot) == 0 && in_range(Stage::Cold) + in_range(Stage::Unloaded) > 0;
+    voters.chain(crew.learners.iter().copied().filter(|_| none_is_hot_yet)).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]
