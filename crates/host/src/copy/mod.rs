@@ -24,7 +24,8 @@ pub(crate) use self::build::{Blueprint, Seed, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
-use self::pool::{Pool, Task, Temper};
+pub(crate) use self::pool::Pool;
+use self::pool::{Task, Temper};
 use self::runner::Runner;
 use self::turnstile::Turnstile;
 use crate::context::Context;
@@ -40,7 +41,7 @@ fn loads_at_once() -> usize {
 }
 
 pub(crate) struct Pools {
-    urgent: Arc<Pool>,
+    pub urgent: Arc<Pool>,
     background: Arc<Pool>,
     /// Admits copies that load a base from this host's disk.
     loading: Turnstile,

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, Thread, ThreadId};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::thread::{Pid, gettid};
 use statite_membrane::{Slices, prefer};
 
 use crate::threads::Spawner;
@@ -46,7 +47,7 @@ struct State {
     /// Threads that will look at the queue in a moment: starting, or just woken.
     coming: u32,
     /// Threads at work, with the time by which each should have finished.
-    working: Vec<(ThreadId, Instant)>,
+    working: Vec<(Pid, Instant)>,
     asleep: Vec<Thread>,
 }
 
@@ -68,6 +69,13 @@ impl Pool {
         if self.has_work.load(Ordering::Relaxed) {
             self.rouse_locked(self.state.lock(), Instant::now());
         }
+    }
+
+    /// The threads that should have finished their jobs a while ago.
+    pub fn overdue(&self) -> Vec<Pid> {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let late = state.working.iter().filter(|&&(_, done)| done + 2 * self.temper.patience < now);
+        late.map(|&(thread, _)| thread).collect()
     }
 
     fn rouse_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
@@ -92,19 +100,19 @@ impl Pool {
 
     fn serve(self: Arc<Self>) {
         prefer(self.temper.slices);
-        let me = thread::current();
+        let (me, my_number) = (thread::current(), gettid());
         let mut state = self.state.lock();
         loop {
             state.coming -= 1;
             while let Some((task, expected)) = state.queue.pop_front() {
                 let now = Instant::now();
                 state.queued -= expected;
-                state.working.push((me.id(), now + expected));
+                state.working.push((my_number, now + expected));
                 self.has_work.store(!state.queue.is_empty(), Ordering::Relaxed);
                 self.rouse_locked(state, now);
                 task.work();
                 state = self.state.lock();
-                state.working.retain(|&(id, _)| id != me.id());
+                state.working.retain(|&(number, _)| number != my_number);
             }
             if !Self::sleep(&mut state, &me) {
                 return;
