@@ -18,7 +18,7 @@ use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::copy::{Donors, Pool, Pools};
+use crate::copy::{Donors, Pools};
 use crate::feed::Feed;
 use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
@@ -58,7 +58,6 @@ pub struct Host {
     stopper: Stopper,
     live: Option<JoinHandle<Result<(), HostError>>>,
     live_id: Pid,
-    turns: Arc<Pool>,
     monitor: Option<Monitor>,
     _locks: Vec<fs::File>,
 }
@@ -129,7 +128,6 @@ impl Host {
         };
         let monitor = config.bind.metrics.map(monitor).transpose()?;
 
-        let turns = context.pools.urgent.clone();
         let live = Live::new(config, context, sky, endpoint, inbox, stored);
         let (introduce, live_id) = crossbeam_channel::bounded(1);
         let live = thread::Builder::new().name("live".into()).spawn(move || {
@@ -137,7 +135,7 @@ impl Host {
             live.run()
         })?;
         let live_id = live_id.recv().expect("the thread's first act");
-        Ok(Self { stopper: Stopper(mailbox), live: Some(live), live_id, turns, monitor, _locks: locks })
+        Ok(Self { stopper: Stopper(mailbox), live: Some(live), live_id, monitor, _locks: locks })
     }
 
     pub fn stopper(&self) -> Stopper {
@@ -160,7 +158,7 @@ impl Host {
             signals.next();
             stopper.stop();
         })?;
-        usher::start(self.live_id, self.turns.clone())?;
+        usher::start(self.live_id)?;
         self.wait().inspect(|()| tracing::info!("stopped"))
     }
 

@@ -24,8 +24,7 @@ pub(crate) use self::build::{Blueprint, Seed, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
-pub(crate) use self::pool::Pool;
-use self::pool::{Task, Temper};
+use self::pool::{Pool, Task, Temper};
 use self::runner::Runner;
 use self::turnstile::Turnstile;
 use crate::context::Context;
@@ -41,7 +40,7 @@ fn loads_at_once() -> usize {
 }
 
 pub(crate) struct Pools {
-    pub urgent: Arc<Pool>,
+    urgent: Arc<Pool>,
     background: Arc<Pool>,
     /// Admits copies that load a base from this host's disk.
     loading: Turnstile,

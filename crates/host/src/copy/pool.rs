@@ -7,11 +7,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, Thread};
+use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use rustix::thread::{Pid, gettid};
 use statite_membrane::{Slices, prefer};
 
 use crate::threads::Spawner;
@@ -47,7 +46,7 @@ struct State {
     /// Threads that will look at the queue in a moment: starting, or just woken.
     coming: u32,
     /// Threads at work, with the time by which each should have finished.
-    working: Vec<(Pid, Instant)>,
+    working: Vec<(ThreadId, Instant)>,
     asleep: Vec<Thread>,
 }
 
@@ -69,13 +68,6 @@ impl Pool {
         if self.has_work.load(Ordering::Relaxed) {
             self.rouse_locked(self.state.lock(), Instant::now());
         }
-    }
-
-    /// The threads that should have finished their jobs a while ago.
-    pub fn overdue(&self) -> Vec<Pid> {
-        let (state, now) = (self.state.lock(), Instant::now());
-        let late = state.working.iter().filter(|&&(_, done)| done + 2 * self.temper.patience < now);
-        late.map(|&(thread, _)| thread).collect()
     }
 
     fn rouse_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
@@ -100,19 +92,19 @@ impl Pool {
 
     fn serve(self: Arc<Self>) {
         prefer(self.temper.slices);
-        let (me, my_number) = (thread::current(), gettid());
+        let me = thread::current();
         let mut state = self.state.lock();
         loop {
             state.coming -= 1;
             while let Some((task, expected)) = state.queue.pop_front() {
                 let now = Instant::now();
                 state.queued -= expected;
-                state.working.push((my_number, now + expected));
+                state.working.push((me.id(), now + expected));
                 self.has_work.store(!state.queue.is_empty(), Ordering::Relaxed);
                 self.rouse_locked(state, now);
                 task.work();
                 state = self.state.lock();
-                state.working.retain(|&(number, _)| number != my_number);
+                state.working.retain(|&(id, _)| id != me.id());
             }
             if !Self::sleep(&mut state, &me) {
                 return;

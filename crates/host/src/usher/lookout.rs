@@ -1,63 +1,73 @@
-//! Gets the threads that clients wait for out from behind whatever has taken their cores.
+//! Gets the live thread out from behind whatever takes its core.
 //!
 //! A claim keeps off only hosts' own threads. Anything else may still run there, some of the kernel's
 //! chores for over 10 ms on end. A thread that may use no other core can only wait, and one that may is
-//! often left waiting too.
+//! not moved before the next tick.
 
 use std::fs::File;
-use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{Pid, sched_getcpu};
+use statite_membrane::time_run_by;
 
-use super::{Seating, confine, time_run};
-use crate::copy::Pool;
+use super::confine;
 
 const GLANCE_EVERY: Duration = Duration::from_micros(800);
 /// A thread that has only just been woken is running after this long.
 const WAKING: Duration = Duration::from_micros(250);
-/// How long an intruder on the live thread's own core is given to finish.
+/// How long the intruder is given to finish.
 const REFUGE: Duration = Duration::from_millis(15);
 
-/// Watches the live thread, and those of `turns` that are overdue. Returns after about `span`.
-pub(super) fn watch(span: Duration, live: Pid, turns: &Pool, seating: &Seating) {
-    let (began, mut had_run, mut fled_at) = (Instant::now(), None, None);
-    while began.elapsed() < span {
-        sleep(GLANCE_EVERY);
-        let has_run = time_run(live);
-        let is_still = std::mem::replace(&mut had_run, has_run) == has_run;
-        let suspects = is_still.then_some(live).into_iter().chain(turns.overdue());
-        for thread in kept_waiting(suspects) {
-            // This core is known to be working, and is about to be free.
-            confine(Some(thread), &[sched_getcpu()]);
-            confine(Some(thread), &seating.open);
-            if thread == live {
+pub(super) struct Lookout {
+    live: Pid,
+    status: File,
+    had_run: Option<Duration>,
+}
+
+impl Lookout {
+    pub fn new(live: Pid) -> Option<Self> {
+        let status = File::open(format!("/proc/self/task/{}/stat", live.as_raw_nonzero())).ok()?;
+        Some(Self { live, status, had_run: None })
+    }
+
+    /// Returns after about `span`, with the live thread back at `home`.
+    pub fn watch(&mut self, span: Duration, home: &[usize], open: &[usize]) {
+        let (began, mut fled_at) = (Instant::now(), None);
+        while began.elapsed() < span {
+            sleep(GLANCE_EVERY);
+            if self.is_kept_waiting() {
+                // This core is known to be working, and is about to be free.
+                confine(Some(self.live), &[sched_getcpu()]);
+                confine(Some(self.live), open);
                 fled_at = Some(Instant::now());
+            } else if fled_at.take_if(|at| at.elapsed() > REFUGE).is_some() {
+                confine(Some(self.live), home);
             }
         }
-        if fled_at.take_if(|at| at.elapsed() > REFUGE).is_some() {
-            confine(Some(live), seating.home());
+        confine(Some(self.live), home);
+    }
+
+    fn is_kept_waiting(&mut self) -> bool {
+        if self.has_run() || !self.wants_to_run() {
+            return false;
         }
-    }
-    confine(Some(live), seating.home());
-}
-
-fn kept_waiting(suspects: impl IntoIterator<Item = Pid>) -> Vec<Pid> {
-    let timed = suspects.into_iter().filter_map(|thread| Some((thread, time_run(thread)?)));
-    let willing: Vec<_> = timed.filter(|&(thread, _)| wants_to_run(thread)).collect();
-    if !willing.is_empty() {
         sleep(WAKING);
+        !self.has_run()
     }
-    let still = willing.into_iter().filter(|&(thread, had_run)| time_run(thread) == Some(had_run));
-    still.map(|(thread, _)| thread).collect()
-}
 
-fn wants_to_run(thread: Pid) -> bool {
-    // The line begins with the thread's number, its name in brackets, and its state.
-    let (path, mut line) = (format!("/proc/self/task/{}/stat", thread.as_raw_nonzero()), [0; 40]);
-    let is_read = File::open(path).and_then(|mut status| status.read_exact(&mut line)).is_ok();
-    is_read && line.windows(3).any(|bytes| bytes == b") R")
+    /// Since this was last asked.
+    fn has_run(&mut self) -> bool {
+        let time = time_run_by(self.live.as_raw_nonzero().get());
+        std::mem::replace(&mut self.had_run, time) != time || time.is_none()
+    }
+
+    fn wants_to_run(&self) -> bool {
+        // The line begins with the thread's number, its name in brackets, and its state.
+        let mut line = [0; 40];
+        self.status.read_at(&mut line, 0).is_ok() && line.windows(3).any(|bytes| bytes == b") R")
+    }
 }
 
 #[cfg(test)]
@@ -87,8 +97,8 @@ mod tests {
         };
         let found = thread::scope(|scope| {
             (0..4).for_each(|_| drop(scope.spawn(crowd)));
-            let thread = threads.recv().unwrap();
-            let found = soon(|| kept_waiting([thread]) == [thread]);
+            let mut lookout = Lookout::new(threads.recv().unwrap()).unwrap();
+            let found = soon(|| lookout.is_kept_waiting());
             done.store(true, Relaxed);
             found
         });
@@ -96,11 +106,11 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_sleeps_is_left_alone() {
+    fn a_thread_that_sleeps_does_not_want_to_run() {
         let ((started, thread), (_wake, woken)) = (mpsc::channel(), mpsc::channel::<()>());
         thread::spawn(move || (started.send(gettid()), woken.recv()));
-        let thread = thread.recv().unwrap();
-        assert!(soon(|| !wants_to_run(thread)));
-        assert!((0..20).all(|_| kept_waiting([thread]).is_empty()));
+        let mut lookout = Lookout::new(thread.recv().unwrap()).unwrap();
+        assert!(soon(|| !lookout.wants_to_run()));
+        assert!((0..20).all(|_| !lookout.is_kept_waiting()));
     }
 }

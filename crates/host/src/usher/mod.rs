@@ -8,7 +8,6 @@
 mod claims;
 mod lookout;
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -16,7 +15,7 @@ use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use statite_membrane::{Slices, prefer, time_run_by};
 
 use self::claims::Claims;
-use crate::copy::Pool;
+use self::lookout::Lookout;
 
 /// With fewer, none can be spared.
 const LEAST_CORES: usize = 8;
@@ -32,28 +31,29 @@ pub fn keep_off_live_cores() {
 }
 
 /// The process must be one host's alone.
-pub(crate) fn start(live: Pid, turns: Arc<Pool>) -> io::Result<()> {
+pub(crate) fn start(live: Pid) -> io::Result<()> {
     let cores = given_cores();
     if !divide(&cores).0.is_empty() {
-        thread::Builder::new().name("usher".into()).spawn(move || serve(live, &turns, &cores))?;
+        thread::Builder::new().name("usher".into()).spawn(move || serve(live, &cores))?;
     }
     Ok(())
 }
 
-fn serve(live: Pid, turns: &Pool, cores: &[usize]) -> Option<()> {
+fn serve(live: Pid, cores: &[usize]) -> Option<()> {
     let (claimable, others) = divide(cores);
     let mut claims = Claims::new("statite-core", claimable);
     let (mut looked_at, mut ran, mut idle) = (Instant::now(), Duration::ZERO, None);
     let (mut seated, mut pause) = (Seating { own: None, open: cores.to_vec() }, DOZE);
+    let mut lookout = Lookout::new(live)?;
     prefer(Slices::Short);
     loop {
         if claims.is_deserving() {
-            lookout::watch(pause, live, turns, &seated);
+            lookout.watch(pause, seated.home(), &seated.open);
         } else {
             thread::sleep(pause);
         }
         let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        let ran_before = std::mem::replace(&mut ran, time_run(live)?);
+        let ran_before = std::mem::replace(&mut ran, time_run_by(live.as_raw_nonzero().get())?);
         let busy = (ran - ran_before).div_duration_f32(span);
         let is_dozing = busy < IDLE && !claims.is_deserving();
         pause = if is_dozing { DOZE } else { LOOK_EVERY };
@@ -106,10 +106,6 @@ fn confine(thread: Option<Pid>, cores: &[usize]) {
 fn threads() -> impl Iterator<Item = Pid> {
     let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-}
-
-fn time_run(thread: Pid) -> Option<Duration> {
-    time_run_by(thread.as_raw_nonzero().get())
 }
 
 /// The mean over `cores`, from the text of `/proc/stat`.
