@@ -190,3 +190,20 @@ fn after_a_power_cut_members_load_their_bases_one_at_a_time() {
     stage.expect_service();
     stage.run_until("all have loaded", |stage| copies(stage) == 3);
 }
+
+#[test]
+fn a_learner_that_kept_its_base_waits_for_the_first_copy_too() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 2, 3];
+    stage.run_until("host 3 has a base", |stage| !stage.hosts[3].disk.bases.is_empty());
+    (0..4).for_each(|host| stage.kill(host));
+    (0..4).for_each(|host| stage.start(host));
+    stage.hosts.iter_mut().for_each(|host| host.copy_stalled = true);
+    stage.notices.clear();
+    stage.run_until("host 3 is back", |stage| stage.noticed(3, |notice| matches!(notice, Notice::Duty(_))));
+    stage.run(20);
+    assert_eq!(stage.hosts.iter().filter(|host| host.copy.is_some()).count(), 1);
+    stage.hosts.iter_mut().for_each(|host| host.copy_stalled = false);
+    stage.expect_service();
+    stage.run_until("host 3 has loaded", |stage| stage.hosts[3].copy.is_some());
+}
