@@ -19,6 +19,8 @@ const COMPLAIN_AFTER: Duration = Duration::from_millis(600);
 const REFUSE_AFTER: Duration = Duration::from_millis(1800);
 /// An outage may have begun this long before the last service, if that was of older inputs.
 const TRAILING: Duration = Duration::from_millis(400);
+/// Of the time that [`REFUSE_AFTER`] leaves to spare, this much is for how long any input takes to be served.
+const USUAL_DELAY: Duration = Duration::from_millis(100);
 /// Charged for each unacknowledged input beside its bytes.
 const INPUT_OVERHEAD: usize = 32;
 
@@ -257,7 +259,7 @@ impl Client {
         self.marker.get_or_insert((self.offered(), now));
         let unserved = now.since(self.served_at);
         if self.waiting && self.source.is_some() && self.refusal.is_none() && unserved >= SEARCH_AFTER {
-            let trailed = self.served_at.since(self.caught_up_at).min(TRAILING);
+            let trailed = self.served_at.since(self.caught_up_at + USUAL_DELAY).min(TRAILING);
             let began = Time::at(self.served_at.since(Time::ZERO) - trailed);
             self.outage.get_or_insert((self.offered(), began));
         }
