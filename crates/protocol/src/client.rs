@@ -536,7 +536,7 @@ mod tests {
         assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
     }
 
-    /// The audit met both in hosts that were killed one after another.
+    /// The audit met this in hosts that were killed one after another.
     #[test]
     fn a_source_that_outlives_its_crew_for_a_moment_does_not_put_off_a_refusal() {
         let old_inputs = (1..=3).map(|n| (100 * n, emit(1, n, 0)));
