@@ -103,3 +103,5 @@ All three pairs go the same way, by 0.8 to 2.3 ms. I have not found why. Turns a
 - **That the farm needed its sources spread, or several live threads.** With a core of its own, the median was 2.0 to 2.3 ms above the floor in every half minute, however the sources lay.
 - **That clients should batch for 2 ms.** Live threads used 18% less, and the median did not move.
 - **That the heap's huge pages stalled the live thread.** It has none.
+
+The intruder was later dealt with by [a lookout](a-lookout.md).

@@ -2,8 +2,8 @@
 
 ## The problem
 
-[A core of its own](a-core-and-a-queue.md) improved the farm's median and left its pause at 13.1 ms (`bcaf44b`). A pinned thread cannot step aside, and the kernel's `kdamond` takes some core for 4 to 16 ms twice a second. In one trace of 22 s, five
-seconds had a stall of over 12 ms because a source's live thread was waiting, and two because of the disk. I had tried twice to make room for the intruder, and concluded that the scenario passed or failed by chance. That was giving up too soon.
+[A core of its own](a-core-and-a-queue.md) improved the farm's median and left its pause at 13.1 ms (`bcaf44b`). A pinned thread cannot step aside, and the kernel's `kdamond` takes some core for 4 to 16 ms twice a second. In 22 s of one trace, seven
+stalls left an input over 12 ms above the floor while some live thread waited, and one did so because of the disk. I had tried twice to make room for the intruder, and concluded that the scenario passed or failed by chance. That was giving up too soon.
 
 All figures are from one virtual machine with 32 Intel cores. Options were compared within one run, in slots of 0.2 to 2 s, unless a line says otherwise.
 
@@ -14,14 +14,45 @@ If it wants to run and its processor clock has stopped, the usher puts it on the
 
 | `farm.toml`, separate short runs | A finished batch waits for the live thread, p99.99, ms | The same for a finished sync |
 |---|---|---|
-| Without, 100 s and 64 s, both on a slow machine | 5.5, 5.5 to 6.2 | 10.5, 10.5 to 11.4 |
-| With, 90 s and 90 s | 1.5 to 1.8, 1.4 to 1.6 | 1.7 to 1.9, 1.6 to 1.7 |
+| Without, 100 s and 64 s, both on a slow machine | 5.5 to 6.2 | 10.5 to 11.4 |
+| With, two runs of 90 s | 1.4 to 1.8 | 1.6 to 1.9 |
 
 The machine's speed differed between those rows, so they overstate the gain. The whole runs below are the better evidence.
 
 **It costs** about 0.025 of a core for each busy host: 1.5 µs an input on the farm, or 3% of the cost with no compute. It stops when the machine has no room, as claims do.
 
 It cannot help when the hypervisor has stopped the core. In 20 of 295 moves the call itself waited over 2.5 ms, since the thread counted as running.
+
+Two smaller changes went with it. Work at a low priority now counts as room, and **the lab keeps its emulator's threads off the cores that can be claimed**, which is kinder to latency.
+
+## What clients saw
+
+Each cell is the only whole run of that commit.
+
+| Pause p95, control p95, ms | `farm.toml` | `source-loss.toml` | `slow-successor.toml` | `faults.toml`, seed 1 |
+|---|---|---|---|---|
+| `bcaf44b` | 13.1, 9.9 | 11.1, 11.6 | 11.5, 10.7 | 13.4, 12.7 |
+| `d226bc2` | 9.1, 8.1: passed | 8.6, 9.0: passed | 9.85, 8.5: passed | **15.3**, 13.4 |
+
+**The margin is thin.** Seven runs of 85 to 130 s of `source-loss.toml`, with the lookout, timing patches and other seeds, had 38 to 80 handovers each, and p95s of 8.4, 8.6, 9.1, 11.9, 13.3, 13.5 and 21.3 ms. Two of `slow-successor.toml` gave 9.97 and 10.6,
+and one of those had a catch-up of 4.17 s. Expect either to fail on this machine about as often as not.
+
+## What is left is the disk
+
+In those runs most stalls of over 10 ms were the one disk completing nothing, for every host at once. Of sixteen gaps of over 5 ms in a minute's trace, eleven came while over 550 MB/s were being written, where the mean is about 450.
+
+I guessed that the thread which serves the disk, outside this machine, waits behind whichever of our cores called it. A small program synced six logs beside 700 MB/s of bases and 22 busy cores, in slots of half a second.
+
+| 17 s of each | Mean sync, ms | Over 3 ms | Over 5 ms |
+|---|---|---|---|
+| Writers on the busy cores, and the disk's interrupt core kept awake | 0.55 | 22 | 6 |
+| Writers on idle cores | 0.73 | 31 | 10 |
+| The interrupt core left to sleep | 0.65 | 30 | 9 |
+| Both | 0.79 | 65 | 13 |
+| As the first, with no core busy | 0.41 | 22 | 5 |
+| As the first, overwriting the same 256 MiB | 0.33 | 9 | 5 |
+
+So the guess was wrong, and nothing that a host can arrange removes them. Satellites would not share a disk.
 
 ## What failed
 

@@ -245,6 +245,17 @@ Neither found a wrong answer, a crash or a divergence, nor a refusal that promis
 - In 15900 a terminal was killed just as its refusal fell due, and the new one began its wait afresh. Earlier rounds had called that a false alarm. It is now on the page of promises as an exception.
 - Across machines, pause p95 was **45 ms** in the first round, with slow disks for part of it, and 10.4 in the second. There were only 27 and 12 samples, and no control.
 
+### A round after the lookout
+
+On `d226bc2`, the last change to the product, there were 108 runs on one machine and one across seven, with 6 power cuts, 6 partitions and 14 killed terminals. They served 16.4 M inputs through 5,376 handovers and 762 faults.
+**Nothing was wrong or late.** Inputs went unserved only where a plan destroys data. The record of the run across machines was judged there and not kept.
+
+- **The client now dates an outage from when the newest served input was offered**, which no fault that still matters can precede. The three seeds that had missed promise 10 in blackouts passed, and so did 21 fresh blackout runs. The slowest answer took 1.97 s.
+- The first version of that was too eager by an input's usual delay, and the simulator refused seed 92,586 after a single fault. The client was changed, not the test (`d226bc2`).
+- **Promise 11 was nearly missed** (loud `links`, 17001). One inward cut of a source took 1.60 s to mend, because the new source fenced straight back to the old one. A client that had been lagging by 0.3 s would have been refused. Before this round
+  that was true only of one that lagged on outputs.
+- The lookout was at work in two fifths of the hosts sampled, and not across machines, where each had two cores. The pause there was 10.8 ms at worst, in 11 samples.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -285,6 +296,7 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `b1e9dab`, `bcaf44b`: the log's model restarted at index zero with a term, which no log can, and failed once in 20,000 cases | Leaving that index out was **not as strict**, since every founding writes it. It now has no term there, and a second reading accepted that. That this was the failure's cause is reasoned, not reproduced |
 | `cbb9e1a`: the tests' disk reported a failed sync to every handle | **Not as strict**, and it hid a real risk. Put back in `bcaf44b` |
 | `4de4206`: a slow host stretches processor time, not time on the clock | More faithful, but **kinder** wherever a speed is below 1. No limit changed. Latencies from before and after cannot be compared |
+| `3783a47`: the lab's emulator keeps off the cores that hosts may claim | No limit changed. It is **kinder** to latency, so figures from before and after cannot be compared |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.

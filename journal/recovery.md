@@ -49,3 +49,9 @@ compete for it. Satellites would each have their own disk. Under real windows a 
 
 A host loaded four bases at a time, which I had thought enough to keep a disk busy. But a load is mostly unpacking. It now takes one for every two cores, up to twelve (`82c6ca8`). In one pair of runs with two total power losses each, the last
 session reopened after 2.2 and 7.3 s before, and 2.5 and 4.6 s after. The first came later, at 3.1 s against 1.8 in the second loss. That is weak evidence, but the promise is about the last.
+
+## Learners were jumping the queue
+
+The order of loading applied only to voters. A learner that had kept a base loaded it at once, so one session could read three bases while others waited for their first. Learners now wait until a voter in range is hot, unless no such voter has a base (`ffbdeb3`).
+In one pair of runs with two total power losses each, the last session reopened after 3.7 and 6.6 s before, and 2.7 and 3.7 s after. The faults met different crews, so that is weak evidence. In `faults.toml` it took 4.2 s, and
+the backlog until about 6.5 s, where p99.9 allows 5.

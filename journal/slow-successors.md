@@ -112,3 +112,5 @@ At `18ad9f3` it paused 12.4 ms, and one catch-up took 4.83 s. That copy leapt fi
 
 A leap takes about half a second however little has changed, and leaves 0.15 to 0.3 s to replay. Whether that is worth another leap was judged by one window's forecast, which is mostly noise when replay gains only 15%. It is now judged by the smoothed load, against 1.5 s and not 1.2 (`5b94819`).
 At `b1e9dab` the slowest catch-up took 3.42 s, with 64 leaps where a run just before had 90. The pause was 11.3 ms, so it failed on that alone. At `bcaf44b` it was 3.49 s with 77 leaps, and the pause and p99.9 both failed.
+
+With [the lookout](a-lookout.md) it passed at `d226bc2`: 9.85 ms, and 3.24 s. A trial just before, with another seed, had one catch-up of 4.17 s.
