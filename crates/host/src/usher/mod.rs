@@ -114,10 +114,8 @@ fn idle_time(table: &str, cores: &[usize]) -> Duration {
     let idle = |row: &str| {
         let mut words = row.strip_prefix("cpu")?.split(' ');
         words.next()?.parse().ok().filter(|core| cores.contains(core))?;
-        // Waiting for a disk is idle too, and work at a low priority takes only what is left over.
-        let ticks: Vec<u64> = words.map_while(|ticks| ticks.parse().ok()).collect();
-        let &[_user, nice, _system, idle, waiting, ..] = ticks.as_slice() else { return None };
-        Some(nice + idle + waiting)
+        // Waiting for a disk is idle too. Work at a low priority is not: it gets a share of the fullest machine.
+        words.skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
     };
     TICK.mul_f64(table.lines().filter_map(idle).sum::<u64>() as f64 / cores.len() as f64)
 }
@@ -128,7 +126,7 @@ mod tests {
 
     #[test]
     fn idle_time_is_read_for_the_given_cores_only() {
-        let table = "cpu  9 9 9 999 9\ncpu0 9 9 9 500 9\ncpu1 9 0 9 30 10 9\ncpu2 9 5 9 15 0 9\nintr 1";
+        let table = "cpu  9 9 9 999 9\ncpu0 9 9 9 500 9\ncpu1 9 9 9 30 10 9\ncpu2 9 9 9 20 0 9\nintr 1";
         assert_eq!(idle_time(table, &[1, 2]), Duration::from_millis(300));
     }
 }
