@@ -23,7 +23,9 @@ The machine's speed differed between those rows, so they overstate the gain. The
 
 It cannot help when the hypervisor has stopped the core. In 20 of 295 moves the call itself waited over 2.5 ms, since the thread counted as running.
 
-Two smaller changes went with it. Work at a low priority now counts as room, and **the lab keeps its emulator's threads off the cores that can be claimed**, which is kinder to latency.
+With it, **the lab began to keep its emulator's threads off the cores that can be claimed**, which is kinder to latency.
+
+I also counted work at a low priority as room, and **that was a mistake** (`3783a47`, removed in `f03329a`). The lab's checkers get two cores even on a full machine, so in `plane-pass.toml` all seven claims and every lookout stayed, and there were 170 refusals.
 
 ## What clients saw
 
@@ -33,6 +35,9 @@ Each cell is the only whole run of that commit.
 |---|---|---|---|---|
 | `bcaf44b` | 13.1, 9.9 | 11.1, 11.6 | 11.5, 10.7 | 13.4, 12.7 |
 | `d226bc2` | 9.1, 8.1: passed | 8.6, 9.0: passed | 9.85, 8.5: passed | **15.3**, 13.4 |
+| `f03329a` | 7.4, 6.7: passed | **12.5**, 11.4 | 9.7, 5.9: passed | |
+
+At `f03329a` the machine had [0.58 of its speed](#the-machine-has-two-speeds) as `source-loss.toml` began. A first run of the farm was stopped after a few seconds, unread, because it had 0.63.
 
 **The margin is thin.** Seven runs of 85 to 130 s of `source-loss.toml`, with the lookout, timing patches and other seeds, had 38 to 80 handovers each, and p95s of 8.4, 8.6, 9.1, 11.9, 13.3, 13.5 and 21.3 ms. Two of `slow-successor.toml` gave 9.97 and 10.6,
 and one of those had a catch-up of 4.17 s. Expect either to fail on this machine about as often as not.
@@ -66,7 +71,7 @@ So the guess was wrong, and nothing that a host can arrange removes them. Satell
 
 ## The machine has two speeds
 
-A loop of plain arithmetic on eleven cores ran 29% slower for some minutes, with nothing of ours running, and then recovered. Most likely other tenants had the other halves of the cores. In those minutes the farm's hosts
+A loop of plain arithmetic on eleven cores ran 29 to 42% slower for minutes at a time, with nothing of ours running, and then recovered. Most likely other tenants had the other halves of the cores. At 29% the farm's hosts
 needed 13.5 cores and not 10.5, its median was 3.4 to 3.9 ms above the floor, and its pause p95 14 to 23 ms. **The farm does not pass on that machine at such times**, with or without the lookout. So the results now say what that loop measured before each run.
 
 ## Where the cost is

@@ -245,9 +245,9 @@ Neither found a wrong answer, a crash or a divergence, nor a refusal that promis
 - In 15900 a terminal was killed just as its refusal fell due, and the new one began its wait afresh. Earlier rounds had called that a false alarm. It is now on the page of promises as an exception.
 - Across machines, pause p95 was **45 ms** in the first round, with slow disks for part of it, and 10.4 in the second. There were only 27 and 12 samples, and no control.
 
-### A round after the lookout
+### Two rounds after the lookout
 
-On `d226bc2`, the last change to the product, there were 108 runs on one machine and one across seven, with 6 power cuts, 6 partitions and 14 killed terminals. They served 16.4 M inputs through 5,376 handovers and 762 faults.
+On `d226bc2` there were 108 runs on one machine and one across seven, with 6 power cuts, 6 partitions and 14 killed terminals. They served 16.4 M inputs through 5,376 handovers and 762 faults.
 **Nothing was wrong or late.** Inputs went unserved only where a plan destroys data. The record of the run across machines was judged there and not kept.
 
 - **The client now dates an outage from when the newest served input was offered**, which no fault that still matters can precede. The three seeds that had missed promise 10 in blackouts passed, and so did 21 fresh blackout runs. The slowest answer took 1.97 s.
@@ -255,6 +255,9 @@ On `d226bc2`, the last change to the product, there were 108 runs on one machine
 - **Promise 11 was nearly missed** (loud `links`, 17001). One inward cut of a source took 1.60 s to mend, because the new source fenced straight back to the old one. A client that had been lagging by 0.3 s would have been refused. Before this round
   that was true only of one that lagged on outputs.
 - The lookout was at work in two fifths of the hosts sampled, and not across machines, where each had two cores. The pause there was 10.8 ms at worst, in 11 samples.
+
+A smaller round followed the last change to the product, `f03329a`: 45 runs on one machine and one across seven, with 6.8 M inputs served, 2,259 handovers and 296 faults. Nothing was wrong or late, and the slowest answer took 1.91 s. Seed 17001 took 0.93 s, by chance.
+Its pauses were 37 to 106 ms at p95, with Python's own time in them and no control. Those machines ran three audits at once, or had one core for each host.
 
 ## Tests that were changed after they failed
 
@@ -307,20 +310,17 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 
 | Target | Limit | Reached |
 |---|---|---|
-| `farm.toml` passes every check | Pause p95 10 ms | 13.1 ms. It passed once, at 9.5, on `b1e9dab` |
-| The farm's pause | p95 6.5 ms, p99 10 ms | 13.1 and 21.6 ms |
-| The farm's latency above the floor | p50 2 ms, p99.9 10 ms | 2.12 ms. The p99.9 was 8.9, but 11.5 and 26.6 just before |
+| The farm's pause | p95 6.5 ms, p99 10 ms | 7.4 and 13.7 ms |
+| The farm's latency above the floor | p50 2 ms | 2.06 ms |
 | Cost with no compute | 20 µs | 66 µs (`b7c1cb2`) |
-| `source-loss.toml` passes | Pause p95 10 ms | 11.1 ms. It passed once, at 9.7, on `b1e9dab`. Every session did resume within 0.52 s |
-| `faults.toml` passes with three seeds | | Seed 1 does not: [the pause, and a fault soon after a recovery](faults.md). The others were not run on the last code |
-| Promise 10, with every host killed | 2 s | 2.02 to 2.17 s, and 3.67 s if the terminal is killed too |
-| `crowded.toml`, the first baseline | Pause p95 10 ms | 37.4 ms with busy neighbours; 12.1 at `b7c1cb2` |
-| `slow-successor.toml` passes | Pause p95 10 ms, p99.9 20 ms | 11.5 and 28.2 ms. One earlier run passed |
-| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, catch-up 4 s | 14.1 ms, 5.9 ms and 7.0 s, with no refusal |
+| `source-loss.toml` passes | Pause p95 10 ms | 12.5 ms. It passed at 8.6 on `d226bc2`. Every session did resume within 0.63 s |
+| `faults.toml` passes with three seeds | Pause p95 10 ms, p99.9 20 ms | [Seed 1](faults.md) gave 15.3 and 356 ms. The others were not run on recent code |
+| Promise 10, if the terminal is killed during an outage | 2 s | 3.67 s (`bcaf44b`) |
+| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, no refusal | [34 s, 10.5 ms and 164 refusals](plane-pass.md#refusals-again). At best 14.1 ms, 5.9 ms and none |
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
 | The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
 | A host of speed 1.3 | | Runs at 1 |
 
-**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is stalls of the whole machine's one disk, and of whichever core the kernel takes for itself, which [together fill about the 5% that the limit allows](a-core-and-a-queue.md). For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is [stalls of the whole machine's one disk](a-lookout.md#what-is-left-is-the-disk), which under a fast sky fill about the 5% that the limit allows. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
 which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.

@@ -34,3 +34,6 @@ Pause p95 was 12.8 ms beside a control of 13.0, and p99.9 was 1.4 s above the fl
 
 At `bcaf44b`, seed 1 had three breaches, 21 s after every host had lost power and 5 s after a member was killed. In the one that I traced, the successor's base took 14 s where it had 6, and the source set first. Pause p95 was 13.4 ms beside a control of 12.7, and p99.9 was 0.56 s above the floor.
 Seeds 2 and 3 were not run.
+
+At `d226bc2`, seed 1 had **no breach of promise 11**, after [learners were made to wait](recovery.md#learners-were-jumping-the-queue); one run does not show that they are gone. It still fails: pause p95 was 15.3 ms beside a control of 13.4, and p99.9 was 0.36 s above the floor.
+Seeds 2 and 3 were not run.

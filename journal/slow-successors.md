@@ -114,3 +114,4 @@ A leap takes about half a second however little has changed, and leaves 0.15 to 
 At `b1e9dab` the slowest catch-up took 3.42 s, with 64 leaps where a run just before had 90. The pause was 11.3 ms, so it failed on that alone. At `bcaf44b` it was 3.49 s with 77 leaps, and the pause and p99.9 both failed.
 
 With [the lookout](a-lookout.md) it passed at `d226bc2`: 9.85 ms, and 3.24 s. A trial just before, with another seed, had one catch-up of 4.17 s.
+At `f03329a` it passed again, with 9.7 ms and 2.86 s.
