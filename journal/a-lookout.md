@@ -2,7 +2,7 @@
 
 ## The problem
 
-[A core of its own](a-core-and-a-queue.md) improved the farm's median and left its pause at 13.1 ms (`bcaf44b`). A pinned thread cannot step aside, and the kernel's `kdamond` takes some core for 4 to 16 ms twice a second. In 22 s of one trace, seven
+[A core of its own](a-core-and-a-queue.md) improved the farm's median and left its pause at 13.1 ms (`bcaf44b`). A pinned thread cannot step aside, and the kernel's `kdamond` takes some core for 4 to 16 ms twice a second. In 22 s of one trace, nine
 stalls left an input over 12 ms above the floor while some live thread waited, and one did so because of the disk. I had tried twice to make room for the intruder, and concluded that the scenario passed or failed by chance. That was giving up too soon.
 
 All figures are from one virtual machine with 32 Intel cores. Options were compared within one run, in slots of 0.2 to 2 s, unless a line says otherwise.
@@ -19,7 +19,7 @@ If it wants to run and its processor clock has stopped, the usher puts it on the
 
 The machine's speed differed between those rows, so they overstate the gain. The whole runs below are the better evidence.
 
-**It costs** about 0.025 of a core for each busy host: 1.5 µs an input on the farm, or 3% of the cost with no compute. It stops when the machine has no room, as claims do.
+**It costs** about 0.025 of a core for each busy host: 1.5 µs an input in `cost.toml`, or about 3%, when it glanced every 0.7 ms. It stops when the machine has no room, as claims do.
 
 It cannot help when the hypervisor has stopped the core. In 20 of 295 moves the call itself waited over 2.5 ms, since the thread counted as running.
 
@@ -39,7 +39,7 @@ Each cell is the only whole run of that commit.
 
 At `f03329a` the machine had [0.58 of its speed](#the-machine-has-two-speeds) as `source-loss.toml` began. A first run of the farm was stopped after a few seconds, unread, because it had 0.63.
 
-**The margin is thin.** Seven runs of 85 to 130 s of `source-loss.toml`, with the lookout, timing patches and other seeds, had 38 to 80 handovers each, and p95s of 8.4, 8.6, 9.1, 11.9, 13.3, 13.5 and 21.3 ms. Two of `slow-successor.toml` gave 9.97 and 10.6,
+**The margin is thin.** Seven runs of 85 to 130 s of `source-loss.toml`, with the lookout, timing patches and other seeds, one of them on 24 cores, had 38 to 80 handovers each, and p95s of 8.4, 8.6, 9.1, 11.9, 13.3, 13.5 and 21.3 ms. Two of `slow-successor.toml` gave 9.97 and 10.6,
 and one of those had a catch-up of 4.17 s. Expect either to fail on this machine about as often as not.
 
 ## What is left is the disk

@@ -130,7 +130,7 @@ The scenario still fails, on the pause, the median, p99.9 and those successors. 
 
 | Commit | The machine's [speed](a-lookout.md#the-machine-has-two-speeds), before and after | Refusals | Pause p95, s | Above the floor p50, ms |
 |---|---|---|---|---|
-| `d226bc2` | 1.00, 0.99 | **170** | 60 | 7.3 |
+| `d226bc2` | 1.00, 0.98 | **170** | 60 | 7.3 |
 | `f03329a` | 0.63, 0.63 | **164** | 34 | 10.5 |
 
 At `d226bc2` hosts kept their claimed cores on a full machine, [by a mistake of mine](a-lookout.md#the-choice). That was undone in `f03329a`, whose only run fell when the machine had lost over a third of its speed. In a trial of 22 s the claims did go back. But **I have not shown that the refusals are gone again**.

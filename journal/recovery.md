@@ -54,4 +54,4 @@ session reopened after 2.2 and 7.3 s before, and 2.5 and 4.6 s after. The first 
 
 The order of loading applied only to voters. A learner that had kept a base loaded it at once, so one session could read three bases while others waited for their first. Learners now wait until a voter in range is hot, unless no such voter has a base (`ffbdeb3`).
 In one pair of runs with two total power losses each, the last session reopened after 3.7 and 6.6 s before, and 2.7 and 3.7 s after. The faults met different crews, so that is weak evidence. In `faults.toml` it took 4.2 s, and
-the backlog until about 6.5 s, where p99.9 allows 5.
+the backlog until about 6 s, where p99.9 allows 5.
