@@ -14,10 +14,10 @@ use std::sync::Arc;
 
 use statite_protocol::Stored;
 
-pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified, remove_gently};
+pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::Pace;
-pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk};
+pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk, remove_gently};
 pub use log::{Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused};
 
 #[derive(Clone, Copy, Debug)]

@@ -54,6 +54,16 @@ fn decode(reader: BaseReader<impl io::Read>) -> io::Result<(Preamble, Vec<u8>)> 
     reader.finish(Some(&mut memory)).map(|_| (preamble, memory))
 }
 
+/// A roomy disk, from which a base with another position than [`POSITION`] has just been deleted.
+fn with_a_spare(pages: usize) -> (MemoryDisk, Store) {
+    let (disk, (preamble, memory)) = (MemoryDisk::default(), state(1, pages));
+    disk.claim_room(u64::MAX);
+    let ((store, _), position) = (open(disk.clone(), Path::new("d")), Position { term: Term(1), ..POSITION });
+    store.bases.save(&Preamble { position, ..preamble }, &memory).unwrap();
+    store.bases.remove(SESSION, position).unwrap();
+    (disk, store)
+}
+
 #[test]
 fn a_base_and_a_bundle_survive_a_restart_on_the_real_disk() {
     let directory = tempfile::tempdir().unwrap();
@@ -110,6 +120,47 @@ fn a_base_whose_session_has_no_papers_is_cleared_away() {
     assert_eq!(open(disk.after_power_loss(0), Path::new("d")).0.bases.list().unwrap(), []);
 }
 
+#[test]
+fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
+    let (disk, store) = with_a_spare(300);
+    let (preamble, memory) = state(2, 300);
+    let memory = vec![7; memory.len()];
+    assert!(disk.used_bytes() > 100 << 10);
+    store.bases.save(&preamble, &memory).unwrap();
+    assert!(disk.used_bytes() < 30 << 10, "the old file is still there, or its end is");
+    assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap().1 == memory);
+}
+
+#[test]
+fn a_small_base_leaves_a_large_spare_which_goes_when_room_is_short() {
+    let (disk, store) = with_a_spare(300);
+    let (preamble, memory) = state(2, 2);
+    store.bases.save(&preamble, &memory).unwrap();
+    assert!(disk.used_bytes() > 100 << 10);
+
+    disk.claim_room(1 << 30);
+    let is_freed = |_| {
+        std::thread::sleep(Duration::from_millis(10));
+        disk.used_bytes() < 30 << 10
+    };
+    assert!((0..3000).any(is_freed));
+}
+
+#[test]
+fn a_base_that_a_backup_links_to_is_never_changed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (bases, backup) = (directory.path().join("bases"), directory.path().join("backup"));
+    let (base, (store, _)) = (state(1, 600), open(RealDisk, &bases));
+    store.bases.save(&base.0, &base.1).unwrap();
+    let is_base = |path: &&std::path::PathBuf| path.extension().is_some_and(|e| e == "base");
+    std::fs::hard_link(RealDisk.list(&bases).unwrap().iter().find(is_base).unwrap(), &backup).unwrap();
+
+    store.bases.forget(SESSION).unwrap();
+    store.bases.save(&base.0, &state(2, 600).1).unwrap();
+    let kept = std::fs::File::open(&backup).unwrap();
+    assert!(BaseReader::begin(kept).and_then(decode).unwrap() == base);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
@@ -124,6 +175,21 @@ proptest! {
         let (store, _) = open(disk.after_power_loss(seed), Path::new("d"));
         if stored.is_ok() || !store.bases.list().unwrap().is_empty() {
             prop_assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == base);
+        }
+    }
+
+    #[test]
+    fn power_loss_while_a_base_overwrites_another_leaves_neither_half_made(seed: u64, changes in 0..12_u64) {
+        let ((disk, store), (preamble, memory)) = (with_a_spare(200), state(seed, 200));
+        disk.fail_after(changes);
+        let saved = store.bases.save(&preamble, &memory);
+
+        let (store, _) = open(disk.after_power_loss(seed), Path::new("d"));
+        let found = store.bases.list().unwrap();
+        prop_assert!(saved.is_err() || found == [(SESSION, POSITION)]);
+        for (_, position) in found {
+            let expected = state(if position == POSITION { seed } else { 1 }, 200).1;
+            prop_assert!(store.bases.load(SESSION, position).and_then(decode).unwrap().1 == expected);
         }
     }
 

@@ -20,8 +20,8 @@ impl HostDisk {
         [&self.log, &self.bases].into_iter().flat_map(|d| files(d)).map(|(_, file)| file.blocks() * 512).sum()
     }
 
-    /// Keeps a copy for [`Aftermath::Older`], as a backup of a running host would. Bases never
-    /// change, so links to them will do.
+    /// Keeps a copy for [`Aftermath::Older`], as a backup of a running host would. A host never
+    /// changes a base that has a second name, so links to them will do.
     pub fn remember(&self) -> io::Result<()> {
         let older = self.older();
         older.empty()?;
@@ -84,9 +84,8 @@ impl HostDisk {
 
 /// Whatever this leaves goes with the run's directory.
 fn clear_away(wreck: &Path) {
-    // A base with a second name is also on the older disk, and must stay whole there.
-    for (path, _) in files(wreck).iter().filter(|(_, file)| file.nlink() == 1) {
-        remove_gently(&RealDisk, path).ok();
+    for (path, _) in files(wreck) {
+        remove_gently(&RealDisk, &path).ok();
     }
     fs::remove_dir_all(wreck).ok();
 }

@@ -4,7 +4,6 @@
 //! writes in the process until they are synced, and remembers which names are not yet durable.
 
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -43,7 +42,6 @@ struct Cache {
 
 struct RiggedFile {
     disk: Arc<Shared>,
-    path: PathBuf,
     cache: Arc<Cache>,
 }
 
@@ -85,12 +83,12 @@ impl RiggedDisk {
         die();
     }
 
-    fn wrap(&self, path: &Path, real: Box<dyn File>) -> Box<dyn File> {
+    fn wrap(&self, real: Box<dyn File>) -> Box<dyn File> {
         let cache = Arc::new(Cache { real, unsynced: Mutex::default() });
         let mut caches = self.0.caches.lock();
         caches.retain(|cache| cache.strong_count() > 0);
         caches.push(Arc::downgrade(&cache));
-        Box::new(RiggedFile { disk: self.0.clone(), path: path.to_owned(), cache })
+        Box::new(RiggedFile { disk: self.0.clone(), cache })
     }
 
     /// Makes a change that gives a file the name `to`. One that replaces a file is never undone.
@@ -149,11 +147,11 @@ impl Disk for RiggedDisk {
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
         self.0.demand_space()?;
-        Ok(self.wrap(path, self.name(None, path, || RealDisk.create(path))?))
+        Ok(self.wrap(self.name(None, path, || RealDisk.create(path))?))
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(path, RealDisk.open(path)?))
+        Ok(self.wrap(RealDisk.open(path)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -184,6 +182,10 @@ impl File for RiggedFile {
         Ok(ends.fold(self.cache.real.size()?, u64::max))
     }
 
+    fn has_other_names(&self) -> io::Result<bool> {
+        self.cache.real.has_other_names()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.cache.real.read_at(offset, buffer)
     }
@@ -203,10 +205,6 @@ impl File for RiggedFile {
             bytes.truncate(size.saturating_sub(*offset) as usize);
             !bytes.is_empty()
         });
-        // The lab's older copy of this disk links to the bases, and a host shrinks one to delete it.
-        if fs::metadata(&self.path).is_ok_and(|file| file.nlink() > 1) {
-            return Ok(());
-        }
         self.cache.real.truncate(size)
     }
 

@@ -146,6 +146,11 @@ impl<R: Read> BaseReader<R> {
         &self.preamble
     }
 
+    /// Carries on from an input that is made of the present one.
+    pub(super) fn map_input<S>(self, change: impl FnOnce(R) -> io::Result<S>) -> io::Result<BaseReader<S>> {
+        Ok(BaseReader { input: change(self.input)?, hasher: self.hasher, preamble: self.preamble })
+    }
+
     /// Reads the pages into `memory`, if given, and verifies the whole. Pages that the stream
     /// leaves out are not touched. After an error the memory holds nothing of use.
     pub fn finish(mut self, mut memory: Option<&mut [u8]>) -> io::Result<R> {

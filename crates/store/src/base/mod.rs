@@ -1,7 +1,7 @@
 //! Base files. Every call here waits for the disk, so none belongs on the live thread.
 
 mod format;
-mod shredder;
+mod spares;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -11,30 +11,29 @@ use statite_protocol::{Index, Position, SessionId, Term};
 
 use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
-use shredder::Shredder;
-pub use shredder::remove_gently;
+use spares::Spares;
 
 #[derive(Clone)]
 pub struct Bases {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     pace: Pace,
-    shredder: Shredder,
+    spares: Spares,
 }
 
 impl Bases {
-    /// Also clears away what an earlier process left half written or half deleted.
+    /// Whatever an earlier process left half written or unwanted becomes a spare.
     pub(crate) fn open(disk: Arc<dyn Disk>, directory: &Path, pace: Pace) -> io::Result<Self> {
         disk.create_directory(directory)?;
         // A killed process can leave a base that has its name, but not yet durably.
         disk.sync_directory(directory)?;
-        let shredder = Shredder::start(disk.clone())?;
+        let spares = Spares::start(disk.clone(), directory)?;
         for path in disk.list(directory)? {
             if path.extension().is_some_and(|e| e == Draft::EXTENSION) {
-                shredder.shred(&path)?;
+                spares.put(&path)?;
             }
         }
-        Ok(Self { disk, directory: directory.to_owned(), pace, shredder })
+        Ok(Self { disk, directory: directory.to_owned(), pace, spares })
     }
 
     /// Every base, in order. Each was verified when stored, and is again when loaded.
@@ -48,7 +47,7 @@ impl Bases {
     /// Stores a base that was cut on this host. It is durable when this returns.
     pub fn save(&self, preamble: &Preamble, memory: &[u8]) -> io::Result<()> {
         assert_eq!(memory.len() as u64, preamble.memory_len);
-        let mut writer = BaseWriter::begin(self.draft(Haste::default())?, preamble)?;
+        let mut writer = BaseWriter::begin(self.draft(preamble, Haste::default())?, preamble)?;
         for (number, chunk) in memory.chunks(CHUNK).enumerate() {
             writer.chunk(number, chunk)?;
         }
@@ -57,7 +56,12 @@ impl Bases {
 
     /// Starts on a base that another host sends. It is stored as it arrives, without recoding.
     pub fn receive<R: Read>(&self, input: R, haste: Haste) -> io::Result<Arrival<R>> {
-        BaseReader::begin(Tee { input, copy: self.draft(haste)? }).map(Arrival)
+        let reader = BaseReader::begin(Tee { input, copy: Vec::new() })?;
+        let mut draft = self.draft(reader.preamble(), haste)?;
+        let onward = |Tee::<R, Vec<u8>> { input, copy: head }| {
+            draft.write_all(&head).map(|()| Tee { input, copy: draft })
+        };
+        reader.map_input(onward).map(Arrival)
     }
 
     /// Reads the preamble. The caller then makes a zeroed memory for [`BaseReader::finish`].
@@ -87,7 +91,7 @@ impl Bases {
 
     /// Deletes one base, if it is there. A load of it that is under way will fail.
     pub fn remove(&self, session: SessionId, position: Position) -> io::Result<()> {
-        match self.shredder.shred(&self.path(session, position)) {
+        match self.spares.put(&self.path(session, position)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
@@ -99,8 +103,12 @@ impl Bases {
         bases.try_for_each(|(_, position)| self.remove(session, position))
     }
 
-    fn draft(&self, haste: Haste) -> io::Result<BaseDraft> {
-        let draft = Draft::create(&*self.disk, &self.directory, self.pace.clone(), haste)?;
+    fn draft(&self, preamble: &Preamble, haste: Haste) -> io::Result<BaseDraft> {
+        let (disk, pace) = (&*self.disk, self.pace.clone());
+        let draft = match self.spares.take(preamble.memory_len) {
+            Some(spare) => Draft::over(disk, spare, pace, haste)?,
+            None => Draft::create(disk, &self.directory, pace, haste)?,
+        };
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
     }
 
@@ -117,8 +125,8 @@ fn parse_name(path: &Path) -> Option<(SessionId, Position)> {
     Some((session.parse().ok()?, Position { term, index }))
 }
 
-/// A base on its way in. Dropping it leaves nothing on the disk.
-pub struct Arrival<R>(BaseReader<Tee<R>>);
+/// A base on its way in. Dropping it leaves no base on the disk.
+pub struct Arrival<R>(BaseReader<Tee<R, BaseDraft>>);
 
 impl<R: Read> Arrival<R> {
     pub fn preamble(&self) -> &Preamble {
@@ -132,7 +140,7 @@ impl<R: Read> Arrival<R> {
     }
 }
 
-/// A base that has arrived whole. Dropping it leaves nothing on the disk.
+/// A base that has arrived whole. Dropping it leaves no base on the disk.
 pub struct Verified {
     draft: BaseDraft,
     session: SessionId,
@@ -146,12 +154,12 @@ impl Verified {
     }
 }
 
-struct Tee<R> {
+struct Tee<R, W> {
     input: R,
-    copy: BaseDraft,
+    copy: W,
 }
 
-impl<R: Read> Read for Tee<R> {
+impl<R: Read, W: Write> Read for Tee<R, W> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = self.input.read(buffer)?;
         self.copy.write_all(&buffer[..read])?;
@@ -159,7 +167,7 @@ impl<R: Read> Read for Tee<R> {
     }
 }
 
-/// A draft that is shredded unless it is published.
+/// A draft that becomes a spare unless it is published.
 struct BaseDraft {
     bases: Bases,
     draft: Draft,
@@ -187,8 +195,8 @@ impl Write for BaseDraft {
 impl Drop for BaseDraft {
     fn drop(&mut self) {
         if !self.published {
-            // What cannot be deleted now is found again at the next start.
-            self.bases.shredder.shred(&self.draft.path).ok();
+            // What cannot be put away now is found again at the next start.
+            self.bases.spares.put(&self.draft.path).ok();
         }
     }
 }

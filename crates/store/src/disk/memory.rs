@@ -189,6 +189,10 @@ impl File for MemoryFile {
         Ok(self.disk.0.lock().files[self.number].synced.len() as u64)
     }
 
+    fn has_other_names(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let state = self.disk.0.lock();
         let rest = state.files[self.number].synced.get(offset as usize..);

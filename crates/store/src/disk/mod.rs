@@ -4,6 +4,7 @@
 mod aligned;
 mod memory;
 mod real;
+mod space;
 mod stream;
 
 use std::io;
@@ -12,6 +13,8 @@ use std::path::{Path, PathBuf};
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
+pub use space::remove_gently;
+pub(crate) use space::{LOOK_EVERY, REUSE_WITHIN, has_plenty};
 pub(crate) use stream::{Draft, PIECE, Pace, gently};
 pub use stream::{FileReader, Haste};
 
@@ -45,6 +48,8 @@ pub trait File: Send + Sync {
     /// length. A write never disturbs a sector that it does not cover.
     fn sector(&self) -> usize;
     fn size(&self) -> io::Result<u64>;
+    /// Whether somebody has made a hard link to it.
+    fn has_other_names(&self) -> io::Result<bool>;
     /// Fills `buffer` unless the file ends first, and returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::space::{open_to_spoil, shorten};
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
@@ -125,10 +126,21 @@ impl Draft {
         Ok(Self { path, file, pace, haste, piece: Aligned::default(), written: 0 })
     }
 
+    /// Overwrites a file that has been given a draft's name, or else replaces it.
+    pub fn over(disk: &dyn Disk, path: PathBuf, pace: Pace, haste: Haste) -> io::Result<Self> {
+        let Ok(file) = open_to_spoil(disk, &path) else {
+            disk.remove(&path).ok();
+            return Self::create(disk, path.parent().unwrap_or(&path), pace, haste);
+        };
+        Ok(Self { path, file, pace, haste, piece: Aligned::default(), written: 0 })
+    }
+
     /// Gives the file its real name. After any crash, that name is either absent or complete.
     pub fn publish(&mut self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
         self.piece.resize(self.piece.len().next_multiple_of(self.file.sector()));
         self.write_piece()?;
+        // Whatever lies beyond is left from another session.
+        shorten(&*self.file, self.written, false)?;
         self.file.sync()?;
         disk.rename(&self.path, path)?;
         disk.sync_directory(path.parent().unwrap_or(path))

@@ -100,7 +100,7 @@ impl Log {
         let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
         settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
 
-        let catalog = recovery::recover(&*disk, directory)?;
+        let (catalog, blanks) = recovery::recover(&*disk, directory)?;
         let (mut stored, mut remnants) = (Vec::new(), Vec::new());
         for (&session, holdings) in &catalog.sessions {
             match holdings.stored(session) {
@@ -123,7 +123,7 @@ impl Log {
         });
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
         log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
-        log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
+        log.spawn("log-janitor", move |shared| janitor::run(&shared, blanks, &calls))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
-use crate::disk::{Aligned, PIECE, gently};
+use crate::disk::{Aligned, PIECE, REUSE_WITHIN, gently, has_plenty};
 
-/// A trim frees many segments at once, and the log then grows into them again.
+/// A trim frees many segments at once, and the log then grows into them again. So even a disk without
+/// plenty of room keeps this many, for this long.
 const MOST: usize = 32;
-/// A spare that nobody has wanted for this long is deleted.
 pub(super) const SHELF_LIFE: Duration = Duration::from_secs(30);
 
 /// A stack, so that the ones at the bottom age while demand is low.
@@ -49,12 +49,26 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
         .inspect_err(|_| drop(shared.disk.remove(&path)))
 }
 
+/// Takes on the blank files that an earlier process left. This must come before any segment is recycled:
+/// one of them may not be durably blank, and its old header would then open a chain with a gap in it.
+pub(super) fn adopt(shared: &Shared, blanks: &mut Vec<PathBuf>) -> io::Result<()> {
+    while let Some(path) = blanks.last() {
+        recycle(shared, path)?;
+        blanks.pop();
+        if shared.queue.is_closed() {
+            break;
+        }
+    }
+    Ok(())
+}
+
 /// Durably takes a file out of the chain of segments, and keeps it as a spare if one is useful.
 pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     let blank = || {
         let file = shared.disk.open(path)?;
         let size = shared.settings.segment_bytes;
-        if shared.spares.0.lock().len() >= MOST || !(size / 2..=size).contains(&file.size()?) {
+        let is_wanted = has_plenty(&*shared.disk, &shared.directory) || shared.spares.0.lock().len() < MOST;
+        if !is_wanted || !(size / 2..=size).contains(&file.size()?) {
             return Ok(false);
         }
         // The header's sector alone. A write that tore could otherwise leave it standing over broken frames.
@@ -62,7 +76,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
         file.sync().map(|()| true)
     };
     // A full disk may refuse the write, and is better off with the space anyway.
-    if blank().unwrap_or(false) {
+    if gently(blank).unwrap_or(false) {
         shared.spares.put(path.to_owned());
         return Ok(());
     }
@@ -75,8 +89,14 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
 /// Deletes the spares that are past their shelf life, except for the last `keep`.
 pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
     loop {
+        let plenty = has_plenty(&*shared.disk, &shared.directory);
         let mut spares = shared.spares.0.lock();
-        if spares.len() <= keep || spares[0].1.elapsed() < SHELF_LIFE {
+        let life = match spares.len() {
+            _ if plenty => REUSE_WITHIN,
+            ..=MOST => SHELF_LIFE,
+            _ => Duration::ZERO,
+        };
+        if spares.len() <= keep || spares[0].1.elapsed() < life {
             return Ok(());
         }
         let (path, _) = spares.remove(0);

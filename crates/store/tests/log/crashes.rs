@@ -48,6 +48,9 @@ proptest! {
         let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
         for (batches, stride, changes, seed) in lives {
             host.disk.fail_after(changes);
+            if seed.is_multiple_of(2) {
+                host.disk.claim_room(u64::MAX);
+            }
             let history = play(&mut host, &batches, stride, &mut stamp);
             let synced = host.synced.0 as usize;
             host = host.lose_power(seed);
