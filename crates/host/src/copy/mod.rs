@@ -33,11 +33,9 @@ use crate::threads::Spawner;
 /// What is expected of a job that waits for a disk or another host.
 const LONG: Duration = Duration::from_secs(1);
 
-/// A load is mostly unpacking, so there is one for every two cores. A dozen keep a disk busy, and more would
-/// only make all of them late, and every sync with them.
-fn loads_at_once() -> usize {
-    (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(4, 12)
-}
+/// A few keep a disk busy. With more, all would end together at the last moment, and none could be
+/// replaying meanwhile.
+const LOADS_AT_ONCE: usize = 4;
 
 pub(crate) struct Pools {
     urgent: Arc<Pool>,
@@ -53,7 +51,7 @@ impl Pools {
         Self {
             urgent: Pool::new(urgent, spawner),
             background: Pool::new(background, spawner),
-            loading: Turnstile::new(loads_at_once()),
+            loading: Turnstile::new(LOADS_AT_ONCE),
         }
     }
 

@@ -298,14 +298,21 @@ impl Source {
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
         let catching_up = self.service.is_some() && !is_steady;
+        let is_hot = |host| hot_followers.contains(&host);
+        let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
-        let waiting = if !is_steady && self.term > Term(1) {
-            rebuild::waiting(ctx.now, ctx.now.since(self.since), member, &self.roster, &self.placement)
+        let waiting = if is_short_handed && self.term > Term(1) {
+            rebuild::waiting(
+                ctx.now,
+                ctx.now.since(self.since),
+                is_steady,
+                member,
+                &self.roster,
+                &self.placement,
+            )
         } else {
             Vec::new()
         };
-        let is_hot = |host| hot_followers.contains(&host);
-        let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
             let duty = match self.service {

@@ -2,8 +2,8 @@
 //!
 //! After a crew has been recovered from disks, every member of every session on those hosts wants to
 //! read a base and replay a log at the same instant. Clients need only one copy, on a host in range, and
-//! then a standby. So members load one after another, beginning with the one that has least to replay,
-//! and the third waits until the clients' backlog has been served.
+//! then a standby. So the member that has least to replay loads first, a second once the clients' backlog
+//! has been served, and the others when that one is hot.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -15,22 +15,21 @@ use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
 const ROLL_CALL: Duration = Duration::from_millis(200);
-/// Nobody waits longer than this for those ahead, whose disks may be slow or damaged.
+/// Nobody waits longer than this for each of those ahead, whose disks may be slow or damaged.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A host with this much of its window left can load, serve and hand on.
 const LONG_ENOUGH: Duration = Duration::from_secs(10);
-/// The source's, and a standby's.
-const NEEDED: usize = 2;
 
-/// The members that should not load yet, when a source is still not serving steadily after `waited`.
+/// The members that should not load yet, when a source has lacked steady service or a standby for `waited`.
 pub(super) fn waiting(
     now: Time,
     waited: Duration,
+    is_steady: bool,
     member: &Member,
     roster: &Roster,
     placement: &Placement,
 ) -> Vec<MemberId> {
-    if waited > PATIENCE {
+    if waited > PATIENCE * (1 + u32::from(is_steady)) {
         return Vec::new();
     }
     let crew = member.consensus.crew();
@@ -44,7 +43,12 @@ pub(super) fn waiting(
 
     let in_range =
         |wanted| holders().filter(|&(holder, stage)| stage == wanted && !window(holder).is_zero()).count();
-    let one_may_begin = in_range(Stage::Cold) == 0 && in_range(Stage::Hot) < NEEDED;
+    let has_standby = in_range(Stage::Hot) > 1;
+    if is_steady && has_standby {
+        return Vec::new();
+    }
+    let can_serve = holders().any(|(holder, stage)| stage == Stage::Hot && window(holder) >= LONG_ENOUGH);
+    let one_may_begin = in_range(Stage::Cold) == 0 && !has_standby && (is_steady || !can_serve);
     let unloaded = holders().filter(|&(_, stage)| stage == Stage::Unloaded);
     let voters = unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder);
     // A learner may have kept a base too. It can serve sooner only if no voter is in range.
