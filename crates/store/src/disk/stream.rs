@@ -15,8 +15,6 @@ use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
 pub(crate) const PIECE: usize = 256 << 10;
-/// The most that one file leaves in the disk's own cache, for somebody's log sync to flush.
-const UNSYNCED: u64 = 2 << 20;
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
 /// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
@@ -147,12 +145,10 @@ impl Draft {
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        let end = self.written + self.piece.len() as u64;
-        self.pace.in_turn(&self.haste, self.piece.len(), || {
-            self.file.write_at(self.written, &self.piece)?;
-            if end.is_multiple_of(UNSYNCED) { self.file.sync() } else { Ok(()) }
-        })?;
-        self.written = end;
+        // Pieces that were left in the disk's own cache would leave it all at once, ahead of some log's sync.
+        let write = || self.file.write_at(self.written, &self.piece).and_then(|()| self.file.sync());
+        self.pace.in_turn(&self.haste, self.piece.len(), write)?;
+        self.written += self.piece.len() as u64;
         self.piece.resize(0);
         Ok(())
     }
