@@ -8,7 +8,7 @@ use super::roster::{Follower, Roster};
 use super::service::Service;
 use crate::context::Context;
 use crate::member::Member;
-use crate::{MemberId, MoveCause, Notice, Term, Time};
+use crate::{HostId, MemberId, MoveCause, Notice, Term, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
@@ -23,9 +23,13 @@ const COMPLAINT: Duration = Duration::from_millis(300);
 const LULL: Duration = Duration::from_millis(40);
 /// A stop that has not become a fence by then is given up.
 const STOP_LIMIT: Duration = Duration::from_millis(250);
+/// How long a source that left its clients unserved is not given the session back.
+const DISGRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Handover {
+    /// Such a source, and until when.
+    disgraced: Option<(HostId, Time)>,
     /// Since when the planned fence has been due and possible.
     possible_since: Option<Time>,
     /// Since when it has waited only for a lull.
@@ -41,6 +45,12 @@ struct Stop {
 }
 
 impl Handover {
+    pub fn new(now: Time, member: &Member, fenced_from: Option<HostId>) -> Self {
+        let complained = member.visitors.values().any(|visitor| visitor.hello.unserved);
+        let disgraced = fenced_from.filter(|_| complained).map(|host| (host, now + DISGRACE));
+        Self { disgraced, ..Self::default() }
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.stop.is_some()
     }
@@ -101,8 +111,14 @@ impl Handover {
 
         let report = follower.current(now)?;
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let connected = member.visitors.keys().all(|client| report.clients.contains(client));
+        let heard = member.visitors.keys().filter(|client| report.clients.contains(client)).count();
+        let connected = heard == member.visitors.len();
         let haste = placement.haste(ctx);
+        // Such a move would begin an outage, so it is put off for as long as this source can stay.
+        let is_disgraced = self.disgraced.is_some_and(|(host, until)| host == next.to && now < until);
+        if (is_disgraced || (heard == 0 && !connected)) && haste.is_none() && window >= LAST_CALL {
+            return None;
+        }
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
         let go = (in_step && connected) || overdue || now.since(waiting_since) > PERFECTION;
         let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };

@@ -81,7 +81,7 @@ impl Source {
             },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
-            handover: Handover::default(),
+            handover: Handover::new(ctx.now, member, fenced_from),
             strain: Strain::new(ctx.now),
             service: None,
             closing: false,

@@ -24,6 +24,28 @@ fn a_planned_handover_delays_no_input_by_two_hops() {
     assert!(stage.worst_wait < usual + 2 * HOP, "{} ms against the usual {usual}", stage.worst_wait);
 }
 
+#[test]
+fn a_successor_that_hears_no_client_is_not_given_the_session_until_it_does() {
+    let mut stage = Stage::serving();
+    stage.deaf = Some(1);
+    stage.run(1000);
+    stage.wanted_source = Some(1);
+    stage.run(5000);
+    assert!(!fenced(&mut stage) && stage.worst_wait < 50);
+    stage.deaf = None;
+    stage.run_until("host 1 has taken the fence", |stage| took_fence(stage, 1));
+}
+
+/// The sky still prefers the old source, and that host hears the client well enough to look fit.
+#[test]
+fn a_source_that_the_client_cannot_hear_is_not_handed_the_session_straight_back() {
+    let mut stage = Stage::serving();
+    (stage.mute, stage.wanted_source) = (Some(0), Some(0));
+    stage.run(3500);
+    assert!(fenced(&mut stage) && !took_fence(&stage, 0));
+    assert!(stage.refusals.is_empty() && stage.worst_wait < 1200, "waited {} ms", stage.worst_wait);
+}
+
 /// The source has the entry on its own disk, and has run it. Were it to acknowledge now and then
 /// burn up, the input would be gone.
 #[test]

@@ -44,6 +44,9 @@ pub struct Stage {
     pub wanted: Vec<usize>,
     pub wanted_source: Option<usize>,
     pub client_away: bool,
+    /// A host that does not hear the client, and one that the client does not hear.
+    pub deaf: Option<usize>,
+    pub mute: Option<usize>,
     pub payload: &'static str,
     pub sink_away: bool,
 
@@ -91,6 +94,8 @@ impl Stage {
             wanted: vec![0, 1, 2],
             wanted_source: None,
             client_away: false,
+            deaf: None,
+            mute: None,
             payload: "input",
             sink_away: false,
             acknowledged: 0,
@@ -227,6 +232,8 @@ impl Stage {
         while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
             let (to, input) = match packet {
                 Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
+                Packet::Up(to, _) if self.deaf == Some(to) => continue,
+                Packet::Down(from, _) if self.mute == Some(from) => continue,
                 Packet::Up(to, message) => (to, Input::Client { session, client: CLIENT, message }),
                 Packet::Down(from, message) => {
                     self.client.handle(now, HostId(from as u32), message);
