@@ -84,7 +84,7 @@ impl Handover {
             self.poised_since = Some(poised_since);
             ctx.sync_within(Duration::ZERO);
         } else if let Some((to, why)) =
-            planned.or_else(|| rescue(ctx, member, &candidates, placement, service))
+            planned.or_else(|| self.rescue(ctx, member, &candidates, placement, service))
         {
             self.stop = Some(Stop { to, why, since: now });
             ctx.sync_within(Duration::ZERO);
@@ -107,22 +107,58 @@ impl Handover {
         if placement.window(next.to, now).is_zero() && !window.is_zero() {
             return None;
         }
+        let haste = placement.haste(ctx);
+        // At the last call, `rescue` finds the best host that there is.
+        if !self.would_serve(now, member, successor, follower) && haste.is_none() && !window.is_zero() {
+            return None;
+        }
         self.possible_since = Some(waiting_since);
 
         let report = follower.current(now)?;
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let heard = member.visitors.keys().filter(|client| report.clients.contains(client)).count();
-        let connected = heard == member.visitors.len();
-        let haste = placement.haste(ctx);
-        // Such a move would begin an outage, so it is put off for as long as this source can stay.
-        let is_disgraced = self.disgraced.is_some_and(|(host, until)| host == next.to && now < until);
-        if (is_disgraced || (heard == 0 && !connected)) && haste.is_none() && window >= LAST_CALL {
-            return None;
-        }
+        let connected = member.visitors.keys().all(|client| report.clients.contains(client));
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
         let go = (in_step && connected) || overdue || now.since(waiting_since) > PERFECTION;
         let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
         go.then_some((successor, why))
+    }
+
+/// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
+fn rescue(
+    &self,
+    ctx: &Context,
+    member: &Member,
+    candidates: &[(MemberId, &Follower)],
+    placement: &Placement,
+    service: Option<&Service>,
+) -> Option<(MemberId, MoveCause)> {
+    let now = ctx.now;
+    let window = |candidate: MemberId| placement.window(candidate.host(), now);
+    let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
+
+    let serving_since = service.and_then(Service::serving_since);
+    // The founders all start from nothing. Were the first source to give way to whichever is done
+    // first, every new session would end up on the fastest host.
+    let is_starting = member.consensus.term() == Term(1);
+    let is_cold =
+        serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
+    if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
+        let &(best, _) = lasting.max_by_key(|&&(it, follower)| (self.would_serve(now, member, it, follower), window(it)))?;
+        return Some((best, MoveCause::Unfit));
+    }
+    let upheld = |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
+    let &(confidant, _) =
+        lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
+    // A client cannot tell a source that it does not hear from one that is stuck in its turns.
+    let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
+    Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
+}
+
+    /// Whether clients are likely to be served by this candidate.
+    fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
+        let is_heard = |client| follower.current(now).is_some_and(|report| report.clients.contains(client));
+        let is_disgraced = self.disgraced.is_some_and(|(host, until)| host == candidate.host() && now < until);
+        !is_disgraced && (member.visitors.is_empty() || member.visitors.keys().any(is_heard))
     }
 
     /// Casts the fence once the source's own disk allows. No turn has run since the stop began.
@@ -147,34 +183,4 @@ impl Handover {
         ctx.notice(Notice::Fencing { to: to.host(), at: fence.at, why });
         Some(Departure::Fenced { to, fence, stopped: ctx.now.since(since) })
     }
-}
-
-/// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
-fn rescue(
-    ctx: &Context,
-    member: &Member,
-    candidates: &[(MemberId, &Follower)],
-    placement: &Placement,
-    service: Option<&Service>,
-) -> Option<(MemberId, MoveCause)> {
-    let now = ctx.now;
-    let window = |candidate: MemberId| placement.window(candidate.host(), now);
-    let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
-
-    let serving_since = service.and_then(Service::serving_since);
-    // The founders all start from nothing. Were the first source to give way to whichever is done
-    // first, every new session would end up on the fastest host.
-    let is_starting = member.consensus.term() == Term(1);
-    let is_cold =
-        serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
-    if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
-        let &(best, _) = lasting.max_by_key(|(candidate, _)| window(*candidate))?;
-        return Some((best, MoveCause::Unfit));
-    }
-    let upheld = |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
-    let &(confidant, _) =
-        lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
-    // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-    let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
-    Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
 }

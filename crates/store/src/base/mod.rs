@@ -83,8 +83,10 @@ impl Bases {
         offset: u64,
         len: usize,
     ) -> io::Result<Vec<u8>> {
-        let mut part = vec![0; len];
-        let read = self.disk.open(&self.path(session, position))?.read_at(offset, &mut part)?;
+        let (path, mut part) = (self.path(session, position), vec![0; len]);
+        let read = self.disk.open(&path)?.read_at(offset, &mut part)?;
+        // Were the base deleted meanwhile, its file might already hold another session's.
+        self.disk.open(&path)?;
         part.truncate(read);
         Ok(part)
     }

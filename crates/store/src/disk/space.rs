@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use super::{Disk, File, gently};
+use super::{Disk, File};
 
 /// How long a file waits to be overwritten. A host's busy minutes come round once in an orbit.
 pub(crate) const REUSE_WITHIN: Duration = Duration::from_secs(2 * 3600);
@@ -18,7 +18,7 @@ const PLENTY: u64 = 12 << 30;
 /// With less than this, freeing no longer waits for a quiet disk.
 const ENOUGH: u64 = 8 << 30;
 const SLICE: u64 = 512 << 10;
-const LONGEST_REST: Duration = Duration::from_millis(30);
+const LONGEST_REST: Duration = Duration::from_millis(50);
 
 pub(crate) fn has_plenty(disk: &dyn Disk, directory: &Path) -> bool {
     disk.room(directory).is_some_and(|room| room > PLENTY)
@@ -27,8 +27,16 @@ pub(crate) fn has_plenty(disk: &dyn Disk, directory: &Path) -> bool {
 /// Takes seconds for a base. The file must be under a name that nobody will read again.
 pub fn remove_gently(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     let can_wait = disk.room(path).is_some_and(|room| room > ENOUGH);
+    let mut quickest = Duration::MAX;
+    let rest = |took: Duration| {
+        // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
+        quickest = quickest.min(took).max(Duration::from_micros(1));
+        let queued = if can_wait { took.saturating_sub(quickest) } else { Duration::ZERO };
+        let rest = 4 * (took + queued.mul_f64(queued.div_duration_f64(quickest)));
+        std::thread::sleep(rest.min(LONGEST_REST));
+    };
     // Should this fail, the file goes in one piece.
-    open_to_spoil(disk, path).and_then(|file| shorten(&*file, 0, can_wait)).ok();
+    open_to_spoil(disk, path).and_then(|file| shorten(&*file, 0, rest)).ok();
     disk.remove(path)
 }
 
@@ -43,18 +51,12 @@ pub(crate) fn open_to_spoil(disk: &dyn Disk, path: &Path) -> io::Result<Box<dyn 
     Ok(file)
 }
 
-/// Cuts a file down to `size`, if it is longer.
-pub(super) fn shorten(file: &dyn File, size: u64, can_wait: bool) -> io::Result<()> {
-    let mut quickest = Duration::MAX;
+/// Cuts a file down to `size`, if it is longer. `rest` is told how long each slice took.
+pub(super) fn shorten(file: &dyn File, size: u64, mut rest: impl FnMut(Duration)) -> io::Result<()> {
     for slices in (0..file.size()?.saturating_sub(size).div_ceil(SLICE)).rev() {
         let began = Instant::now();
-        let took = gently(|| file.truncate(size + slices * SLICE).map(|()| began.elapsed()))?;
-        quickest = quickest.min(took).max(Duration::from_micros(1));
-        // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
-        if can_wait {
-            let queued = took.saturating_sub(quickest);
-            std::thread::sleep(queued.mul_f64(4.0 * queued.div_duration_f64(quickest)).min(LONGEST_REST));
-        }
+        file.truncate(size + slices * SLICE)?;
+        rest(began.elapsed());
     }
     Ok(())
 }

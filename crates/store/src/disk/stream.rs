@@ -15,6 +15,10 @@ use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
 pub(crate) const PIECE: usize = 256 << 10;
+/// Pieces that are left in the disk's own cache leave it all at once, ahead of some log's sync. So each is
+/// synced, unless syncs are slow: then one more may wait for each such span that a sync takes, up to a limit.
+const SYNC_PER_PIECE: Duration = Duration::from_micros(400);
+const MOST_UNSYNCED: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
 /// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
@@ -109,6 +113,9 @@ pub(crate) struct Draft {
     haste: Haste,
     piece: Aligned,
     written: u64,
+    /// How many pieces have been written since the last sync.
+    unsynced: u32,
+    quickest_sync: Option<Duration>,
 }
 
 impl Draft {
@@ -120,8 +127,11 @@ impl Draft {
 
     pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        let file = disk.create(&path)?;
-        Ok(Self { path, file, pace, haste, piece: Aligned::default(), written: 0 })
+        Ok(Self::new(disk.create(&path)?, path, pace, haste))
+    }
+
+    fn new(file: Box<dyn File>, path: PathBuf, pace: Pace, haste: Haste) -> Self {
+        Self { path, file, pace, haste, piece: Aligned::default(), written: 0, unsynced: 0, quickest_sync: None }
     }
 
     /// Overwrites a file that has been given a draft's name, or else replaces it.
@@ -130,24 +140,33 @@ impl Draft {
             disk.remove(&path).ok();
             return Self::create(disk, path.parent().unwrap_or(&path), pace, haste);
         };
-        Ok(Self { path, file, pace, haste, piece: Aligned::default(), written: 0 })
+        Ok(Self::new(file, path, pace, haste))
     }
 
     /// Gives the file its real name. After any crash, that name is either absent or complete.
     pub fn publish(&mut self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
         self.piece.resize(self.piece.len().next_multiple_of(self.file.sector()));
         self.write_piece()?;
-        // Whatever lies beyond is left from another session.
-        shorten(&*self.file, self.written, false)?;
+        // Whatever lies beyond is left from another session. A copy may be waiting, so there is no rest.
+        shorten(&*self.file, self.written, drop)?;
         self.file.sync()?;
         disk.rename(&self.path, path)?;
         disk.sync_directory(path.parent().unwrap_or(path))
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        // Pieces that were left in the disk's own cache would leave it all at once, ahead of some log's sync.
-        let write = || self.file.write_at(self.written, &self.piece).and_then(|()| self.file.sync());
-        self.pace.in_turn(&self.haste, self.piece.len(), write)?;
+        self.pace.in_turn(&self.haste, self.piece.len(), || {
+            self.file.write_at(self.written, &self.piece)?;
+            self.unsynced += 1;
+            let sync_is_slow = self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
+            if !sync_is_slow || self.unsynced == MOST_UNSYNCED {
+                let began = Instant::now();
+                self.file.sync()?;
+                self.quickest_sync = self.quickest_sync.into_iter().chain([began.elapsed()]).min();
+                self.unsynced = 0;
+            }
+            io::Result::Ok(())
+        })?;
         self.written += self.piece.len() as u64;
         self.piece.resize(0);
         Ok(())

@@ -45,16 +45,19 @@ proptest! {
     fn power_loss_keeps_every_synced_batch_and_no_part_of_another(
         lives in prop::collection::vec((batches(120), 1..4_usize, 0..300_u64, any::<u64>()), 1..4),
     ) {
-        let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
-        for (batches, stride, changes, seed) in lives {
-            host.disk.fail_after(changes);
-            if seed.is_multiple_of(2) {
-                host.disk.claim_room(u64::MAX);
+        // A roomy disk keeps more spares.
+        for is_ever_roomy in [false, true] {
+            let (mut host, mut stamp) = (Host::start(MemoryDisk::default()), 0);
+            for &(ref batches, stride, changes, seed) in &lives {
+                host.disk.fail_after(changes);
+                if is_ever_roomy && !seed.is_multiple_of(4) {
+                    host.disk.claim_room(u64::MAX);
+                }
+                let history = play(&mut host, batches, stride, &mut stamp);
+                let synced = host.synced.0 as usize;
+                host = host.lose_power(seed);
+                prop_assert!(history[synced..].contains(&Model::found_by(&host)));
             }
-            let history = play(&mut host, &batches, stride, &mut stamp);
-            let synced = host.synced.0 as usize;
-            host = host.lose_power(seed);
-            prop_assert!(history[synced..].contains(&Model::found_by(&host)));
         }
     }
 
