@@ -24,6 +24,10 @@ pub struct HostConfig {
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
     pub base_directory: PathBuf,
+    /// Pool unwanted files with the hosts whose directories lie beside these, in one named `scrapyard`.
+    /// They hold old sessions' bytes, so those hosts must all be of this cluster.
+    #[serde(default)]
+    pub share_scrap: bool,
     #[serde(default)]
     pub engine: Engine,
     /// How long a host that was told to stop may take to hand its sessions on, such as `"60s"`.
@@ -130,6 +134,7 @@ impl HostConfig {
             credentials,
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
+            share_scrap: false,
             engine: Engine::default(),
             drain_time: default_drain_time(),
             bind,

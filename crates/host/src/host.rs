@@ -89,14 +89,14 @@ impl Host {
             return Err(HostError::NotInSky { id: id.0, count: sky.host_count() });
         }
 
-        let locks = lock_directories(config)?;
+        let ([log_directory, base_directory], locks) = lock_directories(config)?;
         let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
         let (Store { log, bases, bundles }, stored) = Store::open(
             environment.disk(),
-            &config.log_directory,
-            &config.base_directory,
-            statite_store::Settings::default(),
+            &log_directory,
+            &base_directory,
+            statite_store::Settings { shares_scrap: config.share_scrap, ..Default::default() },
             forward_to(mailbox.clone()),
         )?;
         tracing::info!(host = %id, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
@@ -205,18 +205,23 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
 }
 
 /// Two processes writing one log would destroy it. The locks end with the process, however it ends.
-fn lock_directories(config: &HostConfig) -> Result<Vec<fs::File>, HostError> {
+/// Also returns the directories' true names, by which the store can tell whether they are one.
+fn lock_directories(config: &HostConfig) -> Result<([PathBuf; 2], Vec<fs::File>), HostError> {
     let failed = |path: &Path, cause| HostError::Lock { path: path.to_owned(), cause };
-    let mut directories = Vec::new();
-    for path in [&config.log_directory, &config.base_directory] {
-        let made = RealDisk.create_directory(path).and_then(|()| path.canonicalize());
-        directories.push(made.map_err(|cause| failed(path, cause))?);
-    }
-    directories.dedup();
+    let make = |path: &Path| {
+        RealDisk
+            .create_directory(path)
+            .and_then(|()| path.canonicalize())
+            .map_err(|cause| failed(path, cause))
+    };
+    let directories = [make(&config.log_directory)?, make(&config.base_directory)?];
     let lock = |path: &Path| {
         let directory = fs::File::open(path)?;
         directory.try_lock()?;
         Ok(directory)
     };
-    directories.iter().map(|path| lock(path).map_err(|cause| failed(path, cause))).collect()
+    let distinct = if directories[0] == directories[1] { &directories[..1] } else { &directories[..] };
+    let locks = distinct.iter().map(|path| lock(path).map_err(|cause| failed(path, cause)));
+    let locks = locks.collect::<Result<_, _>>()?;
+    Ok((directories, locks))
 }

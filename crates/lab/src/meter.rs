@@ -19,6 +19,7 @@ pub(crate) fn read(world: &World) -> Second {
 
     let hosts = world.testbed.hosts.values();
     second.usage = hosts.clone().map(|host| host.usage()).sum();
+    second.usage.disk_bytes += hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
     second.down = hosts.filter(|host| !host.is_up()).map(|host| host.id).collect();
 
     let (links, now) = (world.testbed.emulator.record(), world.testbed.clock.now());

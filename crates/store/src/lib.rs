@@ -17,7 +17,7 @@ use statite_protocol::Stored;
 pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::Pace;
-pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk, remove_gently};
+pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk, Scrapyard};
 pub use log::{Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused};
 
 #[derive(Clone, Copy, Debug)]
@@ -26,11 +26,13 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// The most that bases are written at, all together.
     pub base_bytes_per_second: u64,
+    /// Whether unwanted files are pooled with those of stores in neighbouring directories.
+    pub shares_scrap: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { segment_bytes: 4 << 20, base_bytes_per_second: 400 << 20 }
+        Self { segment_bytes: 4 << 20, base_bytes_per_second: 400 << 20, shares_scrap: false }
     }
 }
 
@@ -52,9 +54,13 @@ impl Store {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, Box::new(report))?;
+        let yard_for = |home: &Path| Scrapyard::open(disk.clone(), home, settings.shares_scrap).at(home);
+        let log_yard = yard_for(log_directory)?;
+        let base_yard =
+            if base_directory == log_directory { log_yard.clone() } else { yard_for(base_directory)? };
+        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, log_yard, Box::new(report))?;
         let pace = Pace::new(settings.base_bytes_per_second);
-        let bases = Bases::open(disk.clone(), base_directory, pace.clone()).at(base_directory)?;
+        let bases = Bases::open(disk.clone(), base_directory, pace.clone(), base_yard).at(base_directory)?;
         let bundles = Bundles::new(disk, base_directory, pace);
 
         for (of, position) in bases.list().at(base_directory)? {

@@ -1,7 +1,7 @@
 //! Bases and bundles: what is stored comes back, and what is damaged or unfinished never does.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
 use statite_protocol::{Index, Position, SessionId, Stored, Term, Ticket, Write};
 use statite_store::{
-    BaseReader, BaseWriter, CHUNK, Disk, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Settings, Store,
+    BaseReader, BaseWriter, CHUNK, Disk, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Scrapyard, Settings,
+    Store,
 };
 
 const SESSION: SessionId = SessionId([1; 16]);
@@ -54,13 +55,27 @@ fn decode(reader: BaseReader<impl io::Read>) -> io::Result<(Preamble, Vec<u8>)> 
     reader.finish(Some(&mut memory)).map(|_| (preamble, memory))
 }
 
+fn eventually(mut holds: impl FnMut() -> bool) {
+    assert!((0..30_000).inspect(|_| std::thread::sleep(Duration::from_millis(1))).any(|_| holds()));
+}
+
+fn files(disk: &dyn Disk, directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = disk.list(directory).unwrap();
+    paths.into_iter().filter(|path| path.extension().is_some_and(|own| own == extension)).collect()
+}
+
+fn has_scrap(disk: &dyn Disk, directory: &Path) -> bool {
+    !files(disk, directory, "scrap").is_empty()
+}
+
 /// A roomy disk, from which a base with another position than [`POSITION`] has just been deleted.
-fn with_a_spare(pages: usize) -> (MemoryDisk, Store) {
+fn with_scrap(pages: usize) -> (MemoryDisk, Store) {
     let (disk, (preamble, memory)) = (MemoryDisk::default(), state(1, pages));
     disk.claim_room(u64::MAX);
     let ((store, _), position) = (open(disk.clone(), Path::new("d")), Position { term: Term(1), ..POSITION });
     store.bases.save(&Preamble { position, ..preamble }, &memory).unwrap();
     store.bases.remove(SESSION, position).unwrap();
+    eventually(|| has_scrap(&disk, Path::new("d")));
     (disk, store)
 }
 
@@ -122,7 +137,7 @@ fn a_base_whose_session_has_no_papers_is_cleared_away() {
 
 #[test]
 fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
-    let (disk, store) = with_a_spare(300);
+    let (disk, store) = with_scrap(300);
     let (preamble, memory) = state(2, 300);
     let memory = vec![7; memory.len()];
     assert!(disk.used_bytes() > 100 << 10);
@@ -132,18 +147,14 @@ fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
 }
 
 #[test]
-fn a_small_base_leaves_a_large_spare_which_goes_when_room_is_short() {
-    let (disk, store) = with_a_spare(300);
+fn a_small_base_leaves_large_scrap_which_goes_when_room_is_short() {
+    let (disk, store) = with_scrap(300);
     let (preamble, memory) = state(2, 2);
     store.bases.save(&preamble, &memory).unwrap();
     assert!(disk.used_bytes() > 100 << 10);
 
     disk.claim_room(1 << 30);
-    let is_freed = |_| {
-        std::thread::sleep(Duration::from_millis(10));
-        disk.used_bytes() < 30 << 10
-    };
-    assert!((0..3000).any(is_freed));
+    eventually(|| disk.used_bytes() < 30 << 10);
 }
 
 #[test]
@@ -152,13 +163,61 @@ fn a_base_that_a_backup_links_to_is_never_changed() {
     let (bases, backup) = (directory.path().join("bases"), directory.path().join("backup"));
     let (base, (store, _)) = (state(1, 600), open(RealDisk, &bases));
     store.bases.save(&base.0, &base.1).unwrap();
-    let is_base = |path: &&std::path::PathBuf| path.extension().is_some_and(|e| e == "base");
-    std::fs::hard_link(RealDisk.list(&bases).unwrap().iter().find(is_base).unwrap(), &backup).unwrap();
+    std::fs::hard_link(&files(&RealDisk, &bases, "base")[0], &backup).unwrap();
 
     store.bases.forget(SESSION).unwrap();
+    eventually(|| files(&RealDisk, &bases, "draft").is_empty());
     store.bases.save(&base.0, &state(2, 600).1).unwrap();
     let kept = std::fs::File::open(&backup).unwrap();
     assert!(BaseReader::begin(kept).and_then(decode).unwrap() == base);
+}
+
+/// A segment of one log becomes a segment of another, and a base another's base.
+#[test]
+fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
+    let (disk, yard) = (MemoryDisk::default(), Path::new("all/scrapyard"));
+    disk.claim_room(u64::MAX);
+    let start = |disk: &MemoryDisk, home: &str| {
+        let settings = Settings { segment_bytes: 8 << 10, shares_scrap: true, ..Settings::default() };
+        let (sender, events) = crossbeam_channel::unbounded();
+        let report = move |event| drop(sender.send(event));
+        let (store, found) =
+            Store::open(Arc::new(disk.clone()), home.as_ref(), home.as_ref(), settings, report).unwrap();
+        let enrol = move |store: &Store, session| {
+            store
+                .log
+                .submit(Ticket(1), vec![(session, Write::Papers("papers".into()))], Duration::ZERO)
+                .unwrap();
+            assert!(matches!(events.recv(), Ok(LogEvent::Synced(_))));
+        };
+        (store, found, enrol)
+    };
+    let (old, (first, _, enrol)) = (state(1, 300), start(&disk, "all/first"));
+    (0..40).for_each(|n| enrol(&first, SessionId([n + 2; 16])));
+    first.bases.save(&old.0, &old.1).unwrap();
+    drop(first);
+    let scrapyard = Scrapyard::open(Arc::new(disk.clone()), Path::new("all/first"), true).unwrap();
+    let wreckage = disk.list(Path::new("all/first")).unwrap();
+    for path in &wreckage {
+        let file = disk.open(path).unwrap();
+        if file.size().unwrap() < 8 << 10 {
+            file.write_at((8 << 10) - 512, &[0; 512]).and_then(|()| file.sync()).unwrap();
+        }
+        scrapyard.put(path).unwrap();
+    }
+    eventually(|| files(&disk, yard, "scrap").len() == wreckage.len());
+
+    let (new, (second, _, enrol)) = (state(2, 300), start(&disk, "all/second"));
+    second.bases.save(&new.0, &new.1).unwrap();
+    enrol(&second, SESSION);
+    eventually(|| files(&disk, Path::new("all/second"), "log").len() > 1);
+    assert_eq!(files(&disk, yard, "scrap").len(), wreckage.len() - 2, "one base and one segment are taken");
+    for seed in 0..16 {
+        let (store, found, _) = start(&disk.after_power_loss(seed), "all/second");
+        assert!(matches!(&found[..], [Stored::Member { session: SESSION, .. }]));
+        assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == new);
+        enrol(&second, SESSION);
+    }
 }
 
 proptest! {
@@ -180,7 +239,7 @@ proptest! {
 
     #[test]
     fn power_loss_while_a_base_overwrites_another_leaves_neither_half_made(seed: u64, changes in 0..12_u64) {
-        let ((disk, store), (preamble, memory)) = (with_a_spare(200), state(seed, 200));
+        let ((disk, store), (preamble, memory)) = (with_scrap(200), state(seed, 200));
         disk.fail_after(changes);
         let saved = store.bases.save(&preamble, &memory);
 

@@ -1,12 +1,14 @@
 //! What happens to a dead host's disk. It knows nothing of the files' formats.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::{io, thread};
+use std::sync::Arc;
 
 use rand::Rng;
-use statite_store::{RealDisk, remove_gently};
+use statite_store::{RealDisk, Scrapyard};
 
 use super::scratch::HostDisk;
 use crate::scenario::Aftermath;
@@ -17,7 +19,7 @@ const FLIP_EVERY: u64 = 1 << 20;
 impl HostDisk {
     /// The space that its files take.
     pub fn bytes(&self) -> u64 {
-        [&self.log, &self.bases].into_iter().flat_map(|d| files(d)).map(|(_, file)| file.blocks() * 512).sum()
+        bytes_in([&self.log, &self.bases])
     }
 
     /// Keeps a copy for [`Aftermath::Older`], as a backup of a running host would. A host never
@@ -70,24 +72,32 @@ impl HostDisk {
         Self { log: self.log.with_extension("older"), bases: self.bases.with_extension("older") }
     }
 
-    /// The host finds nothing from this instant on. The space comes back slowly, because freeing
-    /// gigabytes at once would stall the disk under every other host, as no satellite's loss could.
+    /// The host finds nothing from this instant on. Its files become scrap, because freeing gigabytes
+    /// would stall the disk under every other host, as no satellite's loss could.
     fn empty(&self) -> io::Result<()> {
         for directory in [&self.log, &self.bases].into_iter().filter(|d| d.exists()) {
             let wreck = directory.with_extension(format!("wreck-{:08x}", rand::random::<u32>()));
             fs::rename(directory, &wreck)?;
-            thread::Builder::new().name("wrecker".into()).spawn(move || clear_away(&wreck))?;
+            // Whatever this leaves goes with the run's directory.
+            let clear_away = move || {
+                let (files, scrapyard) = (files(&wreck), Scrapyard::open(Arc::new(RealDisk), &wreck, true)?);
+                files.iter().for_each(|(path, _)| drop(scrapyard.put(path)));
+                io::Result::Ok(())
+            };
+            std::thread::Builder::new().name("wrecker".into()).spawn(clear_away)?;
         }
         Ok(())
     }
+
+    /// The space that is taken by the scrap of all hosts on this one's machine.
+    pub fn scrap_bytes(&self) -> u64 {
+        let yards: BTreeSet<_> = [&self.log, &self.bases].map(|home| Scrapyard::shared_by(home)).into();
+        bytes_in(&yards)
+    }
 }
 
-/// Whatever this leaves goes with the run's directory.
-fn clear_away(wreck: &Path) {
-    for (path, _) in files(wreck) {
-        remove_gently(&RealDisk, &path).ok();
-    }
-    fs::remove_dir_all(wreck).ok();
+fn bytes_in<'a>(directories: impl IntoIterator<Item = &'a PathBuf>) -> u64 {
+    directories.into_iter().flat_map(|d| files(d)).map(|(_, file)| file.blocks() * 512).sum()
 }
 
 /// Every file under `directory`. One that a running host removes meanwhile is left out.

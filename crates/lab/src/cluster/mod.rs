@@ -122,6 +122,7 @@ impl Testbed {
         let config = HostConfig {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
+            share_scrap: true,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
             limits: blueprint.scenario.hosts.limits,
             protocol: blueprint.scenario.hosts.protocol.clone(),

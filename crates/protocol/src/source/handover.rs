@@ -123,41 +123,44 @@ impl Handover {
         go.then_some((successor, why))
     }
 
-/// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
-fn rescue(
-    &self,
-    ctx: &Context,
-    member: &Member,
-    candidates: &[(MemberId, &Follower)],
-    placement: &Placement,
-    service: Option<&Service>,
-) -> Option<(MemberId, MoveCause)> {
-    let now = ctx.now;
-    let window = |candidate: MemberId| placement.window(candidate.host(), now);
-    let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
+    /// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
+    fn rescue(
+        &self,
+        ctx: &Context,
+        member: &Member,
+        candidates: &[(MemberId, &Follower)],
+        placement: &Placement,
+        service: Option<&Service>,
+    ) -> Option<(MemberId, MoveCause)> {
+        let now = ctx.now;
+        let window = |candidate: MemberId| placement.window(candidate.host(), now);
+        let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
 
-    let serving_since = service.and_then(Service::serving_since);
-    // The founders all start from nothing. Were the first source to give way to whichever is done
-    // first, every new session would end up on the fastest host.
-    let is_starting = member.consensus.term() == Term(1);
-    let is_cold =
-        serving_since.is_none() && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
-    if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
-        let &(best, _) = lasting.max_by_key(|&&(it, follower)| (self.would_serve(now, member, it, follower), window(it)))?;
-        return Some((best, MoveCause::Unfit));
+        let serving_since = service.and_then(Service::serving_since);
+        // The founders all start from nothing. Were the first source to give way to whichever is done
+        // first, every new session would end up on the fastest host.
+        let is_starting = member.consensus.term() == Term(1);
+        let is_cold = serving_since.is_none()
+            && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
+        if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
+            let &(best, _) = lasting
+                .max_by_key(|&&(it, follower)| (self.would_serve(now, member, it, follower), window(it)))?;
+            return Some((best, MoveCause::Unfit));
+        }
+        let upheld =
+            |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
+        let &(confidant, _) =
+            lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
+        // A client cannot tell a source that it does not hear from one that is stuck in its turns.
+        let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
+        Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
     }
-    let upheld = |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
-    let &(confidant, _) =
-        lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
-    // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-    let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
-    Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
-}
 
     /// Whether clients are likely to be served by this candidate.
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.clients.contains(client));
-        let is_disgraced = self.disgraced.is_some_and(|(host, until)| host == candidate.host() && now < until);
+        let is_disgraced =
+            self.disgraced.is_some_and(|(host, until)| host == candidate.host() && now < until);
         !is_disgraced && (member.visitors.is_empty() || member.visitors.keys().any(is_heard))
     }
 

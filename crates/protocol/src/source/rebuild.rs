@@ -47,8 +47,11 @@ pub(super) fn waiting(
     if is_steady && has_standby {
         return Vec::new();
     }
-    let can_lead = |holder| roster.get(holder).is_none_or(|it| it.is_hot(now) && member.consensus.can_fence_with(holder));
-    let can_serve = holders().any(|(holder, stage)| stage == Stage::Hot && window(holder) >= LONG_ENOUGH && can_lead(holder));
+    let can_lead = |holder| {
+        roster.get(holder).is_none_or(|it| it.is_hot(now) && member.consensus.can_fence_with(holder))
+    };
+    let can_serve = holders()
+        .any(|(holder, stage)| stage == Stage::Hot && window(holder) >= LONG_ENOUGH && can_lead(holder));
     let one_may_begin = in_range(Stage::Cold) == 0 && !has_standby && (is_steady || !can_serve);
     let unloaded = holders().filter(|&(_, stage)| stage == Stage::Unloaded);
     let voters = unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder);

@@ -1,7 +1,6 @@
 //! Base files. Every call here waits for the disk, so none belongs on the live thread.
 
 mod format;
-mod spares;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -9,31 +8,27 @@ use std::sync::Arc;
 
 use statite_protocol::{Index, Position, SessionId, Term};
 
-use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
+use crate::disk::{Disk, Draft, FileReader, Haste, Pace, Scrapyard};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
-use spares::Spares;
 
 #[derive(Clone)]
 pub struct Bases {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     pace: Pace,
-    spares: Spares,
+    scrapyard: Scrapyard,
 }
 
 impl Bases {
-    /// Whatever an earlier process left half written or unwanted becomes a spare.
-    pub(crate) fn open(disk: Arc<dyn Disk>, directory: &Path, pace: Pace) -> io::Result<Self> {
-        disk.create_directory(directory)?;
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        pace: Pace,
+        scrapyard: Scrapyard,
+    ) -> io::Result<Self> {
         // A killed process can leave a base that has its name, but not yet durably.
         disk.sync_directory(directory)?;
-        let spares = Spares::start(disk.clone(), directory)?;
-        for path in disk.list(directory)? {
-            if path.extension().is_some_and(|e| e == Draft::EXTENSION) {
-                spares.put(&path)?;
-            }
-        }
-        Ok(Self { disk, directory: directory.to_owned(), pace, spares })
+        Ok(Self { disk, directory: directory.to_owned(), pace, scrapyard })
     }
 
     /// Every base, in order. Each was verified when stored, and is again when loaded.
@@ -93,7 +88,7 @@ impl Bases {
 
     /// Deletes one base, if it is there. A load of it that is under way will fail.
     pub fn remove(&self, session: SessionId, position: Position) -> io::Result<()> {
-        match self.spares.put(&self.path(session, position)) {
+        match self.scrapyard.put(&self.path(session, position)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
@@ -107,8 +102,9 @@ impl Bases {
 
     fn draft(&self, preamble: &Preamble, haste: Haste) -> io::Result<BaseDraft> {
         let (disk, pace) = (&*self.disk, self.pace.clone());
-        let draft = match self.spares.take(preamble.memory_len) {
-            Some(spare) => Draft::over(disk, spare, pace, haste)?,
+        let unpacked = preamble.memory_len + (preamble.ledger.len() + preamble.header.len()) as u64;
+        let draft = match self.scrapyard.take(0..=unpacked + unpacked / 8 + CHUNK as u64) {
+            Some((path, file)) => Draft::over(file, path, pace, haste),
             None => Draft::create(disk, &self.directory, pace, haste)?,
         };
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
@@ -169,7 +165,7 @@ impl<R: Read, W: Write> Read for Tee<R, W> {
     }
 }
 
-/// A draft that becomes a spare unless it is published.
+/// A draft that is scrapped unless it is published.
 struct BaseDraft {
     bases: Bases,
     draft: Draft,
@@ -198,7 +194,7 @@ impl Drop for BaseDraft {
     fn drop(&mut self) {
         if !self.published {
             // What cannot be put away now is found again at the next start.
-            self.bases.spares.put(&self.draft.path).ok();
+            self.bases.scrapyard.put(&self.draft.path).ok();
         }
     }
 }

@@ -4,7 +4,7 @@
 mod aligned;
 mod memory;
 mod real;
-mod space;
+mod scrapyard;
 mod stream;
 
 use std::io;
@@ -13,8 +13,7 @@ use std::path::{Path, PathBuf};
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
-pub use space::remove_gently;
-pub(crate) use space::{LOOK_EVERY, REUSE_WITHIN, has_plenty};
+pub use scrapyard::Scrapyard;
 pub(crate) use stream::{Draft, PIECE, Pace, gently};
 pub use stream::{FileReader, Haste};
 
@@ -29,7 +28,7 @@ pub trait Disk: Send + Sync {
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>>;
     /// Opens an existing file for reading and writing.
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
-    /// Renames atomically, replacing any file at `to`.
+    /// Renames atomically, between directories too, replacing any file at `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;

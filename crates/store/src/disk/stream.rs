@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::space::{open_to_spoil, shorten};
+use super::scrapyard::shorten;
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
@@ -127,20 +127,21 @@ impl Draft {
 
     pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::new(disk.create(&path)?, path, pace, haste))
+        Ok(Self::over(disk.create(&path)?, path, pace, haste))
     }
 
-    fn new(file: Box<dyn File>, path: PathBuf, pace: Pace, haste: Haste) -> Self {
-        Self { path, file, pace, haste, piece: Aligned::default(), written: 0, unsynced: 0, quickest_sync: None }
-    }
-
-    /// Overwrites a file that has been given a draft's name, or else replaces it.
-    pub fn over(disk: &dyn Disk, path: PathBuf, pace: Pace, haste: Haste) -> io::Result<Self> {
-        let Ok(file) = open_to_spoil(disk, &path) else {
-            disk.remove(&path).ok();
-            return Self::create(disk, path.parent().unwrap_or(&path), pace, haste);
-        };
-        Ok(Self::new(file, path, pace, haste))
+    /// Overwrites a file that has a draft's name.
+    pub fn over(file: Box<dyn File>, path: PathBuf, pace: Pace, haste: Haste) -> Self {
+        Self {
+            path,
+            file,
+            pace,
+            haste,
+            piece: Aligned::default(),
+            written: 0,
+            unsynced: 0,
+            quickest_sync: None,
+        }
     }
 
     /// Gives the file its real name. After any crash, that name is either absent or complete.
@@ -158,7 +159,8 @@ impl Draft {
         self.pace.in_turn(&self.haste, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
             self.unsynced += 1;
-            let sync_is_slow = self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
+            let sync_is_slow =
+                self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
             if !sync_is_slow || self.unsynced == MOST_UNSYNCED {
                 let began = Instant::now();
                 self.file.sync()?;

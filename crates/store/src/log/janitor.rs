@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
@@ -12,7 +11,7 @@ use super::catalog::Holdings;
 use super::queue::{Cargo, Carry};
 use super::segment::{self, Segment, SegmentNumber};
 use super::{LogEvent, Shared, reader, spares};
-use crate::disk::{Aligned, LOOK_EVERY, gently};
+use crate::disk::{Aligned, gently};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' papers and tombstones go into one frame.
@@ -22,11 +21,11 @@ const FACTS_AT_ONCE: usize = 64;
 /// warned while this much is left, which is ten seconds of a busy one's log.
 const LEAST_ROOM: u64 = 256 << 20;
 
-pub(super) fn run(shared: &Shared, mut blanks: Vec<PathBuf>, calls: &Receiver<()>) {
+pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
     let (mut failing, mut cramped) = (false, false);
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::SHELF_LIFE);
-        let outcome = spares::adopt(shared, &mut blanks).and_then(|()| tidy(shared, in_use));
+        let outcome = tidy(shared, in_use);
         if let (Err(error), false) = (&outcome, failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
@@ -38,7 +37,7 @@ pub(super) fn run(shared: &Shared, mut blanks: Vec<PathBuf>, calls: &Receiver<()
         }
         let _: Result<(), RecvTimeoutError> = match (failing || cramped, shared.spares.is_empty()) {
             (true, _) => calls.recv_timeout(RETRY),
-            (false, false) => calls.recv_timeout(LOOK_EVERY),
+            (false, false) => calls.recv_timeout(spares::SHELF_LIFE),
             (false, true) => calls.recv().map_err(Into::into),
         };
     }

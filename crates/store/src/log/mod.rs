@@ -26,7 +26,7 @@ use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 use statite_protocol::{Entry, Index, SessionId, Stored, Ticket, Write};
 
-use crate::disk::{ALIGNMENT, Disk};
+use crate::disk::{ALIGNMENT, Disk, Scrapyard};
 use crate::{At, Settings, StoreError};
 use catalog::Catalog;
 use queue::Queue;
@@ -79,6 +79,7 @@ struct Shared {
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
     spares: Spares,
+    scrapyard: Scrapyard,
     janitor: Sender<()>,
     report: Box<dyn Fn(LogEvent) + Send + Sync>,
 }
@@ -95,12 +96,13 @@ impl Log {
         disk: Arc<dyn Disk>,
         directory: &Path,
         mut settings: Settings,
+        scrapyard: Scrapyard,
         report: Box<dyn Fn(LogEvent) + Send + Sync>,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
         let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
         settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
 
-        let (catalog, blanks) = recovery::recover(&*disk, directory)?;
+        let catalog = recovery::recover(&*disk, directory)?;
         let (mut stored, mut remnants) = (Vec::new(), Vec::new());
         for (&session, holdings) in &catalog.sessions {
             match holdings.stored(session) {
@@ -118,12 +120,13 @@ impl Log {
             queue: Queue::default(),
             catalog: Mutex::new(catalog),
             spares: Spares::default(),
+            scrapyard,
             janitor,
             report,
         });
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
         log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
-        log.spawn("log-janitor", move |shared| janitor::run(&shared, blanks, &calls))?;
+        log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }

@@ -14,10 +14,8 @@ use crate::{At, StoreError};
 /// One read at a time leaves most of a disk's speed unused, and a host serves nobody until it is done.
 const READERS: usize = 4;
 
-/// Also returns the files that hold nothing.
-pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<(Catalog, Vec<PathBuf>), StoreError> {
-    disk.create_directory(directory).at(directory)?;
-    let Survey { segments: mut found, damaged: mut unwanted, blank } = survey(disk, directory)?;
+pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, StoreError> {
+    let (mut found, mut unwanted) = survey(disk, directory)?;
     found.sort_by_key(|segment| segment.header.number);
 
     let mut catalog = Catalog::default();
@@ -46,19 +44,12 @@ pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<(Catalog, Vec
         // A killed process leaves frames that can be read but were never synced.
         disk.open(path).and_then(|file| file.sync()).at(path)?;
     }
-    Ok((catalog, blank))
+    Ok(catalog)
 }
 
-/// The directory's log files.
-#[derive(Default)]
-struct Survey {
-    segments: Vec<Segment>,
-    damaged: Vec<PathBuf>,
-    blank: Vec<PathBuf>,
-}
-
-fn survey(disk: &dyn Disk, directory: &Path) -> Result<Survey, StoreError> {
-    let mut survey = Survey::default();
+/// Sorts the directory's log files into segments and the rest.
+fn survey(disk: &dyn Disk, directory: &Path) -> Result<(Vec<Segment>, Vec<PathBuf>), StoreError> {
+    let (mut segments, mut others) = (Vec::new(), Vec::new());
     for path in disk.list(directory).at(directory)? {
         if path.extension().is_none_or(|e| e != segment::EXTENSION) {
             continue;
@@ -66,16 +57,16 @@ fn survey(disk: &dyn Disk, directory: &Path) -> Result<Survey, StoreError> {
         let mut bytes = [0; HEADER_BYTES];
         disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).at(&path)?;
         match Header::decode(&bytes) {
-            Ok(header) => survey.segments.push(Segment { path, header, end: header.sector }),
+            Ok(header) => segments.push(Segment { path, header, end: header.sector }),
             Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
-            Err(NoHeader::Blank) => survey.blank.push(path),
+            Err(NoHeader::Blank) => others.push(path),
             Err(NoHeader::Damaged) => {
                 tracing::warn!(path = %path.display(), "dropping a log segment with a damaged header");
-                survey.damaged.push(path);
+                others.push(path);
             }
         }
     }
-    Ok(survey)
+    Ok((segments, others))
 }
 
 /// Shows `visit` each segment's frames, in order, while other threads read the next few.
