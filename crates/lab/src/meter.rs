@@ -19,7 +19,7 @@ pub(crate) fn read(world: &World) -> Second {
 
     let hosts = world.testbed.hosts.values();
     second.usage = hosts.clone().map(|host| host.usage()).sum();
-    second.usage.disk_bytes += hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
+    second.usage.scrap_bytes = hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
     second.down = hosts.filter(|host| !host.is_up()).map(|host| host.id).collect();
 
     let (links, now) = (world.testbed.emulator.record(), world.testbed.clock.now());
@@ -34,8 +34,8 @@ pub(crate) fn read(world: &World) -> Second {
 
 impl Second {
     pub fn usage_at(&self, at_s: f64) -> statite_check::Usage {
-        let crate::Usage { cpu_s, memory_bytes, disk_bytes, open_files } = self.usage;
+        let crate::Usage { cpu_s, memory_bytes, disk_bytes, scrap_bytes, open_files } = self.usage;
         let link_bytes = self.live_bytes + self.bulk_bytes;
-        statite_check::Usage { at_s, link_bytes, cpu_s, memory_bytes, disk_bytes, open_files }
+        statite_check::Usage { at_s, link_bytes, cpu_s, memory_bytes, disk_bytes, scrap_bytes, open_files }
     }
 }

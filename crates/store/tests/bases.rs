@@ -172,6 +172,21 @@ fn a_base_that_a_backup_links_to_is_never_changed() {
     assert!(BaseReader::begin(kept).and_then(decode).unwrap() == base);
 }
 
+/// Its thread has outlived a store, and the next one has scrapped the draft that it is still writing.
+#[test]
+fn a_file_that_somebody_is_still_writing_is_not_reused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (old, new) = (state(1, 600), state(2, 600));
+    let stream = encode(&old.0, &old.1);
+    let straggler = open(RealDisk, directory.path()).0.bases.receive(&stream[..], <_>::default()).unwrap();
+
+    let (store, _) = open(RealDisk, directory.path());
+    eventually(|| files(&RealDisk, directory.path(), "draft").is_empty());
+    store.bases.save(&new.0, &new.1).unwrap();
+    assert!(straggler.finish(None).and_then(|verified| verified.publish()).is_err());
+    assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == new);
+}
+
 /// A segment of one log becomes a segment of another, and a base another's base.
 #[test]
 fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
@@ -197,26 +212,27 @@ fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
     first.bases.save(&old.0, &old.1).unwrap();
     drop(first);
     let scrapyard = Scrapyard::open(Arc::new(disk.clone()), Path::new("all/first"), true).unwrap();
-    let wreckage = disk.list(Path::new("all/first")).unwrap();
-    for path in &wreckage {
+    for path in
+        &[files(&disk, Path::new("all/first"), "log"), files(&disk, Path::new("all/first"), "base")].concat()
+    {
         let file = disk.open(path).unwrap();
         if file.size().unwrap() < 8 << 10 {
             file.write_at((8 << 10) - 512, &[0; 512]).and_then(|()| file.sync()).unwrap();
         }
         scrapyard.put(path).unwrap();
     }
-    eventually(|| files(&disk, yard, "scrap").len() == wreckage.len());
+    eventually(|| disk.list(Path::new("all/first")).unwrap().is_empty());
+    let scrapped = files(&disk, yard, "scrap").len();
 
     let (new, (second, _, enrol)) = (state(2, 300), start(&disk, "all/second"));
     second.bases.save(&new.0, &new.1).unwrap();
     enrol(&second, SESSION);
     eventually(|| files(&disk, Path::new("all/second"), "log").len() > 1);
-    assert_eq!(files(&disk, yard, "scrap").len(), wreckage.len() - 2, "one base and one segment are taken");
+    assert!(files(&disk, yard, "scrap").len() <= scrapped - 2, "a base and a segment were not both taken");
     for seed in 0..16 {
         let (store, found, _) = start(&disk.after_power_loss(seed), "all/second");
         assert!(matches!(&found[..], [Stored::Member { session: SESSION, .. }]));
         assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == new);
-        enrol(&second, SESSION);
     }
 }
 

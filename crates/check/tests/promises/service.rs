@@ -187,6 +187,7 @@ fn cost_grows_over_a_long_haul() {
             cpu_s: n as f64,
             memory_bytes: 900,
             disk_bytes: 900,
+            scrap_bytes: 900,
             open_files: 900,
         };
         let mut findings = findings.clone();
@@ -197,11 +198,12 @@ fn cost_grows_over_a_long_haul() {
     assert_breaks(&judged(|_| {}, 311), &[]);
     assert!((judged(|_| {}, 311).figures.growth.cpu.unwrap() - 1.0).abs() < 1e-9);
     assert_breaks(&judged(|_| {}, 200), &[FlatCost]);
-    let leaks: [fn(&mut Usage); 5] = [
+    let leaks: [fn(&mut Usage); 6] = [
         |usage| usage.link_bytes += usage.at_s.powi(2) as u64,
         |usage| usage.cpu_s += usage.at_s.powi(2) / 1e3,
         |usage| usage.memory_bytes += usage.at_s as u64,
         |usage| usage.disk_bytes += usage.at_s as u64,
+        |usage| usage.scrap_bytes += 2 * usage.at_s as u64,
         |usage| usage.open_files += usage.at_s as u64,
     ];
     leaks.into_iter().for_each(|leak| assert_breaks(&judged(leak, 311), &[FlatCost]));

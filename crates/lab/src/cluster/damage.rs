@@ -40,7 +40,8 @@ impl HostDisk {
         let (mut logs, bases) = (files(&self.log), files(&self.bases));
         // The smallest file that can be a base. The app's module, which may be larger, suffers too.
         let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();
-        logs.retain(|(path, file)| file.len() > 4096 && !is_blank(path));
+        let is_draft = |path: &Path| path.extension().is_some_and(|extension| extension == "draft");
+        logs.retain(|(path, file)| file.len() > 4096 && !is_blank(path) && !is_draft(path));
         match aftermath {
             Aftermath::Kept => return Ok(true),
             Aftermath::Emptied => self.empty()?,

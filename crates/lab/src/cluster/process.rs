@@ -199,6 +199,7 @@ impl HostProcess {
             cpu_s: cpu.as_secs_f64(),
             memory_bytes: pid.and_then(usage::resident_bytes).unwrap_or(0),
             disk_bytes: self.disk.bytes(),
+            scrap_bytes: 0,
             open_files: pid.and_then(usage::open_files).unwrap_or(0),
         }
     }

@@ -14,6 +14,9 @@ pub struct Usage {
     pub cpu_s: f64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Belongs to the machine, and to no one host.
+    #[serde(default)]
+    pub scrap_bytes: u64,
     pub open_files: u64,
 }
 
@@ -23,6 +26,7 @@ impl std::iter::Sum for Usage {
             cpu_s: a.cpu_s + b.cpu_s,
             memory_bytes: a.memory_bytes + b.memory_bytes,
             disk_bytes: a.disk_bytes + b.disk_bytes,
+            scrap_bytes: a.scrap_bytes + b.scrap_bytes,
             open_files: a.open_files + b.open_files,
         })
     }

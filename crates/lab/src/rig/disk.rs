@@ -182,8 +182,8 @@ impl File for RiggedFile {
         Ok(ends.fold(self.cache.real.size()?, u64::max))
     }
 
-    fn has_other_names(&self) -> io::Result<bool> {
-        self.cache.real.has_other_names()
+    fn reserve(&self) -> io::Result<()> {
+        self.cache.real.reserve()
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -189,8 +189,8 @@ impl File for MemoryFile {
         Ok(self.disk.0.lock().files[self.number].synced.len() as u64)
     }
 
-    fn has_other_names(&self) -> io::Result<bool> {
-        Ok(false)
+    fn reserve(&self) -> io::Result<()> {
+        Ok(())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

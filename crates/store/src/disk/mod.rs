@@ -47,8 +47,9 @@ pub trait File: Send + Sync {
     /// length. A write never disturbs a sector that it does not cover.
     fn sector(&self) -> usize;
     fn size(&self) -> io::Result<u64>;
-    /// Whether somebody has made a hard link to it.
-    fn has_other_names(&self) -> io::Result<bool>;
+    /// Keeps others from reserving the file until this handle is dropped. Fails if another handle has
+    /// reserved it, or if it has a second name, which a backup may have given it.
+    fn reserve(&self) -> io::Result<()>;
     /// Fills `buffer` unless the file ends first, and returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

@@ -114,8 +114,9 @@ impl File for RealFile {
         Ok(self.file.metadata()?.len())
     }
 
-    fn has_other_names(&self) -> io::Result<bool> {
-        Ok(self.file.metadata()?.nlink() > 1)
+    fn reserve(&self) -> io::Result<()> {
+        self.file.try_lock()?;
+        if self.file.metadata()?.nlink() == 1 { Ok(()) } else { Err(ErrorKind::ResourceBusy.into()) }
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

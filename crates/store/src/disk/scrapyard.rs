@@ -22,6 +22,8 @@ const SHARED: &str = "scrapyard";
 const SHELF_LIFE: Duration = Duration::from_secs(2 * 3600);
 /// How often a yard with files in it is looked at, since others may be filling the disk.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The same for an empty one, to which a neighbour may add.
+const DOZE: Duration = Duration::from_secs(60);
 /// With less room than this on the disk, nothing is kept.
 const PLENTY: u64 = 12 << 30;
 /// With less than this, freeing no longer waits for a quiet disk.
@@ -101,10 +103,8 @@ impl Yard {
             let is_doomed =
                 |scrap: &&Scrap| room < PLENTY || scrap.since.elapsed().is_ok_and(|age| age > SHELF_LIFE);
             let freed = oldest.as_ref().filter(is_doomed).is_some_and(|scrap| self.free(scrap, room));
-            let first = match oldest {
-                Some(_) => arrived.recv_timeout(if freed { Duration::ZERO } else { LOOK_EVERY }),
-                None => arrived.recv().map_err(Into::into),
-            };
+            let pause = if oldest.is_some() { LOOK_EVERY } else { DOZE };
+            let first = arrived.recv_timeout(if freed { Duration::ZERO } else { pause });
             if first == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
@@ -143,11 +143,9 @@ impl Yard {
         self.disk.rename(&scrap.path, &draft)?;
         let open = || {
             self.disk.sync_directory(&self.directory)?;
-            let file = self.disk.open(&draft)?;
-            // Perhaps a backup has linked to it.
-            if file.has_other_names()? { Err(ErrorKind::ResourceBusy.into()) } else { Ok(file) }
+            reserve(&*self.disk, &draft, self.disk.open(&draft)?)
         };
-        let file = open().inspect_err(|_: &io::Error| drop(self.disk.remove(&draft)))?;
+        let file = open().inspect_err(|_| drop(self.disk.remove(&draft)))?;
         Ok((draft, file))
     }
 
@@ -166,6 +164,14 @@ impl Yard {
         let removed = self.disk.remove(claimed.as_ref().map_or(&scrap.path, |(draft, _)| draft));
         removed.err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
     }
+}
+
+/// Makes a draft safe to change. A thread can outlive its store, and the next store scraps every draft
+/// that it finds, so the name alone does not do that.
+pub(super) fn reserve(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
+    file.reserve()?;
+    // It may have changed hands since it was opened. Drafts' names are never used twice.
+    disk.open(draft).map(|_| file)
 }
 
 /// Cuts a file down to `size`, if it is longer, a slice at a time. `rest` is told how long each took.

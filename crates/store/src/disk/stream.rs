@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::scrapyard::shorten;
+use super::scrapyard::{reserve, shorten};
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
@@ -127,7 +127,7 @@ impl Draft {
 
     pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::over(disk.create(&path)?, path, pace, haste))
+        Ok(Self::over(reserve(disk, &path, disk.create(&path)?)?, path, pace, haste))
     }
 
     /// Overwrites a file that has a draft's name.
