@@ -57,7 +57,7 @@ I guessed that the thread which serves the disk, outside this machine, waits beh
 | As the first, with no core busy | 0.41 | 22 | 5 |
 | As the first, overwriting the same 256 MiB | 0.33 | 9 | 5 |
 
-So the guess was wrong, and nothing that a host can arrange removes them. Satellites would not share a disk.
+So the guess was wrong. I concluded that nothing a host can arrange removes them, and [that was wrong too](a-scrapyard.md). Satellites would not share a disk.
 
 ## What failed
 

@@ -55,3 +55,20 @@ session reopened after 2.2 and 7.3 s before, and 2.5 and 4.6 s after. The first 
 The order of loading applied only to voters. A learner that had kept a base loaded it at once, so one session could read three bases while others waited for their first. Learners now wait until a voter in range is hot, unless no such voter has a base (`ffbdeb3`).
 In one pair of runs with two total power losses each, the last session reopened after 3.7 and 6.6 s before, and 2.7 and 3.7 s after. The faults met different crews, so that is weak evidence. In `faults.toml` it took 4.2 s, and
 the backlog until about 6 s, where p99.9 allows 5.
+
+## One copy of every session first
+
+A timeline of a blackout showed three phases, each waiting for the last. Twelve loads shared the disk and all ended together, with the cores idle. Then all replayed at once. Then standbys loaded while the clients' backlog was still being served.
+So **more loads at once had been a mistake**: what had made four look worse was probably standbys in the same queue. A host again loads four at a time. A standby now waits until the backlog has been served, and the third member until the standby is hot (`4825e22`).
+
+| The second of two blackouts in one run: seconds after the last host listens | Reopened, first and last | Backlog served, mean and last | Standby hot, median |
+|---|---|---|---|
+| Before | 3.1, 4.5 | 4.6, 5.5 | 8.1 |
+| After | 2.0, 4.0 | 3.1, 4.7 | 6.6 |
+
+That is one run of each. Standbys came sooner though they start later, since the third copies no longer compete with them. Hosts take about another second to read their logs before they listen, which counts against the 5 s too.
+
+## Not handing a session to a host that cannot serve it
+
+The audit had met a source that was moved because its clients could not reach it, and was then handed the session straight back. A planned move is now put off while the successor hears no client, or for 3 s after it lost the session to their complaint (`9d462c7`).
+At the end of its window the source prefers any hot host that would serve. Such a successor is waited for and not replaced, since replacing it costs a base and most cuts are short.

@@ -104,7 +104,7 @@ with fresh files and 1.0 with reused ones. So this time I built it: bases and se
 | Freeing files (`b10b69a`) | 24 | 87, 54, 46 | 11.4 |
 | Overwriting them (`69f79d4`) | 28 | 134, 124, 112 | 12.1 |
 
-It gained nothing and held on to gigabytes, so it was removed in `417565d`. I still do not know what causes the long stalls. That small program never met one of over 15 ms in 90 s.
+It gained nothing and held on to gigabytes, so it was removed in `417565d`. ([It came back](a-scrapyard.md), once files passed between hosts.) I still do not know what causes the long stalls. That small program never met one of over 15 ms in 90 s.
 
 ## What was left
 
