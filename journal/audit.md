@@ -259,6 +259,16 @@ On `d226bc2` there were 108 runs on one machine and one across seven, with 6 pow
 A smaller round followed the last change to the product, `f03329a`: 45 runs on one machine and one across seven, with 6.8 M inputs served, 2,259 handovers and 296 faults. Nothing was wrong or late, and the slowest answer took 1.91 s. Seed 17001 took 0.93 s, by chance.
 Its pauses were 37 to 106 ms at p95, with Python's own time in them and no control. Those machines ran three audits at once, or had one core for each host.
 
+### A round after the scrapyard
+
+On `c98467f`, the last change to the product, there were 59 runs on one machine. They served 10.3 M inputs through 6,208 handovers and 467 faults. **Nothing was wrong or late**, and the slowest answer took 1.93 s. Inputs went unserved only where a plan destroys data.
+
+- In 37 runs the hosts shared [a scrapyard](a-scrapyard.md), by a change to a copy of the audit's programs that was not kept. By inode numbers, 835 files passed from one host to another.
+- Three runs cut a successor off from its clients, with no refusal. Seed 17001 took 1.14 s.
+- **One claim was untrue.** The page on operating said that no file which a backup links to is changed. Log segments are, and the page now says so.
+- Pause p95 was 8 to 87 ms with seven runs at once. Two runs on the quiet machine had worst pauses of 12 and 34 ms, in 21 samples. Python's time is in those, and there is no control.
+- **Not attacked:** several machines, real power loss, full-size state, and a disk short of room. So the order of the scrapyard's renames and syncs is checked only by tests on a simulated disk, and by the lab's emulated power cuts.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
