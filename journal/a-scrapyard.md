@@ -29,7 +29,7 @@ Both rows wrote bases as usual. This file system tells the disk of every block t
 
 Each row is one run, and a first run of the last design (`4d9940d`) was stopped unread, for the mending below. The second design looked like the answer, and then failed far worse than the first: for two spells of half a minute, the disk stopped for 60 to 280 ms about once a second.
 
-A small program showed a likely reason. It wrote 28 GiB, and then wrote them again. Each time the first 18 or 19 went at 1.8 GB/s, and the rest at under 0.5, in fits. Syncing a whole gigabyte took no time at all. So **this machine's disk is a cache that ignores flushes**, and it
+A small program showed a likely reason. It wrote 28 GiB, and then wrote them again. Each time the first 18 or 19 went at 1.8 GB/s, and the rest at under 0.5, in fits. Syncing a whole gigabyte took no time at all. So **this machine's disk seems to be a cache that ignores flushes**, and that
 throttles its writers once about 18 GiB are waiting. Keeping every host's peak had nearly doubled the space in use, and taken it past that. I did not prove that this caused those spells; a neighbour could have.
 
 It also means that no run on this machine says anything about a real disk's time to sync, or about real power loss.
@@ -66,5 +66,8 @@ Two independent readings, one of each design, found these before any run did.
 **Left alone.** A segment's header does not name its host, so a backup that races with reuse could capture a neighbour's. The host would then find no papers of its own, as after a wipe. No test has a kill followed by a power cut, since neither test disk lets a read see unsynced bytes.
 
 ## What is left
+
+**Only `source-loss.toml` and `faults.toml` gained.** On `c98467f` the farm passed at 9.0 ms, where it had 7.4. `baseline.toml` failed at 10.2 and `slow-successor.toml` at 10.8, where they had passed at 8.7 and 9.7. Each is one run, and their controls were 9.6, 10.8 and 7.4.
+I take that for the machine's drift, but did not alternate old and new to show it.
 
 Every two minutes by the wall clock, this machine stops most threads for 10 to 25 ms, twice. That alone is nearly 1% of seconds, of the 5% that the limit allows. A live thread's core is also stopped for 7 to 10 ms about every 40 s.

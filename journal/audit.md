@@ -320,17 +320,17 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 
 | Target | Limit | Reached |
 |---|---|---|
-| The farm's pause | p95 6.5 ms, p99 10 ms | 7.4 and 13.7 ms |
-| The farm's latency above the floor | p50 2 ms | 2.06 ms |
+| The farm's pause | p95 6.5 ms, p99 10 ms | 9.0 and 14.6 ms |
+| The farm's latency above the floor | p50 2 ms | 2.09 ms |
 | Cost with no compute | 20 µs | 66 µs (`b7c1cb2`) |
-| `source-loss.toml` passes | Pause p95 10 ms | 12.5 ms. It passed at 8.6 on `d226bc2`. Every session did resume within 0.63 s |
-| `faults.toml` passes with three seeds | Pause p95 10 ms, p99.9 20 ms | [Seed 1](faults.md) gave 15.3 and 356 ms. The others were not run on recent code |
+| `slow-successor.toml` and `baseline.toml` pass | Pause p95 10 ms | 10.8 and 10.2 ms. Both have passed on earlier commits |
+| `faults.toml` passes with three seeds | No breach of promises 11 and 13, p99.9 20 ms | [Seed 1](faults.md) had one of each, and 81 ms. Its pause p95 was 9.7 ms |
 | Promise 10, if the terminal is killed during an outage | 2 s | 3.67 s (`bcaf44b`) |
-| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, no refusal | [34 s, 10.5 ms and 164 refusals](plane-pass.md#refusals-again). At best 14.1 ms, 5.9 ms and none |
+| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, no refusal | [20 ms, 7.0 ms and 9 refusals](plane-pass.md#refusals-again). At best 14.1 ms, 5.9 ms and none |
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
 | The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
 | A host of speed 1.3 | | Runs at 1 |
 
-**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is [stalls of the whole machine's one disk](a-lookout.md#what-is-left-is-the-disk), which under a fast sky fill about the 5% that the limit allows. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
+**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is [stalls of the whole machine](a-scrapyard.md#what-is-left), of its disk and of its cores, which on a bad day fill the 5% that the limit allows. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
 which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.

@@ -136,6 +136,6 @@ The scenario still fails, on the pause, the median, p99.9 and those successors. 
 At `d226bc2` hosts kept their claimed cores on a full machine, [by a mistake of mine](a-lookout.md#the-choice). That was undone in `f03329a`, whose only run fell when the machine had lost over a third of its speed. In a trial of 22 s the claims did go back. But **I have not shown that the refusals are gone again**.
 Every input was served in both runs, and none wrongly. The run without refusals was a single one too: the scenario has no slack on one machine.
 
-Later, on a machine at 0.96 of its speed, the first 175 s at `f03329a` had **no refusal** in 400 handovers, and a pause p95 of 13.6 ms. A whole run at `565f33d` had 4 refusals, all on one link in the last pass, and a pause p95 of 24.6 ms.
+Later, on a machine at 0.96 of its speed, the first 175 s at `f03329a` had **no refusal** in 400 handovers, and a pause p95 of 13.6 ms. A whole run at `565f33d` had 4 refusals, and a pause p95 of 24.6 ms. One at `c98467f`, at 0.80 of the speed, had 9 and 20.0 ms.
 
 The lab polls on eleven of the 32 cores. With `--set lab.live_threads=4 --set lab.load_threads=3`, the first 18 s had a median of 3.0 ms above the floor, against 4.6. But the control's p95 was still 13.3 ms, so I left the defaults alone.
