@@ -324,7 +324,7 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 | The farm's latency above the floor | p50 2 ms | 2.09 ms |
 | Cost with no compute | 20 µs | 66 µs (`b7c1cb2`) |
 | `slow-successor.toml` and `baseline.toml` pass | Pause p95 10 ms | 10.8 and 10.2 ms. Both have passed on earlier commits |
-| `faults.toml` passes with three seeds | No breach of promises 11 and 13, p99.9 20 ms | [Seed 1](faults.md) had one of each, and 81 ms. Its pause p95 was 9.7 ms |
+| `faults.toml` passes with three seeds | No breach of promises 11 and 13, p99.9 20 ms | [Seed 1](faults.md) had one of each, and 81 ms. Seed 2 passed, and seed 3 was not run |
 | Promise 10, if the terminal is killed during an outage | 2 s | 3.67 s (`bcaf44b`) |
 | `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, no refusal | [20 ms, 7.0 ms and 9 refusals](plane-pass.md#refusals-again). At best 14.1 ms, 5.9 ms and none |
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |

@@ -1,7 +1,7 @@
 # Every kind of fault, at full size
 
 [`scenarios/faults.toml`](../scenarios/faults.toml) injects 46 faults in 14 minutes, in an order drawn from the seed. No run has given a wrong answer or lost an acknowledged input, and every
-session has resumed or been refused within 2 s. **At full size it does not pass.**
+session has resumed or been refused within 2 s. **At full size one seed has passed, of the three that must.**
 
 | Commit | Sessions, cores | Seed | Verdict | Slowest to resume, s | Pause p95, control p95, ms | What failed |
 |---|---|---|---|---|---|---|
@@ -45,4 +45,4 @@ At `c98467f`, with [scrap reused](a-scrapyard.md) and [loads reordered](recovery
 - **p99.9 was 81 ms** above the floor. After the blackout the last of ten sessions on one host reopened at 5.1 s, later than the 4.2 of the run before, though half were back in 2.9. The disk also stopped for 60 to 80 ms in each of three seconds near the end.
 - **One successor was hot 2.6 s before its source set**, and not 4. It belonged to that last session.
 
-Seeds 2 and 3 were not run. Seed 41, at `4825e22` with timing patches, met all 46 faults in 600 s and failed only on the pause, at 11.8 ms. That led to syncing each piece.
+**Seed 2 passed**, the first to at full size: pause p95 7.3 ms, p99.9 8.3 ms above the floor, and every session resumed or refused within 1.81 s. Seed 3 was not run. Seed 41, at `4825e22` with timing patches, met all 46 faults in 600 s and failed only on the pause, at 11.8 ms. That led to syncing each piece.
