@@ -330,6 +330,7 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 | `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
 | The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
 | Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
+| The demo passes on four cores | Pause p95 10 ms, median 3 ms | 10.9 and 6.0 ms. It does fit, in 3.2 cores |
 | A host of speed 1.3 | | Runs at 1 |
 
 **The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is [stalls of the whole machine](a-scrapyard.md#what-is-left), of its disk and of its cores, which on a bad day fill the 5% that the limit allows. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
