@@ -9,7 +9,6 @@ use std::{io, thread};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::THREAD_STACK;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -41,7 +40,7 @@ fn spawn_patiently(name: &'static str, body: Job) {
             let body = body.lock().take();
             body.into_iter().for_each(|body| body());
         };
-        match thread::Builder::new().name(name.into()).stack_size(THREAD_STACK).spawn(run) {
+        match thread::Builder::new().name(name.into()).spawn(run) {
             Ok(_) => return,
             Err(error) => tracing::error!(name, %error, "cannot start a thread; raise the limit on tasks"),
         }

@@ -6,15 +6,12 @@ use parking_lot::Mutex;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wasmparser::WasmFeatures;
-use wasmtime::{Config, Strategy};
+use wasmtime::{Config, Inlining, Strategy};
 
 use crate::{
-    load::STACK_BUDGET,
     region::{ADDRESS_SPACE, GUARD, Lender},
+    stack::REAL_STACK,
 };
-
-/// The stack that a thread needs in order to run apps. It is Rust's default for spawned threads.
-pub const THREAD_STACK: usize = 2 << 20;
 
 /// What every engine implements, and implements deterministically.
 pub(crate) const FEATURES: WasmFeatures =
@@ -67,8 +64,11 @@ impl Engine {
             .wasm_features(FEATURES | WasmFeatures::MULTI_MEMORY, true)
             .cranelift_nan_canonicalization(true)
             .epoch_interruption(true)
-            // Far enough above the counted budget that the count, which is the same everywhere, trips first.
-            .max_wasm_stack(3 * STACK_BUDGET as usize)
+            .max_wasm_stack(REAL_STACK)
+            // Nothing here is asynchronous, but Wasmtime wants this to be no smaller.
+            .async_stack_size(REAL_STACK)
+            // A function's real frame must hold only what that function is counted for.
+            .compiler_inlining(Inlining::No)
             .with_host_memory(Arc::new(Lender))
             .memory_init_cow(false)
             .memory_may_move(false)

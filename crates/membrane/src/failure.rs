@@ -21,6 +21,8 @@ pub(crate) enum Failure {
     TooSlow(Duration),
     #[error("the app overflowed its call stack")]
     StackOverflow,
+    #[error("this host's stack ran out before the app reached its limit; report this as a bug in Statite")]
+    RealStackOverflow,
     #[error("the app passed {len} bytes at address {at}, outside its memory, to a host call")]
     BadPointer { at: u32, len: u32 },
     #[error("a turn read over {} bytes of clocks, probes and randomness", limits::TURN_TAPE_BYTES)]
@@ -41,7 +43,7 @@ pub(crate) fn explain(error: &wasmtime::Error, refused_growth: Option<u64>) -> T
     };
     reason += &match (error.downcast_ref::<Failure>(), error.downcast_ref::<wasmtime::Trap>()) {
         (Some(failure), _) => failure.to_string(),
-        (None, Some(wasmtime::Trap::StackOverflow)) => Failure::StackOverflow.to_string(),
+        (None, Some(wasmtime::Trap::StackOverflow)) => Failure::RealStackOverflow.to_string(),
         (None, Some(trap)) => {
             format!("the app trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))
         }

@@ -3,12 +3,7 @@
 use statite_protocol::Event;
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams};
 
-use crate::{
-    Program, abi,
-    failure::Failure,
-    load::{STACK_BUDGET, names},
-    membrane::Membrane,
-};
+use crate::{Program, abi, failure::Failure, load::names, membrane::Membrane, stack::STACK_BUDGET};
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;
 

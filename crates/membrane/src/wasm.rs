@@ -17,13 +17,13 @@ use crate::{
     membrane::{Membrane, Spent, Turn},
     patience::{Patience, Ticker},
     region::{Lent, Region, WASM_PAGE},
+    stack::Stack,
     state::{Header, State},
 };
 
 /// How much memory one digest covers.
 const SLICE: usize = WASM_PAGE;
 
-/// Turns must run on a thread with at least [`THREAD_STACK`](crate::THREAD_STACK) bytes of stack.
 pub struct Wasm {
     program: Arc<Program>,
     /// Wasmtime wants exclusive access even to read a global.
@@ -35,6 +35,7 @@ pub struct Wasm {
     lent: Lent,
     cards: Memory,
     cuts: Cuts,
+    stack: Stack,
     broken: bool,
     _ticker: Ticker,
 }
@@ -67,7 +68,7 @@ impl Wasm {
         state: State,
         bindings: Box<dyn Bindings>,
     ) -> Result<Self, ImageError> {
-        let (cards, ticker) = (Region::new(CARD_BYTES)?, Ticker::join()?);
+        let (cards, stack, ticker) = (Region::new(CARD_BYTES)?, Stack::new()?, Ticker::join()?);
         let mut store =
             Store::new(program.plain.engine(), Membrane::new(program.bundle().clone(), state, bindings));
         store.limiter(|membrane| membrane);
@@ -97,6 +98,7 @@ impl Wasm {
                 lent,
                 cards,
                 cuts: Cuts::default(),
+                stack,
                 broken: false,
                 _ticker: ticker,
             })
@@ -203,7 +205,7 @@ impl Wasm {
         let store = self.store.get_mut();
         if admit(store.data_mut(), event)? {
             store.set_epoch_deadline(1);
-            self.instances[self.running as usize].handle(store, event)?;
+            self.stack.run(|| self.instances[self.running as usize].handle(store, event))?;
         }
         Ok(store.data().tape.finish()?)
     }

@@ -5,7 +5,7 @@ mod common;
 use std::{thread, time::Duration};
 
 use common::*;
-use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, THREAD_STACK, Wasm, limits};
+use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, Wasm, limits};
 
 #[test]
 fn each_way_to_fail_has_its_reason() {
@@ -62,8 +62,7 @@ fn the_stack_overflows_at_one_depth_on_every_engine() {
             let depths: Vec<u64> = (0..100_000).collect();
             depths.partition_point(|&depth| record(&mut started(&app, engine), &input(depth)).is_ok())
         };
-        let searcher = thread::Builder::new().stack_size(THREAD_STACK).spawn(|| Engine::ALL.map(deepest));
-        let depths = searcher.unwrap().join().unwrap();
+        let depths = Engine::ALL.map(deepest);
         assert!(depths[0] > 1000 && depths.iter().all(|&depth| depth == depths[0]), "{depths:?}");
     }
 }

@@ -11,10 +11,10 @@ use wasmparser::{
 
 use super::{
     Summary,
-    instrument::{Frame, STACK_BUDGET},
+    instrument::Frame,
     rejection::{Reason, Rejection},
 };
-use crate::{Bundle, Manifest, abi, calls::wasi, engine::FEATURES, region::WASM_PAGE};
+use crate::{Bundle, Manifest, abi, calls::wasi, engine::FEATURES, region::WASM_PAGE, stack};
 
 const MAX_MUTABLE_GLOBALS: u64 = 1024;
 /// Tables live outside the memory limit, so they need their own.
@@ -221,9 +221,12 @@ impl<'a> Inspection<'a> {
         let mut validator = function.into_validator(Default::default());
         validator.read_locals(&mut body.get_binary_reader())?;
         let mut operators = body.get_operators_reader()?;
-        let (mut operands, mut calls) = (0, false);
+        let (mut operands, mut instructions, mut calls) = (0, 0u32, false);
         while !operators.eof() {
             let (operator, offset) = operators.read_with_offset()?;
+            let results =
+                operator.operator_arity(&validator.visitor(offset)).map_or(0, |(_, results)| results);
+            instructions = instructions.saturating_add(stack::weight(&operator, results));
             validator.op(offset, &operator)?;
             operands = operands.max(validator.operand_stack_height());
             calls |= super::instrument::deepens(&operator, self.outline.imported_functions);
@@ -231,8 +234,9 @@ impl<'a> Inspection<'a> {
                 self.reject_once(Reason::HiddenState { function: index, instruction });
             }
         }
-        let frame = Frame::new(validator.len_locals(), operands, calls);
-        if frame.bytes > STACK_BUDGET / 4 {
+        let locals = validator.len_locals();
+        let frame = Frame { locals, bytes: stack::frame_bytes(locals, operands, instructions), calls };
+        if frame.bytes > stack::LARGEST_FRAME {
             self.reject_once(Reason::Frame { function: index, bytes: frame.bytes });
         }
         self.outline.frames.push(frame);

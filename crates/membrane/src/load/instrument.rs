@@ -4,11 +4,7 @@ use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 use wasmparser::{FunctionBody, Operator};
 
 use super::{inspect::Outline, rejection::Reason};
-use crate::{PAGE, region::ADDRESS_SPACE};
-
-/// How deep an app's calls may go, in the bytes of [`Frame`]. Native frames differ between engines, so
-/// a limit on the native stack would let a turn succeed on the source and overflow on its successor.
-pub(crate) const STACK_BUDGET: u32 = 512 << 10;
+use crate::{PAGE, region::ADDRESS_SPACE, stack::STACK_BUDGET};
 
 /// The size of the second memory, which has one byte, or card, for each page of the first.
 pub(crate) const CARD_BYTES: usize = ADDRESS_SPACE / PAGE;
@@ -32,15 +28,9 @@ pub(crate) enum Variant {
 #[derive(Clone, Copy)]
 pub(crate) struct Frame {
     /// Parameters included.
-    locals: u32,
+    pub locals: u32,
     pub bytes: u32,
-    calls: bool,
-}
-
-impl Frame {
-    pub fn new(locals: u32, operands: u32, calls: bool) -> Self {
-        Self { locals, bytes: locals.saturating_add(operands).saturating_mul(8).saturating_add(64), calls }
-    }
+    pub calls: bool,
 }
 
 /// Host calls never call back, so they add no depth.

@@ -17,7 +17,7 @@ use wasmtime::{Linker, Module};
 pub use self::rejection::{Reason, Rejection};
 pub(crate) use self::{
     inspect::{Outline, inspect},
-    instrument::{CARD_BYTES, OVERHANG, STACK_BUDGET, Variant},
+    instrument::{CARD_BYTES, OVERHANG, Variant},
     rewrite::names,
 };
 use crate::{Bundle, Engine, calls, membrane::Membrane, region::holder};

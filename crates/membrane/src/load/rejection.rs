@@ -25,7 +25,7 @@ pub enum Reason {
     ReferenceGlobal(u32),
     #[error("it has {count} {what}, over the limit of {limit}")]
     TooMany { what: &'static str, count: u64, limit: u64 },
-    #[error("function {function} needs {bytes} bytes of stack for its locals alone; split it")]
+    #[error("function {function} needs {bytes} bytes of stack for one call; split it")]
     Frame { function: u32, bytes: u32 },
     #[error("it defines no memory; link it without `--import-memory`")]
     NoMemory,
