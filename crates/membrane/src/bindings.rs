@@ -1,4 +1,4 @@
-//! What a host binds an app's capabilities to. Replay never touches any of it.
+//! What a host binds an app's capabilities to. Replay uses none of them.
 
 use std::time::SystemTime;
 
@@ -25,6 +25,11 @@ pub trait Bindings: Send + 'static {
 
     fn random(&mut self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
+    }
+
+    /// Whether the host has discarded this copy. A long turn asks now and then, in replay too, and fails if so.
+    fn is_discarded(&self) -> bool {
+        false
     }
 }
 

@@ -19,6 +19,8 @@ pub(crate) enum Failure {
     Exited(u32),
     #[error("a turn ran for over {0:?}; do less in one turn, or raise the manifest's time limit")]
     TooSlow(Duration),
+    #[error("the host discarded this copy in mid-turn")]
+    Discarded,
     #[error("the app overflowed its call stack")]
     StackOverflow,
     #[error("this host's stack ran out before the app reached its limit; report this as a bug in Statite")]

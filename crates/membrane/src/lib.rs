@@ -21,12 +21,12 @@ mod instance;
 mod load;
 mod manifest;
 mod membrane;
-mod patience;
 mod region;
 mod slice;
 mod stack;
 mod state;
 mod tape;
+mod time_limit;
 mod wasm;
 
 pub use abi::limits;

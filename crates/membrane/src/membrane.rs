@@ -1,6 +1,6 @@
 //! The host's side of an instance: what each capability does, whichever interface the app calls it through.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use statite_protocol::{ClientId, Effect, Emission};
@@ -12,9 +12,10 @@ use crate::{
     clock::Pace,
     failure::Failure,
     limits,
-    patience::Patience,
+    slice::thread_time,
     state::State,
     tape::{Kind, Tape},
+    time_limit::TimeLimit,
 };
 
 pub(crate) struct Membrane {
@@ -39,8 +40,7 @@ pub(crate) struct Turn {
     pub payload: Bytes,
     /// The caller's own vector, which may hold earlier turns' emissions.
     pub emitted: Vec<Emission>,
-    pub time_limit: Duration,
-    pub patience: Patience,
+    pub time_limit: TimeLimit,
     pub refused_growth: Option<u64>,
     pub spent: Spent,
 }
@@ -70,6 +70,14 @@ impl Membrane {
 
     pub fn grants(&self, capability: Capability) -> bool {
         self.bundle.manifest().capabilities.grants(capability)
+    }
+
+    /// Says whether a turn that a tick has found running may go on.
+    pub fn tick(&mut self) -> Result<(), Failure> {
+        if self.bindings.is_discarded() {
+            return Err(Failure::Discarded);
+        }
+        self.turn.time_limit.tick(thread_time())
     }
 
     pub fn clock(&mut self) -> Result<u64, Failure> {

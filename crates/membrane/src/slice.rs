@@ -52,7 +52,15 @@ pub fn prefer(slices: Slices) {
 /// running thread is only as new as the last tick.
 pub fn time_run_by(thread: libc::pid_t) -> Option<Duration> {
     // This is how Linux names a thread's clock. The library's call for it takes no thread number.
-    let clock = (!thread << 3) | 6;
+    read_clock((!thread << 3) | 6)
+}
+
+/// The processor time that the calling thread has had.
+pub(crate) fn thread_time() -> Duration {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("Linux gives every thread a clock")
+}
+
+fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
     let mut time = libc::timespec::default();
     // SAFETY: the kernel writes one `timespec`, or nothing.
     let is_read = unsafe { libc::clock_gettime(clock, &raw mut time) } == 0;

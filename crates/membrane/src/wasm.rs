@@ -15,10 +15,10 @@ use crate::{
     instance::Instance,
     load::{CARD_BYTES, Variant, names},
     membrane::{Membrane, Spent, Turn},
-    patience::{Patience, Ticker},
     region::{Lent, Region, WASM_PAGE},
     stack::Stack,
     state::{Header, State},
+    time_limit::{Ticker, TimeLimit},
 };
 
 /// How much memory one digest covers.
@@ -73,13 +73,8 @@ impl Wasm {
             Store::new(program.plain.engine(), Membrane::new(program.bundle().clone(), state, bindings));
         store.limiter(|membrane| membrane);
         store.epoch_deadline_callback(|mut store| {
-            let turn = &mut store.data_mut().turn;
-            let within_limit = turn.patience.spend();
-            if within_limit {
-                Ok(UpdateDeadline::Continue(1))
-            } else {
-                Err(Failure::TooSlow(turn.time_limit).into())
-            }
+            store.data_mut().tick()?;
+            Ok(UpdateDeadline::Continue(1))
         });
         let instantiate = || {
             let (memory, lent) = memory.lend(&mut store, &program.memory_holder)?;
@@ -175,12 +170,14 @@ impl Wasm {
         };
         let earlier = emitted.len();
         let membrane = self.store.get_mut().data_mut();
-        let patience = if membrane.tape.is_replaying() { Patience::replaying } else { Patience::recording };
         membrane.turn = Turn {
             payload,
             emitted: mem::take(emitted),
-            time_limit,
-            patience: patience(time_limit),
+            time_limit: if membrane.tape.is_replaying() {
+                TimeLimit::default()
+            } else {
+                TimeLimit::of(time_limit)
+            },
             refused_growth: None,
             spent: Spent::default(),
         };

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{thread, time::Duration};
+use std::{cell::Cell, thread, time::Duration};
 
 use common::*;
 use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, Wasm, limits};
@@ -98,6 +98,55 @@ fn a_turn_that_is_kept_waiting_is_not_an_endless_loop() {
     let mut wasm = Wasm::new(&Program::load(&app, Engine::Cranelift).unwrap(), Box::new(Frozen)).unwrap();
     record(&mut wasm, &start()).unwrap();
     assert_eq!(said(&mut wasm, 0), [1]);
+}
+
+/// On an overloaded host, every tick finds the turn under way, though it has hardly run since the last.
+#[test]
+fn a_turn_that_gets_little_of_a_core_is_charged_only_for_that() {
+    struct Crowded;
+
+    impl Bindings for Crowded {
+        fn probe(&mut self) -> u64 {
+            thread::sleep(Duration::from_millis(30));
+            1
+        }
+
+        fn log(&mut self, _: LogLevel, _: &str) {}
+    }
+
+    let on_input = "(loop (drop (call $probe))
+        (br_if 0 (local.tee $len (i32.sub (local.get $len) (i32.const 1)))))";
+    let app = app("turn_time = '50ms'", "(memory 1)", on_input);
+    for engine in Engine::ALL {
+        let mut wasm = Wasm::new(&Program::load(&app, engine).unwrap(), Box::new(Crowded)).unwrap();
+        record(&mut wasm, &start()).unwrap();
+        record(&mut wasm, &input(0)).unwrap();
+    }
+}
+
+/// The loop stands for a turn on an engine that is any number of times slower than the source's.
+#[test]
+fn replay_goes_on_until_the_copy_is_discarded() {
+    struct DiscardedAfter(Cell<u32>);
+
+    impl Bindings for DiscardedAfter {
+        fn probe(&mut self) -> u64 {
+            0
+        }
+
+        fn log(&mut self, _: LogLevel, _: &str) {}
+
+        fn is_discarded(&self) -> bool {
+            self.0.replace(self.0.get().saturating_sub(1)) == 0
+        }
+    }
+
+    let app = app("turn_time = '1ms'", "(memory 1)", "(loop (br 0))");
+    let ticks = DiscardedAfter(Cell::new(100));
+    let mut wasm = Wasm::new(&Program::load(&app, Engine::Pulley).unwrap(), Box::new(ticks)).unwrap();
+    replay(&mut wasm, &start(), &[]).unwrap();
+    let why = replay(&mut wasm, &input(0), &[]).unwrap_err().to_string();
+    assert!(why.contains("discarded this copy"), "{why}");
 }
 
 #[test]

@@ -89,7 +89,11 @@ impl Runner {
     }
 
     fn bindings(&self) -> Box<dyn Bindings> {
-        Box::new(HostBindings { context: self.context.clone(), session: self.session })
+        Box::new(HostBindings {
+            context: self.context.clone(),
+            session: self.session,
+            signs: self.signs.clone(),
+        })
     }
 }
 

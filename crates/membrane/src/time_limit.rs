@@ -1,0 +1,98 @@
+//! Time limits on turns.
+//!
+//! A new turn is charged the processor time of its own thread, so waiting for a core, or being frozen, costs it
+//! nothing. Reading that clock takes a system call, so it is read only when a tick finds the turn running,
+//! and most turns never read it. What a turn used before its first tick is free.
+//!
+//! A replayed turn has no limit. It is known to end, since it did on the source, and no factor covers every
+//! engine and processor. Only a copy that has diverged can loop, and that ends when its host discards it.
+
+use std::{
+    io,
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+
+use crate::failure::Failure;
+
+const TICK: Duration = Duration::from_millis(25);
+
+/// The most that one tick can cost. When a virtual machine is paused, its kernel may count the pause as
+/// processor time of whichever thread was running.
+const MOST_PER_TICK: Duration = Duration::from_millis(100);
+
+/// The processor time that the running turn may use. The default is no limit.
+#[derive(Default)]
+pub(crate) struct TimeLimit {
+    limit: Option<Duration>,
+    used: Duration,
+    /// The thread's processor time at the last tick of this turn.
+    last_tick: Option<Duration>,
+}
+
+impl TimeLimit {
+    pub fn of(limit: Duration) -> Self {
+        Self { limit: Some(limit), ..Self::default() }
+    }
+
+    /// Charges the time since the last tick, given the processor time of the turn's thread.
+    pub fn tick(&mut self, thread_time: Duration) -> Result<(), Failure> {
+        let last_tick = self.last_tick.replace(thread_time).unwrap_or(thread_time);
+        self.used += thread_time.saturating_sub(last_tick).min(MOST_PER_TICK);
+        match self.limit {
+            Some(limit) if self.used > limit => Err(Failure::TooSlow(limit)),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Keeps the ticks coming. Their thread ends with the last instance, so an idle host never wakes for it.
+pub(crate) struct Ticker {
+    _alive: Arc<()>,
+}
+
+impl Ticker {
+    pub fn join() -> io::Result<Self> {
+        static RUNNING: Mutex<Weak<()>> = Mutex::new(Weak::new());
+
+        let mut running = RUNNING.lock();
+        if let Some(alive) = running.upgrade() {
+            return Ok(Self { _alive: alive });
+        }
+        let alive = Arc::new(());
+        let watched = Arc::downgrade(&alive);
+        thread::Builder::new().name("turn-limit".into()).spawn(move || {
+            while watched.strong_count() > 0 {
+                thread::sleep(TICK);
+                crate::engine::interrupt_all();
+            }
+        })?;
+        *running = Arc::downgrade(&alive);
+        Ok(Self { _alive: alive })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The index of the tick that ends a turn with a limit of one second.
+    fn ended_at(thread_ms: impl IntoIterator<Item = u64>) -> Option<usize> {
+        let mut limit = TimeLimit::of(Duration::from_secs(1));
+        thread_ms.into_iter().position(|ms| limit.tick(Duration::from_millis(ms)).is_err())
+    }
+
+    #[test]
+    fn a_turn_ends_once_it_has_used_its_time_however_many_ticks_that_takes() {
+        assert_eq!(ended_at((7000..).step_by(25)), Some(41));
+        assert_eq!(ended_at(7000..), Some(1001));
+    }
+
+    #[test]
+    fn a_paused_machine_does_not_end_a_turn() {
+        assert_eq!(ended_at([0, 25, 60_000, 60_025]), None);
+    }
+}
