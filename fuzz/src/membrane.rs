@@ -3,7 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use statite_membrane::{Assets, Bundle, Engine, Image, Manifest, Program, SystemBindings, Wasm, check};
+use statite_membrane::{
+    Assets, Bundle, Engine, Image, ImageError, Manifest, Program, SystemBindings, Wasm, check,
+};
 use statite_protocol::{
     App, Batch, Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Term, wire,
 };
@@ -90,7 +92,8 @@ pub fn image(data: &[u8]) {
     let mut machine = Machine::new(wasm, bookmark);
     exercise(&mut machine);
     machine.app.digest_slice(1);
-    machine.app.into_image().expect("there is memory for one page");
+    let image = machine.app.into_image();
+    assert!(matches!(image, Ok(_) | Err(ImageError::TurnFailed)), "there is memory for one page");
 }
 
 pub fn images() -> Vec<Vec<u8>> {

@@ -42,6 +42,8 @@ pub enum Finish {
     Again(Cut),
     /// Another instance began the cut, perhaps one that this has since replaced. It is abandoned.
     Foreign,
+    /// A turn has failed, and may have left the memory half changed. The cut is abandoned.
+    Failed,
 }
 
 impl Cut {

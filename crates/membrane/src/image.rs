@@ -23,6 +23,8 @@ pub enum ImageError {
     Header,
     #[error("the image belongs to another app; fetch the base again")]
     OtherApp,
+    #[error("a turn failed part-way, so this copy's state cannot be used; take it from another copy")]
+    TurnFailed,
     #[error("this host cannot provide memory for the app: {0}")]
     Map(#[from] io::Error),
     #[error("this host cannot instantiate the app: {0}")]

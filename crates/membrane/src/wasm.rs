@@ -118,21 +118,26 @@ impl Wasm {
 
     /// Completes a cut as of the last turn, unless too much was written since it last copied.
     pub fn finish_cut(&mut self, cut: Cut) -> Finish {
-        let header = self.header();
+        let Ok(header) = self.image_header() else { return Finish::Failed };
         let cards = &mut self.cards.data_mut(self.store.get_mut())[..self.lent.size() / PAGE];
         self.cuts.finish(cards, cut, header)
     }
 
     /// Copies the whole state at once, which takes tens of milliseconds for a large app.
     pub fn image(&self) -> Result<Image, ImageError> {
-        Ok(Image { header: self.header(), memory: copy_of(&self.lent)? })
+        Ok(Image { header: self.image_header()?, memory: copy_of(&self.lent)? })
     }
 
     /// Stops for good and gives up the state. Nothing is copied, unless a cut is still reading it.
     pub fn into_image(self) -> Result<Image, ImageError> {
-        let (header, lent) = (self.header(), self.lent.clone());
+        let (header, lent) = (self.image_header()?, self.lent.clone());
         drop(self);
         Ok(Image { header, memory: lent.reclaim().or_else(|lent| copy_of(&lent))? })
+    }
+
+    /// Every image gets its header here, so none holds what a failed turn left behind.
+    fn image_header(&self) -> Result<Vec<u8>, ImageError> {
+        if self.broken { Err(ImageError::TurnFailed) } else { Ok(self.header()) }
     }
 
     fn header(&self) -> Vec<u8> {

@@ -55,7 +55,7 @@ impl Crew {
             match self.source.finish_cut(cut) {
                 Finish::Done(image) => break image,
                 Finish::Again(again) => cut = again,
-                Finish::Foreign => panic!("the cut was begun here"),
+                Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
             }
             cut.copy().unwrap();
         };

@@ -15,7 +15,7 @@ fn finish(wasm: &mut Wasm, mut cut: Cut) -> Image {
         match wasm.finish_cut(cut) {
             Finish::Done(image) => return image,
             Finish::Again(again) => cut = again,
-            Finish::Foreign => panic!("the cut was begun here"),
+            Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
         }
         cut.copy().unwrap();
     }
@@ -108,7 +108,7 @@ fn a_cut_taken_while_turns_run_equals_a_copy_that_was_never_cut() {
                 match wasm.finish_cut(copier.join().unwrap()) {
                     Finish::Done(image) => break image,
                     Finish::Again(again) => cut = again,
-                    Finish::Foreign => panic!("the cut was begun here"),
+                    Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
                 }
             };
             assert_eq!(image.hash(), state_hash(&twin), "{engine}, {writes} writes a turn");
@@ -205,5 +205,27 @@ proptest! {
         if let Ok(mut wasm) = restore(&scribbler(), header, len) {
             let _ = record(&mut wasm, &input(1));
         }
+    }
+}
+
+#[test]
+fn no_image_holds_what_a_failed_turn_left_behind() {
+    let app = app("", "(memory 1)", "(i32.store (i32.const 64) (i32.const 1)) unreachable");
+    for is_replayed in [false, true] {
+        let mut wasm = started(&app, Engine::default());
+        let mut begun_before = wasm.begin_cut();
+        begun_before.copy().unwrap();
+        if is_replayed {
+            replay(&mut wasm, &input(0), &[]).unwrap_err();
+        } else {
+            record(&mut wasm, &input(0)).unwrap_err();
+        }
+        let mut begun_after = wasm.begin_cut();
+        begun_after.copy().unwrap();
+
+        assert!(matches!(wasm.finish_cut(begun_before), Finish::Failed));
+        assert!(matches!(wasm.finish_cut(begun_after), Finish::Failed));
+        assert!(matches!(wasm.image(), Err(ImageError::TurnFailed)));
+        assert!(matches!(wasm.into_image(), Err(ImageError::TurnFailed)));
     }
 }

@@ -61,7 +61,7 @@ fn with_results_that_are_kept_for_after_the_call() {
     overflows_at_one_depth(&twice(&repeat(400, product)));
 }
 
-/// The densest case: every instruction yields sixteen bytes that are needed again.
+/// These operations take several machine instructions each, and so have more results to keep.
 #[test]
 fn with_vectors_that_are_kept_for_after_the_call() {
     for operation in ["i8x16.popcnt", "f32x4.sqrt", "i32x4.trunc_sat_f32x4_u", "f64x2.convert_low_i32x4_u"] {

@@ -71,7 +71,7 @@ impl Session {
             longest = longest.max(stop);
             match finish {
                 Finish::Again(again) => cut = again,
-                Finish::Foreign => panic!("the cut was begun here"),
+                Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
                 Finish::Done(image) => {
                     let total = began.elapsed();
                     assert!(image.memory() == self.wasm.image().unwrap().memory());

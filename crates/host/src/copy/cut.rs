@@ -19,6 +19,8 @@ pub(crate) enum Progress {
     Again(Cut),
     /// A leap has replaced the state that was being copied.
     Overtaken,
+    /// A turn has failed, so the state is not that of any position in the log.
+    Failed,
 }
 
 /// What a cut needs of a copy.
@@ -63,6 +65,7 @@ impl Cutter {
             match self.ask(|reply| Job::FinishCut(cut, reply))? {
                 Progress::Again(unfinished) => cut = unfinished,
                 Progress::Overtaken => return Err("the copy leapt while it was being cut".into()),
+                Progress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
                 Progress::Done(bookmark, image) => {
                     return Ok(Base { position: bookmark.position, ledger: wire::encode(&bookmark), image });
                 }

@@ -57,6 +57,7 @@ impl Runner {
                     Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
                     Finish::Again(cut) => Progress::Again(cut),
                     Finish::Foreign => Progress::Overtaken,
+                    Finish::Failed => Progress::Failed,
                 });
                 reply.send(progress).ok().and(None)
             }
