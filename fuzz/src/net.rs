@@ -8,7 +8,7 @@ mod lanes;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use statite_net::{Authority, ClusterKey, Credential, Grant, HostId, SiteId};
+use statite_net::{Authority, ClusterKey, Credential, Grant, HostId};
 
 use crate::{SEPARATOR, pieces};
 
@@ -52,7 +52,8 @@ pub fn tokens() -> Vec<Vec<u8>> {
 }
 
 fn credentials() -> [String; 5] {
-    let (key, grant) = (ClusterKey::generate(), Grant { session: [1; 16], client: 2, site: SiteId(3) });
+    let (key, grant) =
+        (ClusterKey::generate(), Grant { session: [1; 16], client: 2, site: "farm".parse().unwrap() });
     let [token, host, operator] =
         [key.token(grant), key.host(HostId(1)), key.operator()].map(|c| c.to_string());
     [key.to_string(), key.authority().to_string(), token, host, operator]

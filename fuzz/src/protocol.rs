@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::wire::{self, Request, Response};
-use statite_protocol::{Charter, HostId, MemberId, Needs, Node, Settings, SiteId, Time};
+use statite_protocol::{Charter, HostId, MemberId, Needs, Node, Settings, Time};
 use statite_sim::{Channel, Plan, Trace, World};
 
 use crate::{SEPARATOR, pieces};
@@ -83,7 +83,13 @@ pub fn requests() -> Vec<Vec<u8>> {
         unreachable!("an empty host has room")
     };
     let founders = [first, MemberId::new(HostId(1), 0), MemberId::new(HostId(2), 0)];
-    let charter = Charter { name: "a".into(), site: SiteId(0), bundle: [0; 32], args: "b".into(), founders };
+    let charter = Charter {
+        name: "a".into(),
+        site: "farm".parse().unwrap(),
+        bundle: [0; 32],
+        args: "b".into(),
+        founders,
+    };
     let session = charter.id();
     let requests = [
         reserve,

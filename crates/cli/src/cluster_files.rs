@@ -4,7 +4,7 @@ use std::path::Path;
 
 use miette::{Result, miette};
 use statite_client::{Cluster, ClusterKey, Credential, read_secret};
-use statite_protocol::SiteId;
+use statite_protocol::{SiteId, SiteName};
 use statite_sky::Sky;
 
 use crate::output::list;
@@ -29,12 +29,12 @@ pub fn read_credential(path: &Path) -> Result<Credential> {
 }
 
 /// The site that `--site` names. It may be left out if the sky has only one.
-pub fn choose_site(sky: &Sky, name: Option<&str>) -> Result<SiteId> {
+pub fn choose_site(sky: &Sky, name: Option<&str>) -> Result<(SiteId, SiteName)> {
     let site = match name {
         Some(name) => sky.site_named(name),
         None => (sky.site_count() == 1).then_some(SiteId(0)),
     };
-    site.ok_or_else(|| {
+    site.and_then(|site| Some((site, sky.stable_name(site)?))).ok_or_else(|| {
         let names = list(sky.sites().filter_map(|site| sky.site_name(site)));
         miette!("--site must name one of the cluster's sites: {names}")
     })

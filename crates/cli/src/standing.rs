@@ -37,7 +37,10 @@ impl<'a> Standing<'a> {
         let lab = Lab::start(scenario, Options { doors, ..Options::new(name, directory)? })?;
 
         let (inner, key) = lab.cluster();
-        let site_binds = (1..=sky.site_count() as usize).map(|door| lab.door(door)).collect();
+        let site_binds = sky
+            .sites()
+            .filter_map(|site| Some((sky.stable_name(site)?, lab.door(site.0 as usize + 1))))
+            .collect();
         let file = ClusterFile { bind: Some(lab.door(0)), site_binds, ..(*inner.file).clone() };
         fs::write(directory.join(MARK_FILE), MARK).into_diagnostic()?;
         write_secret(&directory.join(KEY_FILE), key).into_diagnostic()?;

@@ -1,5 +1,6 @@
 //! The cluster file: all that a client, an operator or a host must know in advance. It holds no secret.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -12,7 +13,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use statite_net::{AddressBook, Authority, Config, Credential, Plane};
-use statite_sky::{Sky, SkyConfig, SkyTime};
+use statite_sky::{SiteName, Sky, SkyConfig, SkyTime};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,8 +30,8 @@ pub struct ClusterFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bind: Option<SocketAddr>,
     /// By site, the local address from which its clients send instead.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub site_binds: Vec<SocketAddr>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_binds: BTreeMap<SiteName, SocketAddr>,
     pub book: AddressBook,
     pub sky: SkyConfig,
 }
@@ -51,7 +52,7 @@ pub enum FileError {
 
 impl ClusterFile {
     pub fn new(authority: Authority, epoch: SystemTime, book: AddressBook, sky: SkyConfig) -> Self {
-        Self { authority, epoch, mtu: default_mtu(), bind: None, site_binds: Vec::new(), book, sky }
+        Self { authority, epoch, mtu: default_mtu(), bind: None, site_binds: BTreeMap::new(), book, sky }
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -103,8 +104,7 @@ impl Cluster {
             Some(host) if host.live.is_ipv6() => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         };
-        let at_site =
-            credential.grant().and_then(|grant| self.file.site_binds.get(grant.site.0 as usize).copied());
+        let at_site = credential.grant().and_then(|grant| self.file.site_binds.get(&grant.site).copied());
         self.file.endpoint(bind.or(at_site).or(self.file.bind).unwrap_or(any), Plane::Live, credential)
     }
 }

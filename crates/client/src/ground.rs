@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_net::{BindError, Credential, Endpoint, Event, Identity, Peer, SendError};
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
-use statite_protocol::{Client, ClientSettings, HostId, SiteId, Start, Time};
+use statite_protocol::{Client, ClientSettings, HostId, SiteId, SiteName, Start, Time};
 
 use crate::Cluster;
 
@@ -27,8 +27,8 @@ pub struct Options {
 pub enum OpenError {
     #[error("opening a session takes a client's token, and this is the credential of {0}")]
     NotAToken(Identity),
-    #[error("the token is for site {}, which this cluster does not have; check the cluster file", .0.0)]
-    NoSuchSite(SiteId),
+    #[error("the token is for site {0:?}, which the cluster file does not have; add it there")]
+    NoSuchSite(SiteName),
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start the session's thread: {0}")]
@@ -56,7 +56,7 @@ pub(crate) struct Ground {
 impl Ground {
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
         let site = token.grant().ok_or(OpenError::NotAToken(token.identity()))?.site;
-        cluster.sky.site_name(site).ok_or(OpenError::NoSuchSite(site))?;
+        let site = cluster.sky.site_named(&site).ok_or(OpenError::NoSuchSite(site))?;
         let origin = Instant::now();
         let ground = Self {
             endpoint: Endpoint::bind(cluster.caller(options.bind, token))?,

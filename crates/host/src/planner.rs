@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use statite_client::operator::{Candidate, Happening};
 use statite_protocol::{Input, SessionId};
-use statite_sky::{HostId, Situation, Sky, SkyTime};
+use statite_sky::{HostId, SiteName, Situation, Sky, SkyTime};
 
 use crate::context::Context;
 use crate::threads::Worker;
@@ -30,6 +30,9 @@ impl Planner {
 
     pub fn plan(&mut self, session: SessionId, situation: Situation) {
         let (context, sky) = (self.context.clone(), self.sky.clone());
+        if !self.wishes.contains_key(&session) && !self.knows(situation.site) {
+            tracing::error!(%session, "{}", unknown_site(situation.site));
+        }
         let wishes = (situation.avoid.clone(), situation.pinned);
         let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
         self.worker.run(move || {
@@ -45,15 +48,27 @@ impl Planner {
         });
     }
 
+    pub fn knows(&self, site: SiteName) -> bool {
+        self.sky.site_named(&site).is_some()
+    }
+
     pub fn forget(&mut self, session: SessionId) {
         self.wishes.remove(&session);
     }
 }
 
+pub(crate) fn unknown_site(site: SiteName) -> String {
+    format!(
+        "a session's site {site:?} is not in this host's cluster file, so it is kept here but cannot be \
+         served; add the site and restart the host"
+    )
+}
+
 /// The hosts that could take over at `fence`, with the facts that placement goes by.
 fn candidates(sky: &Sky, situation: &Situation, fence: SkyTime) -> Vec<Candidate> {
     let hop = |host: HostId| sky.route(situation.source, host, fence).map(|route| route.delay);
-    let others = sky.in_range(situation.site, fence).into_iter().filter(|w| w.host != situation.source);
+    let overhead = sky.site_named(&situation.site).into_iter().flat_map(|site| sky.in_range(site, fence));
+    let others = overhead.filter(|w| w.host != situation.source);
     others
         .map(|window| Candidate {
             host: window.host,

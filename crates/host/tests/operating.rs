@@ -3,8 +3,6 @@
 mod common;
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use common::{Fleet, eventually, still_sky};
@@ -13,14 +11,6 @@ use statite_host::archive::Archive;
 use statite_host::config::Engine;
 use statite_host::{Host, HostConfig, HostError, RealEnvironment};
 use statite_protocol::{Entry, EntryKind, Event, HostId, Position, Recording, wire};
-
-fn get(fleet: &Fleet, host: HostId, path: &str) -> String {
-    let (mut stream, mut answer) =
-        (TcpStream::connect(fleet.host(host).metrics_address().unwrap()).unwrap(), String::new());
-    write!(stream, "GET {path} HTTP/1.1\r\nHost: here\r\n\r\n").unwrap();
-    stream.read_to_string(&mut answer).unwrap();
-    answer
-}
 
 fn metric(text: &str, name: &str) -> f64 {
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
@@ -35,7 +25,7 @@ fn metrics_and_health_follow_what_a_host_does() {
     technician.served_by(|host| host == source);
     let follower = HostId((source.0 + 1) % 3);
 
-    let [leading, following] = [source, follower].map(|host| get(&fleet, host, "/metrics"));
+    let [leading, following] = [source, follower].map(|host| fleet.get(host, "/metrics"));
     assert!(metric(&leading, "statite_turns_run_total") >= 200.0);
     assert_eq!(metric(&leading, r#"statite_sessions{role="source"}"#), 1.0);
     assert_eq!(metric(&following, r#"statite_sessions{role="source"}"#), 0.0);
@@ -45,9 +35,9 @@ fn metrics_and_health_follow_what_a_host_does() {
         assert!(documented.contains(name), "{name} is not documented");
     }
 
-    assert!(get(&fleet, follower, "/health").starts_with("HTTP/1.1 200"));
+    assert!(fleet.get(follower, "/health").starts_with("HTTP/1.1 200"));
     fleet.operator.drain(follower, true).unwrap();
-    let health = get(&fleet, follower, "/health");
+    let health = fleet.get(follower, "/health");
     assert!(health.starts_with("HTTP/1.1 503") && health.ends_with("draining\n"), "{health}");
     technician.finish();
 }

@@ -103,7 +103,7 @@ fn bulk(delay: Duration, loss: u32) {
 fn live(count: u32) {
     let (key, address) = (ClusterKey::generate(), own_address());
     let mut host = Endpoint::bind(config(&key, key.host(B), address, &[])).unwrap();
-    let bind = |client| config(&key, key.token(Grant { client, ..GRANT }), any_port(), &[(B, address)]);
+    let bind = |client| config(&key, key.token(Grant { client, ..grant() }), any_port(), &[(B, address)]);
     let mut clients: Vec<_> = (0..count).map(|client| Endpoint::bind(bind(client)).unwrap()).collect();
     let end = Instant::now() + Duration::from_secs(3);
     let load = thread::spawn(move || {
@@ -161,11 +161,11 @@ fn warm() {
     const EXCHANGES: u32 = 100_000;
     let (key, address) = (ClusterKey::generate(), own_address());
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
-    let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    let mut client = Party::new(config(&key, key.token(grant()), any_port(), &[(B, address)]));
     client.endpoint.connect(B).unwrap();
     run([&mut client, &mut host], |[_, host]| !host.events.is_empty());
     let (mut events, used) = (Vec::new(), thread_time());
-    let mut ends = [(client.endpoint, Peer::Host(B), 900), (host.endpoint, Peer::Client(GRANT), 200)];
+    let mut ends = [(client.endpoint, Peer::Host(B), 900), (host.endpoint, Peer::Client(grant()), 200)];
     for _ in 0..EXCHANGES {
         for (endpoint, peer, size) in &mut ends {
             endpoint.receive(&mut events);
@@ -186,7 +186,7 @@ fn crowd() {
     let rise = |_| {
         let (key, address) = (ClusterKey::generate(), own_address());
         let mut host = Party::new(config(&key, key.host(B), address, &[]));
-        let bind = |client| config(&key, key.token(Grant { client, ..GRANT }), any_port(), &[(B, address)]);
+        let bind = |client| config(&key, key.token(Grant { client, ..grant() }), any_port(), &[(B, address)]);
         let mut clients: Vec<_> = (0..CLIENTS).map(|client| Endpoint::bind(bind(client)).unwrap()).collect();
         let mut longest = Duration::ZERO;
         while host.events.len() < CLIENTS as usize {

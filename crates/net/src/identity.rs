@@ -2,15 +2,16 @@
 
 use std::fmt;
 
+use data_encoding::HEXLOWER;
 use rustls::pki_types::CertificateDer;
-use statite_sky::{HostId, SiteId};
+use statite_sky::{HostId, SiteName};
 
 /// What a token entitles its holder to: being one client of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Grant {
     pub session: [u8; 16],
     pub client: u32,
-    pub site: SiteId,
+    pub site: SiteName,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +27,8 @@ impl Identity {
             Self::Host(host) => format!("h{}.host.statite", host.0),
             Self::Operator => "operator.statite".to_owned(),
             Self::Client(Grant { session, client, site }) => {
-                format!("c{client}.s{}.x{:032x}.client.statite", site.0, u128::from_be_bytes(session))
+                let site = HEXLOWER.encode(site.as_bytes());
+                format!("c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
             }
         }
     }
@@ -42,7 +44,10 @@ impl Identity {
             [client, site, session, "client", "statite"] => Some(Self::Client(Grant {
                 session: u128::from_str_radix(session.strip_prefix('x')?, 16).ok()?.to_be_bytes(),
                 client: number(client, 'c')?,
-                site: SiteId(number(site, 's')?),
+                site: str::from_utf8(&HEXLOWER.decode(site.strip_prefix('n')?.as_bytes()).ok()?)
+                    .ok()?
+                    .parse()
+                    .ok()?,
             })),
             _ => None,
         }
@@ -56,7 +61,7 @@ impl fmt::Display for Identity {
             Self::Operator => write!(f, "an operator"),
             Self::Client(Grant { session, client, site }) => {
                 let session = u128::from_be_bytes(*session);
-                write!(f, "client {client} of session {session:032x} at site {}", site.0)
+                write!(f, "client {client} of session {session:032x} at site {site}")
             }
         }
     }

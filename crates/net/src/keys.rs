@@ -229,7 +229,6 @@ serde_as_text!(ClusterKey, Authority, Credential);
 
 #[cfg(test)]
 mod tests {
-    use statite_sky::SiteId;
 
     use super::*;
 
@@ -238,7 +237,8 @@ mod tests {
         let key = ClusterKey::generate();
         let reread: ClusterKey = format!("{key}\n").parse().unwrap();
         assert_eq!(reread.authority(), key.authority().to_string().parse().unwrap());
-        let grant = Grant { session: *b"\0\0session-id-16b", client: u32::MAX, site: SiteId(39) };
+        let site = "Île d'Yeu.Noirmoutier, 31 long".parse().unwrap();
+        let grant = Grant { session: *b"\0\0session-id-16b", client: u32::MAX, site };
         for credential in [key.host(HostId(1599)), key.operator(), key.token(grant)] {
             assert_eq!(credential.to_string().parse::<Credential>().unwrap(), credential);
         }

@@ -31,7 +31,7 @@ fn every_message_names_its_sender() {
     let cases = [
         (Identity::Host(A), Peer::Host(A)),
         (Identity::Operator, Peer::Operator(1)),
-        (Identity::Client(GRANT), Peer::Client(GRANT)),
+        (Identity::Client(grant()), Peer::Client(grant())),
     ];
     for (identity, from) in cases {
         let mut pair = Pair::connected(identity);
@@ -48,7 +48,7 @@ fn every_message_names_its_sender() {
 fn another_clusters_credentials_get_nothing() {
     let (key, other, address) = (ClusterKey::generate(), ClusterKey::generate(), own_address());
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
-    for forged in [other.host(A), other.operator(), other.token(GRANT)] {
+    for forged in [other.host(A), other.operator(), other.token(grant())] {
         assert_gets_nothing(Party::new(config(&key, forged, any_port(), &[(B, address)])), &mut host);
     }
 }
@@ -58,11 +58,11 @@ fn a_token_edited_to_name_another_session_gets_nothing() {
     use base64::Engine;
     let base64 = base64::engine::general_purpose::URL_SAFE_NO_PAD;
     let (key, address) = (ClusterKey::generate(), own_address());
-    let mut bytes = base64.decode(key.token(GRANT).to_string().split_once('.').unwrap().1).unwrap();
+    let mut bytes = base64.decode(key.token(grant()).to_string().split_once('.').unwrap().1).unwrap();
     let at = bytes.windows(5).position(|window| window == b"x0707").unwrap();
     bytes[at + 1] = b'f';
     let edited: Credential = format!("statite1.{}", base64.encode(bytes)).parse().unwrap();
-    assert_ne!(edited.grant(), Some(GRANT));
+    assert_ne!(edited.grant(), Some(grant()));
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
     assert_gets_nothing(Party::new(config(&key, edited, any_port(), &[(B, address)])), &mut host);
 }
@@ -125,7 +125,7 @@ fn a_peer_without_a_certificate_gets_nothing() {
 #[test]
 fn a_token_opens_neither_a_lane_nor_the_bulk_port() {
     for plane in [Plane::Live, Plane::Bulk] {
-        let mut pair = Pair::new(Identity::Client(GRANT), Duration::ZERO, |config| config.plane = plane);
+        let mut pair = Pair::new(Identity::Client(grant()), Duration::ZERO, |config| config.plane = plane);
         pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
         run(pair.both(), |[caller, _]| caller.was_disconnected());
         assert!(pair.host.messages(Lane(0)).is_empty());
@@ -137,7 +137,7 @@ fn a_token_opens_neither_a_lane_nor_the_bulk_port() {
 fn unfinished_handshakes_and_garbage_are_bounded_and_keep_nobody_out() {
     let (key, address) = (ClusterKey::generate(), own_address());
     let mut host = Party::new(Config { max_handshakes: 8, ..config(&key, key.host(B), address, &[]) });
-    let caller = || Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    let caller = || Party::new(config(&key, key.token(grant()), any_port(), &[(B, address)]));
     let mut abandoned: Vec<_> = (0..40).map(|_| caller()).collect();
     for party in &mut abandoned {
         party.endpoint.connect(B).unwrap();

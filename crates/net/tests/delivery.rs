@@ -87,12 +87,12 @@ fn hosts_that_dial_each_other_at_once_lose_nothing() {
 #[test]
 fn datagrams_of_every_size_arrive_whole_at_any_mtu() {
     for mtu in [1280, 1500, 60_000] {
-        let mut pair = Pair::new(Identity::Client(GRANT), Duration::ZERO, |config| config.mtu = mtu);
+        let mut pair = Pair::new(Identity::Client(grant()), Duration::ZERO, |config| config.mtu = mtu);
         pair.connect();
         let single = pair.caller.endpoint.unfragmented_size();
         let sent = [0, 1, single, single + 1, 70_000, MAX_DATAGRAM].map(|size| numbered(size, size));
         for message in &sent {
-            pair.host.endpoint.send_datagram(Peer::Client(GRANT), message).unwrap();
+            pair.host.endpoint.send_datagram(Peer::Client(grant()), message).unwrap();
         }
         run(pair.both(), |[caller, _]| caller.datagrams().len() == sent.len());
         assert!(pair.caller.datagrams() == sent);
@@ -103,16 +103,16 @@ fn datagrams_of_every_size_arrive_whole_at_any_mtu() {
 
 #[test]
 fn a_lost_datagram_is_never_sent_again() {
-    let mut pair = Pair::connected(Identity::Client(GRANT));
+    let mut pair = Pair::connected(Identity::Client(grant()));
     pair.path.lose(100);
     for _ in 0..5 {
-        pair.host.endpoint.send_datagram(Peer::Client(GRANT), &numbered(0, 70_000)).unwrap();
+        pair.host.endpoint.send_datagram(Peer::Client(grant()), &numbered(0, 70_000)).unwrap();
     }
     let Pair { caller, host, path, .. } = &mut pair;
     run([caller, host], |_| path.dropped() > 5 * 70_000 / 1400);
     pair.path.lose(0);
-    run(pair.both(), |[_, host]| host.endpoint.is_settled(Peer::Client(GRANT)));
-    pair.host.endpoint.send_datagram(Peer::Client(GRANT), b"fresh").unwrap();
+    run(pair.both(), |[_, host]| host.endpoint.is_settled(Peer::Client(grant())));
+    pair.host.endpoint.send_datagram(Peer::Client(grant()), b"fresh").unwrap();
     run(pair.both(), |[caller, _]| !caller.datagrams().is_empty());
     assert_eq!(pair.caller.datagrams(), [&b"fresh"[..]]);
 }
@@ -121,9 +121,9 @@ fn a_lost_datagram_is_never_sent_again() {
 fn directly_connected() -> (Party, Party) {
     let (key, address) = (ClusterKey::generate(), own_address());
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
-    let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+    let mut client = Party::new(config(&key, key.token(grant()), any_port(), &[(B, address)]));
     client.endpoint.connect(B).unwrap();
-    run([&mut client, &mut host], |[_, host]| host.endpoint.is_connected(Peer::Client(GRANT)));
+    run([&mut client, &mut host], |[_, host]| host.endpoint.is_connected(Peer::Client(grant())));
     run_for([&mut client, &mut host], Duration::from_millis(100));
     (client, host)
 }
@@ -132,7 +132,7 @@ fn directly_connected() -> (Party, Party) {
 fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
     let (mut client, mut host) = directly_connected();
     client.endpoint.rebind(own_address()).unwrap();
-    host.endpoint.send_datagram(Peer::Client(GRANT), b"lost").unwrap();
+    host.endpoint.send_datagram(Peer::Client(grant()), b"lost").unwrap();
     host.endpoint.flush();
     client.endpoint.send_datagram(B, b"moved").unwrap();
     client.endpoint.flush();
@@ -140,7 +140,7 @@ fn a_client_changes_address_while_the_host_is_overdue_to_probe_the_old_one() {
     host.endpoint.receive(&mut host.events);
 
     run([&mut client, &mut host], |[client, host]| {
-        let _ = host.endpoint.send_datagram(Peer::Client(GRANT), b"fresh");
+        let _ = host.endpoint.send_datagram(Peer::Client(grant()), b"fresh");
         !client.datagrams().is_empty()
     });
     assert!(!client.was_disconnected() && !host.was_disconnected());
@@ -155,7 +155,7 @@ fn a_client_changes_address_and_nothing_held_back_meanwhile_leaves_late() {
     client.endpoint.flush();
     run([&mut host], |[host]| !host.datagrams().is_empty());
     for number in 0..40 {
-        host.endpoint.send_datagram(Peer::Client(GRANT), &numbered(number, 1000)).unwrap();
+        host.endpoint.send_datagram(Peer::Client(grant()), &numbered(number, 1000)).unwrap();
     }
     host.endpoint.flush();
     client.endpoint.receive(&mut client.events);
@@ -163,7 +163,7 @@ fn a_client_changes_address_and_nothing_held_back_meanwhile_leaves_late() {
     assert!(in_time < 40, "nothing was held back, so this shows nothing");
 
     run([&mut client, &mut host], |[client, host]| {
-        let _ = host.endpoint.send_datagram(Peer::Client(GRANT), b"fresh");
+        let _ = host.endpoint.send_datagram(Peer::Client(grant()), b"fresh");
         client.datagrams().len() > in_time + 10
     });
     assert!(client.datagrams()[in_time..].iter().all(|datagram| datagram == &b"fresh"[..]));

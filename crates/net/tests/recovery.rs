@@ -49,7 +49,7 @@ fn a_peer_that_stays_silent_is_given_up() {
 
 #[test]
 fn a_host_that_rises_late_is_called_afresh_until_it_answers() {
-    let mut pair = Pair::new(Identity::Client(GRANT), Duration::from_millis(1), |_| ());
+    let mut pair = Pair::new(Identity::Client(grant()), Duration::from_millis(1), |_| ());
     pair.path.lose(100);
     let Pair { caller, host, path, .. } = &mut pair;
     run([caller, host], |[caller, _]| {
@@ -95,13 +95,13 @@ fn a_token_that_connects_again_gets_the_answers_and_its_past_is_bounded() {
     let mut host = Party::new(config(&key, key.host(B), address, &[]));
     let mut lives = Vec::new();
     for life in 1..=7 {
-        let mut client = Party::new(config(&key, key.token(GRANT), any_port(), &[(B, address)]));
+        let mut client = Party::new(config(&key, key.token(grant()), any_port(), &[(B, address)]));
         host.events.clear();
         run([&mut client, &mut host], |[client, host]| {
             let _ = client.endpoint.send_datagram(B, &[life]);
             host.datagrams().last().is_some_and(|last| last[0] == life)
         });
-        host.endpoint.send_datagram(Peer::Client(GRANT), b"answer").unwrap();
+        host.endpoint.send_datagram(Peer::Client(grant()), b"answer").unwrap();
         run([&mut client, &mut host], |[client, _]| !client.datagrams().is_empty());
         assert!(!host.was_disconnected());
         lives.push(client);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use statite_sky::{HostId, SiteId};
+use statite_sky::{HostId, SiteName};
 
 use crate::{MemberId, Position, SessionId, Term, wire};
 
@@ -10,7 +10,7 @@ use crate::{MemberId, Position, SessionId, Term, wire};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     pub name: String,
-    pub site: SiteId,
+    pub site: SiteName,
     /// The BLAKE3 hash of the app's bundle.
     pub bundle: [u8; 32],
     /// Given to the app's first turn.

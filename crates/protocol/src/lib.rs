@@ -18,7 +18,7 @@ mod source;
 mod stream;
 pub mod wire;
 
-pub use statite_sky::{HostId, SiteId};
+pub use statite_sky::{HostId, SiteId, SiteName};
 
 pub use app::*;
 pub use backlog::Backlog;

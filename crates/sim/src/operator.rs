@@ -82,7 +82,7 @@ impl World {
         };
         Ok(Charter {
             name: format!("session-{number}"),
-            site: SITE,
+            site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],
             args: Bytes::new(),
             founders,

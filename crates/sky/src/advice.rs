@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::site_name::SiteName;
+
 /// A satellite, numbered from zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HostId(pub u32);
 
-/// A place on the ground, numbered from zero.
+/// A site's position in one sky's list of sites. Editing the list changes it, so whatever is stored
+/// or sent between hosts holds a [`SiteName`] instead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u32);
 
@@ -31,7 +34,7 @@ pub type SkyTime = Duration;
 /// What a source knows about one of its sessions.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Situation {
-    pub site: SiteId,
+    pub site: SiteName,
     /// Differs between sessions, so that they spread over equally good hosts and instants.
     pub salt: u64,
     /// The host that leads now. After an election it may be out of range.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::geometry::Geometry;
 use crate::hosts::{HostClass, Roster};
 use crate::orbital::{ElementSets, Orbital, Shell};
+use crate::site_name::BadSiteName;
 use crate::sites::{self, Place, SiteList};
 use crate::sky::Sky;
 use crate::written::{Topology, Train, Written, WrittenLink, WrittenPass};
@@ -25,7 +26,7 @@ pub struct SkyConfig {
     pub speedup: f64,
     /// The orbit time at which the schedule begins.
     pub start_s: f64,
-    /// A built-in list of sites. Sites are numbered from zero: these, then `sites`, then `places`.
+    /// A built-in list of sites. Sites are listed in this order: these, then `sites`, then `places`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub site_list: Option<SiteList>,
     /// Sites by name. Under orbits each is one of `places` or a built-in wind farm.
@@ -105,6 +106,8 @@ impl SkyConfig {
         within("link_mbit", self.link_mbit, CAPACITY_MBIT)?;
         within("ground_mbit", self.ground_mbit, CAPACITY_MBIT)?;
         let sites = sites::names(self)?;
+        let names = sites.iter().map(|name| name.parse()).collect::<Result<_, BadSiteName>>();
+        let names = names.map_err(|error| ConfigError::new("sites", error.to_string()))?;
         let orbits = !self.shells.is_empty() || self.elements.is_some();
         let geometry: Box<dyn Geometry> = match (!self.passes.is_empty(), self.train.is_some(), orbits) {
             (true, false, false) | (false, true, false) => Box::new(Written::new(self, &sites)?),
@@ -119,7 +122,7 @@ impl SkyConfig {
             }
         };
         let roster = Roster::new(geometry.host_count(), &self.classes, &self.passes)?;
-        Ok(Sky::new(self, sites, roster, geometry))
+        Ok(Sky::new(self, names, roster, geometry))
     }
 
     /// Replaces the name of a file of element sets, relative to `directory`, with its contents. The

@@ -9,6 +9,7 @@ use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTraits, Roster};
 use crate::placement::{Planner, Timetables, Timing};
 use crate::routing::Route;
+use crate::site_name::SiteName;
 use crate::sites::Location;
 
 /// The time for which a host is in range of a site: from `rise` up to but not including `set`.
@@ -22,7 +23,7 @@ pub struct Window {
 
 /// The shared ephemeris. A host or site that does not exist is never in range and never reachable.
 pub struct Sky {
-    sites: Vec<String>,
+    sites: Vec<SiteName>,
     roster: Roster,
     ground_bits_per_second: u64,
     pub(crate) geometry: Box<dyn Geometry>,
@@ -42,7 +43,7 @@ impl fmt::Debug for Sky {
 impl Sky {
     pub(crate) fn new(
         config: &SkyConfig,
-        sites: Vec<String>,
+        sites: Vec<SiteName>,
         roster: Roster,
         geometry: Box<dyn Geometry>,
     ) -> Self {
@@ -78,7 +79,12 @@ impl Sky {
     }
 
     pub fn site_name(&self, site: SiteId) -> Option<&str> {
-        self.sites.get(site.0 as usize).map(String::as_str)
+        self.sites.get(site.0 as usize).map(|name| &**name)
+    }
+
+    /// What a session or a token holds to refer to `site`.
+    pub fn stable_name(&self, site: SiteId) -> Option<SiteName> {
+        self.sites.get(site.0 as usize).copied()
     }
 
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
@@ -161,22 +167,30 @@ impl Sky {
     /// The first three members of a new session, its source first. There are none if no host is in
     /// range, or if fewer than three can reach each other.
     pub fn first_crew(&self, site: SiteId, salt: u64, avoid: &[HostId], now: SkyTime) -> Option<[HostId; 3]> {
-        self.planner(site, now)?.first_crew(salt, avoid)
+        self.planner(site, now)?.first_crew(self.stable_name(site)?, salt, avoid)
     }
 
     /// Where a session should be. It costs microseconds, except that the first question about a
     /// site in each few minutes of orbit time works out that site's timetable.
+    ///
+    /// No host is in range of a site that this sky lacks. Its sessions keep the members that they
+    /// have, and one that restarts is seeded at once, since no later plan will call for it.
     pub fn advise(&self, situation: &Situation, now: SkyTime) -> Advice {
-        match self.planner(situation.site, now) {
+        match self.site_named(&situation.site).and_then(|site| self.planner(site, now)) {
             Some(planner) if self.has_host(situation.source) => planner.advise(situation),
-            _ => Advice::default(),
+            Some(_) => Advice::default(),
+            None => Advice {
+                crew: situation.members.clone(),
+                seed_within: situation.members.iter().map(|&member| (member, Duration::ZERO)).collect(),
+                ..Advice::default()
+            },
         }
     }
 
     fn planner(&self, site: SiteId, now: SkyTime) -> Option<Planner<'_>> {
         let (geometry, now) = (&*self.geometry, self.timing.orbit_time(now));
         let timetable = self.timetables.get(geometry, &self.timing, site, now)?;
-        Some(Planner { geometry, timing: &self.timing, timetable, site, now })
+        Some(Planner { geometry, timing: &self.timing, timetable, now })
     }
 
     fn window_of(&self, pass: Pass) -> Window {

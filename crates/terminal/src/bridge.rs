@@ -81,7 +81,7 @@ impl<'a> Bridge<'a> {
         let token: Credential = token.parse().map_err(|error| Code::BadToken.because(error))?;
         let grant =
             token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
-        let site = shared.cluster.sky.site_name(grant.site).unwrap_or("unknown").to_owned();
+        let site = grant.site.to_string();
         if shared.settings.site.is_some_and(|served| served != grant.site) {
             return Err(Code::BadToken.because(format!("the token is for another site, {site}")).into());
         }

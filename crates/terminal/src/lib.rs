@@ -15,7 +15,7 @@ use std::thread;
 use std::time::Duration;
 
 use statite_client::Cluster;
-use statite_protocol::SiteId;
+use statite_protocol::SiteName;
 
 use crate::seats::Seats;
 
@@ -26,7 +26,7 @@ pub struct Settings {
     /// The TCP address for headsets.
     pub listen: SocketAddr,
     /// The only site whose tokens are accepted; with `None`, any site's.
-    pub site: Option<SiteId>,
+    pub site: Option<SiteName>,
     /// The local UDP address from which hosts are called, if not the cluster file's.
     pub bind: Option<SocketAddr>,
 }

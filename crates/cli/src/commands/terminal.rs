@@ -33,7 +33,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
-    let site = args.site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?;
+    let site =
+        args.site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
     let settings = Settings { listen: args.listen, site, bind: args.bind.map(|ip| (ip, 0).into()) };
     let terminal = Terminal::bind(cluster, settings).into_diagnostic()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();

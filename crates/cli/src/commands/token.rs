@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         key_path.display(),
         args.cluster.display()
     );
-    let site = choose_site(&cluster.sky, args.site.as_deref())?;
+    let (_, site) = choose_site(&cluster.sky, args.site.as_deref())?;
     println!("{}", key.token(Grant { session: args.session.0, client: args.client, site }));
     Ok(ExitCode::SUCCESS)
 }

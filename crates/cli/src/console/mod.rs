@@ -87,7 +87,9 @@ fn learn_names(mut operator: Operator, chronicle: &Mutex<Chronicle>) {
             continue;
         }
         for session in operator.survey().map(|survey| survey.sessions()).unwrap_or_default() {
-            chronicle.lock().introduce(session.id(), &session.status().name, session.status().site);
+            if let Some(site) = operator.cluster().sky.site_named(&session.status().site) {
+                chronicle.lock().introduce(session.id(), &session.status().name, site);
+            }
         }
     }
 }

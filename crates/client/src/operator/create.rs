@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
-use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId};
+use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId, SiteName};
 
 use super::{Call, Operator, OperatorError, Reply, done};
 
@@ -53,13 +53,13 @@ impl Operator {
 
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     pub fn create(&mut self, new: &NewSession) -> Result<Charter, OperatorError> {
-        let sky = self.cluster.sky.clone();
-        let site = sky.site_name(new.site).map_or_else(|| new.site.0.to_string(), str::to_owned);
-        let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site));
+        let site = self.cluster.sky.stable_name(new.site);
+        let site = site.ok_or_else(|| OperatorError::NoCrew(new.site.0.to_string()))?;
+        let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
         for _ in 0..MAX_CREWS {
             let Some(hosts) = self.lightest_crew(new, &avoid) else { break };
             match self.reserve(new, hosts) {
-                Ok(founders) => return self.found(new, founders),
+                Ok(founders) => return self.found(new, site, founders),
                 Err((host, failure)) => {
                     avoid.push(host);
                     error = failure;
@@ -109,10 +109,14 @@ impl Operator {
 
     /// Two founders are a majority: the session then exists, and replaces the third by itself.
     /// With fewer, no other crew is tried, since an answer may merely have been lost.
-    fn found(&mut self, new: &NewSession, founders: [MemberId; 3]) -> Result<Charter, OperatorError> {
+    fn found(
+        &mut self,
+        new: &NewSession,
+        site: SiteName,
+        founders: [MemberId; 3],
+    ) -> Result<Charter, OperatorError> {
         let bundle = blake3::hash(&new.bundle).into();
-        let charter =
-            Charter { name: new.name.clone(), site: new.site, bundle, args: new.args.clone(), founders };
+        let charter = Charter { name: new.name.clone(), site, bundle, args: new.args.clone(), founders };
         let hosts = founders.map(MemberId::host);
         let replies = self.call_each(&hosts, &Call::Node(Request::Found(charter.clone())));
         let second_failure =

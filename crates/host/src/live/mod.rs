@@ -151,7 +151,10 @@ impl Live {
             Mail::Answer { to, reply } => self.answer(to, reply),
             Mail::Examine(reply) => {
                 let (disk_failing, connections) = (self.is_disk_unfit(), self.endpoint.connections());
-                let _ = reply.try_send(Vitals { status: self.status(), disk_failing, connections });
+                let status = self.status();
+                let unknown_site =
+                    status.sessions.iter().map(|held| held.site).find(|&site| !self.planner.knows(site));
+                let _ = reply.try_send(Vitals { status, disk_failing, connections, unknown_site });
             }
             Mail::Drain => {
                 self.node.operate(now, Request::Drain(true));

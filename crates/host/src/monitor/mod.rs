@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use statite_protocol::SiteName;
 use statite_protocol::wire::HostStatus;
 
 pub(crate) use self::metrics::Metrics;
 use crate::context::Context;
 use crate::mail::Mail;
+use crate::planner::unknown_site;
 
 /// Requests are served one at a time, so neither a caller nor the live thread is waited for long.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -25,6 +27,8 @@ pub(crate) struct Vitals {
     pub status: HostStatus,
     pub disk_failing: bool,
     pub connections: usize,
+    /// The site of a session held here, if the cluster file lacks it.
+    pub unknown_site: Option<SiteName>,
 }
 
 /// Serves until it is dropped.
@@ -87,11 +91,11 @@ fn examine(context: &Context) -> Option<Vitals> {
 }
 
 /// Why this host cannot take sessions, if it cannot.
-fn complaint(vitals: Option<&Vitals>) -> Option<&'static str> {
+fn complaint(vitals: Option<&Vitals>) -> Option<String> {
     match vitals {
-        None => Some("the live thread does not answer"),
-        Some(vitals) if vitals.disk_failing => Some("the log's disk is full or failing"),
-        Some(vitals) if vitals.status.draining => Some("draining"),
-        Some(_) => None,
+        None => Some("the live thread does not answer".into()),
+        Some(vitals) if vitals.disk_failing => Some("the log's disk is full or failing".into()),
+        Some(vitals) if vitals.status.draining => Some("draining".into()),
+        Some(vitals) => vitals.unknown_site.map(unknown_site),
     }
 }

@@ -5,7 +5,8 @@
 mod sink;
 mod technician;
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -108,6 +109,15 @@ impl Fleet {
 
     pub fn host(&self, host: HostId) -> &Host {
         self.hosts[host.0 as usize].as_ref().unwrap()
+    }
+
+    /// The whole answer from a host's metrics port.
+    pub fn get(&self, host: HostId, path: &str) -> String {
+        let (mut stream, mut answer) =
+            (TcpStream::connect(self.host(host).metrics_address().unwrap()).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: here\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
     }
 
     /// Dropping the result crashes the host.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_client::{ClientEvent, Cluster, ClusterKey, Grant, Options, Session};
 use statite_membrane::Bundle;
-use statite_protocol::{ClientId, HostId, Seq, SessionId, SiteId};
+use statite_protocol::{ClientId, HostId, Seq, SessionId};
 use statite_reference::{FINAL_INPUT, Kind, Output, Reference, Settings};
 
 use super::sink::Sink;
@@ -42,7 +42,7 @@ impl Technician {
         settings: &Settings,
         sink: Sink,
     ) -> Self {
-        let token = key.token(Grant { session: id.0, client: ME.0, site: SiteId(0) });
+        let token = key.token(Grant { session: id.0, client: ME.0, site: "farm".parse().unwrap() });
         let session = Arc::new(Session::open(cluster, token, Options::default()).unwrap());
         let (tired, gap) = (Arc::<AtomicBool>::default(), Duration::from_secs_f64(1.0 / settings.input_rate));
         let (theirs, is_tired) = (session.clone(), tired.clone());

@@ -16,7 +16,9 @@ use statite_net::*;
 
 pub const A: HostId = HostId(1);
 pub const B: HostId = HostId(2);
-pub const GRANT: Grant = Grant { session: [7; 16], client: 3, site: SiteId(5) };
+pub fn grant() -> Grant {
+    Grant { session: [7; 16], client: 3, site: "farm".parse().unwrap() }
+}
 
 pub fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use statite_sky::{HostId, SiteId};
+use statite_sky::{HostId, SiteName};
 
 use super::Duty;
 use crate::{Charter, Crew, Ending, Index, MemberId, Needs, Position, SessionId, Term};
@@ -48,7 +48,7 @@ pub struct HostStatus {
 pub struct SessionStatus {
     pub session: SessionId,
     pub name: String,
-    pub site: SiteId,
+    pub site: SiteName,
     pub bundle: [u8; 32],
     pub role: Role,
     pub term: Term,

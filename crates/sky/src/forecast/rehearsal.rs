@@ -239,7 +239,7 @@ impl<'a> Session<'a> {
         };
         let convoy_mib = crew.successor.and_then(|to| stage.convoys.get(&(crew.source, to)));
         Situation {
-            site: self.demand.site,
+            site: stage.sky.stable_name(self.demand.site).expect("sessions at other sites are left out"),
             salt: self.demand.salt,
             source: crew.source,
             tenure: stage.now.saturating_sub(crew.since),

@@ -17,16 +17,16 @@ use std::time::Duration;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
-use crate::advice::{Advice, HostId, Move, SiteId, Situation};
+use crate::advice::{Advice, HostId, Move, Situation};
 use crate::geometry::{Geometry, Pass, Span};
 use crate::salt::scatter;
+use crate::site_name::SiteName;
 
 /// One site at one instant of orbit time.
 pub(crate) struct Planner<'a> {
     pub geometry: &'a dyn Geometry,
     pub timing: &'a Timing,
     pub timetable: Arc<Timetable>,
-    pub site: SiteId,
     pub now: f64,
 }
 
@@ -79,10 +79,10 @@ impl Planner<'_> {
         donors.into_iter().map(|(_, donor)| donor).collect()
     }
 
-    pub fn first_crew(&self, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {
+    pub fn first_crew(&self, site: SiteName, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {
         self.first_sources(salt, avoid).into_iter().find_map(|source| {
             let situation = Situation {
-                site: self.site,
+                site,
                 salt,
                 source,
                 tenure: Duration::ZERO,

@@ -24,7 +24,7 @@ fn hosts<const N: usize>(numbers: [u32; N]) -> Vec<HostId> {
 
 fn on(source: u32, members: [u32; 2]) -> Situation {
     Situation {
-        site: SiteId(0),
+        site: "a".parse().unwrap(),
         salt: 7,
         source: HostId(source),
         tenure: secs(100.0),

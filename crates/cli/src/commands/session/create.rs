@@ -40,7 +40,7 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let sky = operator.cluster().sky.clone();
-    let site = choose_site(&sky, args.site.as_deref())?;
+    let (site, _) = choose_site(&sky, args.site.as_deref())?;
     let survey = operator.survey().into_diagnostic()?;
     if let Some(taken) =
         survey.sessions().iter().find(|held| held.is_open() && held.status().name == args.name)

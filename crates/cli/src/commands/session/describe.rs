@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use statite_client::operator::Sighting;
 use statite_protocol::wire::{Duty, Reason, Role, SessionStatus};
-use statite_protocol::{HostId, SiteId};
+use statite_protocol::{HostId, SiteName};
 use statite_sky::Sky;
 
 use crate::output::{mib, millis, or_dash, printable, span};
@@ -75,7 +75,8 @@ pub fn json(sky: &Sky, session: &Sighting) -> Value {
         "id": session.id().to_string(),
         "name": status.name,
         "app": blake3::Hash::from(status.bundle).to_string(),
-        "site": site_name(sky, status.site),
+        "site": status.site,
+    "site_known": sky.site_named(&status.site).is_some(),
         "state": state(session),
         "ending": ending(session),
         "term": status.term,
@@ -122,6 +123,6 @@ fn role(role: Role) -> &'static str {
     }
 }
 
-fn site_name(sky: &Sky, site: SiteId) -> String {
-    sky.site_name(site).map_or_else(|| site.to_string(), str::to_owned)
+fn site_name(sky: &Sky, site: SiteName) -> String {
+    sky.site_named(&site).map_or_else(|| format!("{site} (not in the cluster file)"), |_| site.to_string())
 }

@@ -135,7 +135,11 @@ fn hand_over(
 ) -> Result<ExitCode> {
     let session = find(operator, name)?;
     let (id, cluster) = (session.id(), operator.cluster());
-    let overhead = cluster.sky.in_range(session.status().site, cluster.sky_time(Instant::now()));
+    let site = session.status().site;
+    let Some(site) = cluster.sky.site_named(&site) else {
+        bail!("the session's site, {site:?}, is not in the cluster file; add it there");
+    };
+    let overhead = cluster.sky.in_range(site, cluster.sky_time(Instant::now()));
     if let Some(to) = to.filter(|&to| overhead.iter().all(|window| window.host != to)) {
         let others = output::list(overhead.iter().map(|window| window.host));
         bail!("{to} is not in range of the session's site; these are: {others}");

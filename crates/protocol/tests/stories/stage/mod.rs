@@ -86,7 +86,7 @@ impl Stage {
             hosts: (0..6).map(|_| Host::default()).collect(),
             charter: Charter {
                 name: "story".into(),
-                site: SiteId(0),
+                site: "farm".parse().unwrap(),
                 bundle: [0; 32],
                 args: Bytes::new(),
                 founders,
