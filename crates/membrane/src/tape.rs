@@ -74,10 +74,10 @@ impl Tape {
 
     /// `ask` is called only while recording.
     pub fn number(&mut self, kind: Kind, ask: impl FnOnce() -> u64) -> Result<u64, Failure> {
+        self.make_room(1 + size_of::<u64>())?;
         if self.is_replaying() {
             return Ok(u64::from_le_bytes(self.play_head(kind)?));
         }
-        self.make_room(1 + size_of::<u64>())?;
         let value = ask();
         append_number(&mut self.bytes, kind, value);
         Ok(value)
@@ -90,6 +90,7 @@ impl Tape {
         target: &mut [u8],
         fill: impl FnOnce(&mut [u8]),
     ) -> Result<(), Failure> {
+        self.make_room(1 + size_of::<u32>() + target.len())?;
         if self.is_replaying() {
             if u32::from_le_bytes(self.play_head(kind)?) as usize != target.len() {
                 return Err(Failure::Diverged(
@@ -98,7 +99,6 @@ impl Tape {
             }
             target.copy_from_slice(self.play(target.len())?);
         } else {
-            self.make_room(1 + size_of::<u32>() + target.len())?;
             fill(target);
             append_bytes(&mut self.bytes, kind, target);
         }
@@ -114,8 +114,10 @@ impl Tape {
         }
     }
 
+    /// Replay has the same limit, so that a turn which ran into it fails again for the same reason.
     fn make_room(&self, len: usize) -> Result<(), Failure> {
-        if self.bytes.len() + len > limits::TURN_TAPE_BYTES { Err(Failure::TapeFull) } else { Ok(()) }
+        let used = self.played.unwrap_or(self.bytes.len());
+        if used + len > limits::TURN_TAPE_BYTES { Err(Failure::TapeFull) } else { Ok(()) }
     }
 
     fn play_head<const N: usize>(&mut self, kind: Kind) -> Result<[u8; N], Failure> {

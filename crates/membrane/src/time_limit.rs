@@ -4,8 +4,9 @@
 //! nothing. Reading that clock takes a system call, so it is read only when a tick finds the turn running,
 //! and most turns never read it. What a turn used before its first tick is free.
 //!
-//! A replayed turn has no limit. It is known to end, since it did on the source, and no factor covers every
-//! engine and processor. Only a copy that has diverged can loop, and that ends when its host discards it.
+//! Replay of a committed turn has no limit. It is known to end, since it did on the source, and no factor
+//! covers every engine and processor. Only a copy that has diverged can loop, and that ends when its host
+//! discards it.
 
 use std::{
     io,

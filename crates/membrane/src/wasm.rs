@@ -109,6 +109,13 @@ impl Wasm {
         self.lent.size()
     }
 
+    /// Runs a turn that failed on the source again, to see it fail. Unlike a committed turn it is not known to
+    /// end, so the manifest's time limit applies.
+    pub fn replay_failed(&mut self, event: &Event, tape: &[u8]) -> Result<(), Trap> {
+        self.store.get_mut().data_mut().tape.replay(tape);
+        self.turn(event, self.time_limit(event), &mut Vec::new())
+    }
+
     /// Starts a cut, which costs this thread microseconds. Any number may be under way at once.
     pub fn begin_cut(&mut self) -> Cut {
         self.switch_to(Variant::Marking);
@@ -160,29 +167,33 @@ impl Wasm {
         self.running = variant;
     }
 
+    fn time_limit(&self, event: &Event) -> TimeLimit {
+        let limits = &self.program.bundle().manifest().limits;
+        TimeLimit::of(if matches!(event, Event::Start { .. }) { limits.start_time } else { limits.turn_time })
+    }
+
     /// Runs one turn against the tape, which the caller has set to record or to replay.
-    fn turn(&mut self, event: &Event, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+    fn turn(
+        &mut self,
+        event: &Event,
+        time_limit: TimeLimit,
+        emitted: &mut Vec<Emission>,
+    ) -> Result<(), Trap> {
         if self.running == Variant::Marking && !self.cuts.any_under_way() {
             self.switch_to(Variant::Plain);
         }
-        let limits = &self.program.bundle().manifest().limits;
-        let (payload, time_limit) = match event {
-            Event::Start { args } => (args.clone(), limits.start_time),
-            Event::Input { payload, .. } | Event::Answer { body: payload, .. } => {
-                (payload.clone(), limits.turn_time)
-            }
-            Event::Joined { .. } | Event::Timer { .. } => (Bytes::new(), limits.turn_time),
+        let payload = match event {
+            Event::Start { args: payload }
+            | Event::Input { payload, .. }
+            | Event::Answer { body: payload, .. } => payload.clone(),
+            Event::Joined { .. } | Event::Timer { .. } => Bytes::new(),
         };
         let earlier = emitted.len();
         let membrane = self.store.get_mut().data_mut();
         membrane.turn = Turn {
             payload,
             emitted: mem::take(emitted),
-            time_limit: if membrane.tape.is_replaying() {
-                TimeLimit::default()
-            } else {
-                TimeLimit::of(time_limit)
-            },
+            time_limit,
             refused_growth: None,
             spent: Spent::default(),
         };
@@ -246,14 +257,14 @@ fn copy_of(lent: &Lent) -> Result<Region, ImageError> {
 impl App for Wasm {
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.store.get_mut().data_mut().tape.record();
-        self.turn(event, emitted)?;
+        self.turn(event, self.time_limit(event), emitted)?;
         tape.extend_from_slice(self.store.get_mut().data().tape.recorded());
         Ok(())
     }
 
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.store.get_mut().data_mut().tape.replay(tape);
-        self.turn(event, emitted)
+        self.turn(event, TimeLimit::default(), emitted)
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {

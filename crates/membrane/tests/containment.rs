@@ -5,7 +5,7 @@ mod common;
 use std::{cell::Cell, thread, time::Duration};
 
 use common::*;
-use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, Wasm, limits};
+use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, Reading, Wasm, limits};
 
 #[test]
 fn each_way_to_fail_has_its_reason() {
@@ -147,6 +147,18 @@ fn replay_goes_on_until_the_copy_is_discarded() {
     replay(&mut wasm, &start(), &[]).unwrap();
     let why = replay(&mut wasm, &input(0), &[]).unwrap_err().to_string();
     assert!(why.contains("discarded this copy"), "{why}");
+}
+
+#[test]
+fn a_failed_turn_fails_again_for_the_same_reason() {
+    let mut full_tape = Vec::new();
+    (0..limits::TURN_TAPE_BYTES / 9).for_each(|_| Reading::Probe(7).append_to(&mut full_tape));
+    for (on_input, tape) in [("(loop (br 0))", Vec::new()), ("(loop (drop (call $probe)) (br 0))", full_tape)]
+    {
+        let app = app("turn_time = '200ms'", "(memory 1)", on_input);
+        let first = record(&mut started(&app, Engine::Cranelift), &input(0)).unwrap_err();
+        assert_eq!(started(&app, Engine::Winch).replay_failed(&input(0), &tape), Err(first));
+    }
 }
 
 #[test]
