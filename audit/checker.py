@@ -8,6 +8,9 @@ import record
 from safety import Safety
 from service import Service
 
+SAFETY = ["one emitter", "one value", "order", "kept", "effects once", "no divergence", "honest refusal"]
+SERVICE = ["abrupt loss", "refusal is rare", "overhead", "every input served"]
+
 
 def judge_session(name, session, events, sink_events, faults, windows):
     safety = Safety(name, session, events, sink_events)
@@ -29,7 +32,12 @@ def judge_session(name, session, events, sink_events, faults, windows):
         wrong.append(("kept", f"it ended as {safety.endings} although its data survived"))
     elif served < offered or not safety.finished:
         wrong.append(("every input served", f"{served} of {offered}"))
+    resumes = [resume for each in clients for resume in each.resumes]
+    samples = Counter({"abrupt loss": len(resumes), "refusal is rare": offered, "overhead": served})
     return {
+        "broken": Counter(promise for promise, _ in wrong + [late for each in clients for late in each.late]),
+        "samples": safety.samples + samples + Counter({"every input served": served}),
+        "unchecked": safety.unchecked + Counter({"every input served": offered - served}),
         "wrong": [f"{name}: {promise}: {text}" for promise, text in wrong[:10]],
         "late": [f"{name}: {promise}: {text}" for each in clients for promise, text in each.late],
         "counts": Counter(
@@ -37,10 +45,22 @@ def judge_session(name, session, events, sink_events, faults, windows):
             repeats_compared=safety.repeats, handovers=len(clients[0].moves), final_states=int(safety.finished),
         ),
         "refusals": Counter(reason for each in clients for _, reason in each.refusals),
-        "resume_s": [resume for each in clients for resume in each.resumes],
+        "resume_s": resumes,
         "pause_ms": [pause * 1000 for pause in clients[0].pauses],
         "latency_ms": [latency * 1000 for each in clients for latency in each.latencies],
     }
+
+
+def standings(sessions):
+    """A promise is kept only if something could have broken it, and nothing was left unchecked."""
+
+    def standing(promise):
+        broken, samples, unchecked = (
+            sum(session[key][promise] for session in sessions) for key in ("broken", "samples", "unchecked")
+        )
+        return "broken" if broken else "kept" if samples and not unchecked else "not tested"
+
+    return {promise: standing(promise) for promise in SAFETY + SERVICE}
 
 
 def judge_file(out, name, session, *rest):
@@ -84,9 +104,10 @@ def judge(out):
         "seed": run["seed"],
         "wrong": gathered("wrong") + others + ["the sink's record is cut short"] * (sink_events[-1][1] != "end"),
         "late": gathered("late"),
+        "promises": standings(sessions),
         "faults": [what for *_, what in faults],
         "probes_passed": [fields[0] for _, kind, *fields in happened if kind == "probe passed"],
-        **{key: sum((session[key] for session in sessions), Counter()) for key in ("counts", "refusals")},
+        **{key: sum((session[key] for session in sessions), Counter()) for key in ("samples", "unchecked", "counts", "refusals")},
         **{key: spread(gathered(key)) for key in ("resume_s", "pause_ms", "latency_ms")},
     }
     (out / "verdict.json").write_text(json.dumps(verdict, indent=1))

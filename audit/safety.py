@@ -1,24 +1,29 @@
 """Promises 1 to 7, checked over one session's record and the sink's. Nothing that a host says is used."""
 
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import model
 
 REOPENS = {"no_host_in_range": True, "unreachable": True, "recovering": True} | dict.fromkeys(
     ["closed", "app_failed", "lost", "fell_behind", "out_of_step", "too_many_clients"], False
 )
+DELIVERS_FIRST = {"closed", "app_failed"}
 
 
 class Safety:
     def __init__(self, name, session, events, sink_events):
         self.violations, self.repeats = [], 0
         self.offered, self.acknowledged, self.endings = {}, defaultdict(int), {}
+        self.saved = defaultdict(int)
         self.hosts, self.history, self.ran, self.effects = {}, {}, defaultdict(int), []
+        # By promise: the observations that could have broken it, and what a refused session still owed at the end.
+        self.samples, self.unchecked, self.standing = Counter(), Counter(), {}
         self.follow_clients(events)
         applied = self.follow_sink(session, [event for event in sink_events if event[2:3] == [session]])
         self.rerun(name, applied)
         self.check_the_end(applied)
+        self.samples["one value"] = self.repeats
 
     def fail(self, promise, text):
         self.violations.append((promise, text))
@@ -37,6 +42,7 @@ class Safety:
                 if term < terms[client]:
                     self.fail("one emitter", f"client {client} went from term {terms[client]} to {term}")
                 terms[client] = term
+                self.samples["one emitter"] += 1
             elif kind == "acknowledged":
                 through, sent = fields
                 if not self.acknowledged[client] <= through <= sent:
@@ -47,6 +53,7 @@ class Safety:
                 if number != expected[client]:
                     self.fail("order", f"client {client} got output {number} for {expected[client]}")
                 expected[client] = number + 1
+                self.samples["order"] += 1
                 self.repeats += (client, number) in values
                 if values.setdefault((client, number), (digest, output)) != (digest, output):
                     self.fail("one value", f"client {client}'s output {number} changed")
@@ -58,12 +65,17 @@ class Safety:
                     self.fail("one value", f"turn {report.turn} was reported in two ways")
             elif kind == "refused":
                 self.check_refusal(client, fields[0])
+            elif kind == "reopened":
+                self.standing.pop(client, None)
             elif kind == "error":
                 self.fail("honest refusal", f"client {client} was told {fields[0]}")
         self.last_turns = {client: offset + expected[client] - 1 for client, offset in turns.items()}
 
     def check_refusal(self, client, refusal):
         reason, saved = refusal["reason"], refusal["saved_through"]
+        self.standing[client] = reason
+        self.saved[client] = max(self.saved[client], saved)
+        self.samples["honest refusal"] += 1
         if REOPENS.get(reason) != refusal["can_reopen"] or not refusal["message"]:
             self.fail("honest refusal", f"client {client} was told {refusal}")
         if saved < self.acknowledged[client] and reason != "lost" or saved and (client, saved) not in self.offered:
@@ -92,6 +104,7 @@ class Safety:
         for turn in range(1, len(self.history) + 1):
             if not (seen := self.history.get(turn)):
                 return self.fail("order", f"no client saw turn {turn}")
+            self.samples["no divergence"] += 1
             if (due := unmoved.run(seen)) != seen:
                 return self.fail("no divergence", f"saw {seen} for {due}")
             if seen.clock < clock or seen.kind == model.TIMER and seen.clock < seen.number:
@@ -117,14 +130,26 @@ class Safety:
                 self.fail("effects once", f"the sink's effect {number} is not the one that the app made")
 
     def check_the_end(self, applied):
+        """A served or closed session must have delivered everything. A refused one may still hold some of it."""
         last = self.history.get(len(self.history))
         self.finished = bool(last and last.state_crc)
-        if not self.finished or self.violations:
-            return
-        if set(self.last_turns.values()) != {last.turn}:
+        has_delivered = self.finished or not DELIVERS_FIRST.isdisjoint(self.standing.values())
+        # After a violation the rerun stops short, and what it then lacks says nothing more.
+        can_judge = has_delivered and not self.violations
+
+        def owes(promise, count, text):
+            if count > 0 and can_judge:
+                self.fail(promise, text)
+            elif count > 0:
+                self.unchecked[promise] += count
+
+        if self.finished and not self.violations and set(self.last_turns.values()) != {last.turn}:
             self.fail("order", f"the clients stopped at turns {self.last_turns} of {last.turn}")
-        for client, through in self.acknowledged.items():
-            if self.ran[client] < through:
-                self.fail("kept", f"client {client}'s inputs {self.ran[client] + 1} to {through} never ran")
-        if not len(applied) == len(self.effects) == last.answered:
-            self.fail("effects once", f"{last.made} made, {len(applied)} applied, {last.answered} answered")
+        for client in {*self.acknowledged, *self.saved}:
+            through, ran = max(self.acknowledged[client], self.saved[client]), self.ran[client]
+            self.samples["kept"] += min(through, ran)
+            owes("kept", through - ran, f"client {client}'s inputs {ran + 1} to {through} never ran")
+        made, answered = len(self.effects), last.answered if last else 0
+        self.samples["effects once"] = min(made, len(applied))
+        missing = abs(made - len(applied)) or (made - answered) * self.finished
+        owes("effects once", missing, f"{made} made, {len(applied)} applied, {answered} answered")

@@ -4,7 +4,7 @@ import unittest
 import zlib
 
 import model
-from checker import judge_session
+from checker import judge_session, standings
 from sink import xxh3_of_16_bytes
 
 NAME, SESSION, INPUTS, EVERY_S = "story", "5f0c", 120, 0.05
@@ -49,6 +49,16 @@ class Story:
     def tell(self, at, *fields):
         self.events.insert(sum(event[0] <= at for event in self.events), [at, *fields])
 
+    def stop(self, at, reason):
+        """Nothing is served after `at`, and both clients are refused. The faults would excuse any loss."""
+        self.events = [event for event in self.events if event[0] <= at]
+        self.sink = [event for event in self.sink if event[0] <= at]
+        self.faults, saved = [(at, at, "perilous", "")], sum(event[1] == "acknowledged" for event in self.events)
+        for client, through in enumerate([saved, 0]):
+            refusal = {"reason": reason, "saved_through": through, "can_reopen": reason == "unreachable"}
+            self.events.append([at + 0.1, "refused", client, UNREACHABLE | refusal])
+        self.events.append([at + 1, "end"])
+
     def stall(self, start, end):
         for event in self.events:
             if start < event[0] < end and event[1] != "offered":
@@ -62,7 +72,7 @@ class Checks(unittest.TestCase):
     def verdict(self):
         story = self.story
         verdict = judge_session(NAME, SESSION, story.events, story.sink, story.faults, story.windows)
-        self.pauses = verdict["pause_ms"]
+        self.pauses, self.standings = verdict["pause_ms"], standings([verdict])
         return {line.split(": ")[1] for line in verdict["wrong"] + verdict["late"]}
 
     def breaks(self, promise):
@@ -142,6 +152,40 @@ class Checks(unittest.TestCase):
         self.story.tell(1.01, "refused", 0, UNREACHABLE)
         self.story.tell(1.01, "refused", 1, UNREACHABLE | {"saved_through": 0})
         self.breaks("honest refusal")
+
+    def standing_after(self, reason, promise, spoil):
+        self.story = Story()
+        self.story.stop(3.01, reason)
+        spoil(self.story)
+        self.verdict()
+        return self.standings[promise]
+
+    def test_what_a_stopped_session_owes(self):
+        def one_more_acknowledged(story):
+            story.events[-1:-1] = [[3.2, "offered", 1, 1, 0, 0, 3.2], [3.2, "acknowledged", 1, 1, 1]]
+
+        def last_effect_dropped(story):
+            answer = max(at for at, event in enumerate(story.events) if event[1] == "output" and is_answer(event))
+            del story.events[answer - 1 : -3], story.sink[-2:]
+            story.events[-3][3]["saved_through"] = sum(event[1] == "acknowledged" for event in story.events)
+
+        def is_answer(event):
+            return model.parse(bytes.fromhex(event[5])).kind == model.ANSWER
+
+        for promise, spoil in [("kept", one_more_acknowledged), ("effects once", last_effect_dropped)]:
+            self.assertEqual(self.standing_after("closed", promise, lambda _: None), "kept")
+            self.assertEqual(self.standing_after("closed", promise, spoil), "broken")
+            self.assertEqual(self.standing_after("unreachable", promise, lambda _: None), "kept")
+            self.assertEqual(self.standing_after("unreachable", promise, spoil), "not tested")
+
+    def test_a_promise_without_a_sample_is_not_tested(self):
+        self.verdict()
+        untested = {promise for promise, standing in self.standings.items() if standing != "kept"}
+        self.assertEqual(untested, {"one value", "honest refusal", "abrupt loss"})
+        self.story.stop(0, "unreachable")
+        self.verdict()
+        kept = {promise for promise, standing in self.standings.items() if standing == "kept"}
+        self.assertEqual(kept, {"one emitter", "honest refusal"})
 
     def test_a_long_silence_after_a_fault(self):
         self.story.faults = [(1, 1, "single", "")]

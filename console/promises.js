@@ -9,7 +9,11 @@ function standing(view, promises, holdsSoFar) {
   if ((report ?? view).violations.some(concerns)) return ["broken", "bad"];
   if (report?.waived.some(concerns)) return ["missed", "waiting"];
   if (view.checked_sessions === 0) return ["not checked", "none"];
-  if (report) return report.untested.includes(promises[0]) ? ["not tested", "none"] : ["kept", "good"];
+  if (report) {
+    const untested = promises.filter((promise) => report.untested.includes(promise));
+    if (untested.includes(promises[0])) return ["not tested", "none"];
+    return untested.length > 0 ? ["partly tested", "none"] : ["kept", "good"];
+  }
   if (holdsSoFar == null) return ["not yet tested", "none"];
   return holdsSoFar ? ["holding", "good"] : ["over the limit", "waiting"];
 }
@@ -36,7 +40,9 @@ function pausePromise(view) {
 function oncePromise(view) {
   const served = view.report?.inputs.served ?? view.served;
   const broken = (view.report ?? view).violations.filter(({ promise }) => SAFETY.includes(promise)).length;
-  const verdict = broken > 0 ? `${count(broken, "violation")}, listed below.` : "None lost, repeated, reordered or changed.";
+  const untested = SAFETY.filter((promise) => view.report?.untested.includes(promise)).map(words);
+  const clean = untested.length > 0 ? `No violation. Not tested: ${untested.join(", ")}.` : "None lost, repeated, reordered or changed.";
+  const verdict = broken > 0 ? `${count(broken, "violation")}, listed below.` : clean;
   return {
     id: "once",
     title: "Once, and in order",

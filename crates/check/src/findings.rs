@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use statite_protocol::SiteId;
 
-use crate::{Distribution, Handover, Latencies, Seeding, Spread, Usage, Violation};
+use crate::{Coverage, Distribution, Handover, Latencies, Seeding, Spread, Usage, Violation};
 
 /// Of one session, one machine or a whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct Findings {
     pub controls: Distribution,
     pub latencies: Latencies,
     pub violations: Vec<Violation>,
+    #[serde(default)]
+    pub coverage: Coverage,
     /// Added by whoever watches the hosts.
     pub seedings: Vec<Seeding>,
     /// Added by whoever watches the hosts: one series for each machine, in order of time.
@@ -44,6 +46,7 @@ impl Findings {
         self.handovers.extend(other.handovers);
         self.handovers.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         self.violations.extend(other.violations);
+        self.coverage.merge(&other.coverage);
         self.seedings.extend(other.seedings);
         self.usage.extend(other.usage);
     }

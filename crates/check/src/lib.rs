@@ -7,6 +7,7 @@
 //! This crate must not believe what a host says of itself. The one exception is when a successor
 //! became hot ([`Seeding`]), which nothing outside a host can see.
 
+mod coverage;
 mod event;
 mod faults;
 mod findings;
@@ -19,10 +20,11 @@ mod statistics;
 mod verdict;
 mod violation;
 
+pub use coverage::Coverage;
 pub use event::{Event, Fault, Severity};
 pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
-pub use safety::Oracle;
+pub use safety::{Comparison, Oracle};
 pub use service::{Growth, Handover, Latencies, Seeding, Usage};
 pub use session::{SessionCheck, Subject};
 pub use statistics::{Distribution, Spread};

@@ -239,12 +239,14 @@ impl<O: Oracle> SessionCheck<O> {
             resumes_s: resumes.iter().map(|(_, resume)| resume.as_secs_f64()).collect(),
             refusals: self.refusals.episodes().count() as u64,
         };
+        let (violations, coverage) = self.safety.finish();
         Findings {
             sessions: vec![summary],
             handovers,
             controls,
             latencies: self.no_hiding.latencies,
-            violations: self.safety.finish(),
+            violations,
+            coverage,
             ..Findings::default()
         }
     }

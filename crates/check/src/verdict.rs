@@ -6,15 +6,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::service::{flat_cost, no_hiding, pause};
 use crate::violation::{Check, require};
-use crate::{Findings, Growth, Limits, Promise, SessionFindings, Spread, Violation};
+use crate::{Coverage, Findings, Growth, Limits, Promise, SessionFindings, Spread, Violation};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
     pub passed: bool,
     /// In the order of the promises.
     pub violations: Vec<Violation>,
-    /// The promises that nothing in this run could have broken.
+    /// The promises that were not broken, and that this run does not show to be kept either.
     pub untested: Vec<Promise>,
+    pub coverage: Coverage,
     #[serde(flatten)]
     pub figures: Figures,
 }
@@ -92,21 +93,31 @@ impl Findings {
         }));
         violations.sort_by_key(|violation| violation.promise);
 
-        let tested = [
-            (Promise::HonestRefusal, figures.refusals > 0 || figures.resume_s.count > 0),
-            (Promise::Pause, figures.pause_ms.count > 0),
-            (Promise::AbruptLoss, figures.resume_s.count > 0),
-            (Promise::CatchUp, !self.seedings.is_empty()),
-            (Promise::FlatCost, long_haul),
-        ];
+        let coverage = self.coverage(&figures, limits);
         let broken = |promise| violations.iter().any(|violation| violation.promise == promise);
-        let untested = tested.into_iter().filter(|&(promise, tested)| !tested && !broken(promise));
-        Verdict {
-            passed: violations.is_empty(),
-            untested: untested.map(|(promise, _)| promise).collect(),
-            violations,
-            figures,
+        let untested = Promise::ALL.into_iter().filter(|&it| !coverage.tests(it) && !broken(it)).collect();
+        Verdict { passed: violations.is_empty(), violations, untested, coverage, figures }
+    }
+
+    /// Adds the samples of the promises that are judged by the run's figures.
+    fn coverage(&self, figures: &Figures, limits: &Limits) -> Coverage {
+        let moves = figures.handovers.per_session_min;
+        let mut coverage = self.coverage.clone();
+        for (promise, samples) in [
+            (Promise::CompleteRecord, self.sessions.len() as u64),
+            // After a fault a session could have carried on from older state.
+            (Promise::HonestRefusal, figures.refusals + figures.resume_s.count),
+            (Promise::Pause, figures.pause_ms.count),
+            (Promise::NoHiding, if limits.lossy { 0 } else { figures.above_floor_ms.count }),
+            (Promise::AbruptLoss, figures.resume_s.count),
+            (Promise::RefusalIsRare, figures.inputs.served + figures.refusals),
+            (Promise::Overhead, figures.inputs.served),
+            (Promise::CatchUp, self.seedings.len() as u64),
+            (Promise::FlatCost, if moves >= flat_cost::JUDGED_FROM { moves as u64 } else { 0 }),
+        ] {
+            coverage.sampled(promise, samples);
         }
+        coverage
     }
 
     fn has_every_session(&self, expected: u32) -> Check {

@@ -46,6 +46,8 @@ pub struct Verified {
     /// Outputs, effects and answers that were seen but could not be compared, because evidence of an
     /// earlier turn is missing. After a run in which every client was served to the end, it is zero.
     pub unverified: u64,
+    /// Of those, answers that the app was given and the sink has not recorded giving.
+    pub unexplained_answers: u64,
 }
 
 /// Two accounts of one sequence, which arrive at their own pace.
@@ -167,6 +169,7 @@ impl Reference {
             effects_emitted: self.effects.equal + self.effects.expected.len() as u64,
             final_digest: self.final_digest,
             unverified: (waiting + self.effects.seen.len() + self.answers.seen.len()) as u64,
+            unexplained_answers: self.answers.seen.len() as u64,
         })
     }
 

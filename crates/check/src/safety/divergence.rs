@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use statite_protocol::{ClientId, Seq};
 
-use crate::Event;
-use crate::violation::Check;
+use super::standing::Standing;
+use crate::violation::{Check, require};
+use crate::{Coverage, Event, Promise};
 
 /// That unmoved run. An error says how the session differs from it.
 ///
@@ -22,8 +23,19 @@ pub trait Oracle {
     /// The last effect that the sink must have applied by the end of the record.
     fn effects_expected(&self) -> Seq;
 
-    /// Fails unless the final state was seen and is right. Not asked of a session that stands refused.
-    fn finish(&mut self) -> Result<(), String>;
+    /// Fails if the record holds something that no missing output could explain.
+    fn finish(&mut self) -> Result<Comparison, String>;
+}
+
+/// How far the two runs were compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Comparison {
+    /// Outputs and effects that were found equal.
+    pub equal: u64,
+    /// Those that were seen, but follow a turn of which no client heard.
+    pub left_over: u64,
+    /// The session showed the digest of its final state, and that was equal too.
+    pub final_state: bool,
 }
 
 /// Holds the oracle until the first difference. After that everything differs.
@@ -56,7 +68,16 @@ impl<O: Oracle> Divergence<O> {
         self.0.as_ref().map_or(Seq(0), O::effects_expected)
     }
 
-    pub fn finish(&mut self) -> Check {
-        self.0.as_mut().map_or(Ok(()), O::finish)
+    pub fn finish(&mut self, standing: Standing, coverage: &mut Coverage) -> Check {
+        let Some(oracle) = &mut self.0 else { return Ok(()) };
+        let Comparison { equal, left_over, final_state } = oracle.finish()?;
+        coverage.sampled(Promise::NoDivergence, equal);
+        require!(
+            final_state || standing != Standing::Served,
+            "the session never showed its final state; {equal} outputs and effects were compared"
+        );
+        standing.owes(Promise::NoDivergence, left_over, coverage, || {
+            format!("{left_over} outputs and effects could not be compared")
+        })
     }
 }

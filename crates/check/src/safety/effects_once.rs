@@ -2,7 +2,9 @@
 
 use statite_protocol::{Seq, Term};
 
+use super::standing::Standing;
 use crate::violation::{Check, require};
+use crate::{Coverage, Promise};
 
 #[derive(Default)]
 pub(super) struct EffectsOnce {
@@ -29,9 +31,11 @@ impl EffectsOnce {
         Ok(())
     }
 
-    pub fn finish(&self, expected: Seq) -> Check {
+    pub fn finish(&self, expected: Seq, standing: Standing, coverage: &mut Coverage) -> Check {
         let (applied, caused) = (self.applied, self.sent.max(expected));
-        require!(applied >= caused, "the app caused {caused} effects, but the sink applied {applied}");
-        Ok(())
+        coverage.sampled(Promise::EffectsOnce, applied.0);
+        standing.owes(Promise::EffectsOnce, caused.beyond(applied), coverage, || {
+            format!("the app caused {caused} effects, but the sink applied {applied}")
+        })
     }
 }

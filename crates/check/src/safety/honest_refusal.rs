@@ -3,6 +3,7 @@
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Seq};
 
+use super::standing::Standing;
 use crate::violation::{Check, require};
 
 #[derive(Default)]
@@ -14,8 +15,8 @@ pub(super) struct HonestRefusal {
 }
 
 impl HonestRefusal {
-    pub fn stands(&self) -> bool {
-        self.standing.is_some()
+    pub fn standing(&self) -> Standing {
+        Standing::after(self.standing.as_ref())
     }
 
     pub fn refused(&mut self, refusal: &Refusal, offered: Seq) -> Check {

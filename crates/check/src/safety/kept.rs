@@ -6,7 +6,9 @@
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Seq};
 
+use super::standing::Standing;
 use crate::violation::{Check, require};
+use crate::{Coverage, Promise};
 
 #[derive(Default)]
 pub(super) struct Kept {
@@ -50,12 +52,11 @@ impl Kept {
         Ok(())
     }
 
-    pub fn finish(&self) -> Check {
-        let Self { acknowledged, receipts, .. } = self;
-        require!(
-            receipts >= acknowledged,
-            "inputs were acknowledged to {acknowledged}, but receipts end at {receipts}"
-        );
-        Ok(())
+    pub fn finish(&self, standing: Standing, coverage: &mut Coverage) -> Check {
+        let Self { acknowledged, receipts, .. } = *self;
+        coverage.sampled(Promise::AcknowledgedMeansKept, acknowledged.min(receipts).0);
+        standing.owes(Promise::AcknowledgedMeansKept, acknowledged.beyond(receipts), coverage, || {
+            format!("inputs were acknowledged to {acknowledged}, but receipts end at {receipts}")
+        })
     }
 }

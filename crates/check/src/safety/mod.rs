@@ -8,6 +8,7 @@ mod kept;
 mod one_emitter;
 mod one_value;
 mod order;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,16 +18,17 @@ use statite_sky::SkyTime;
 
 use self::complete::Complete;
 use self::divergence::Divergence;
-pub use self::divergence::Oracle;
+pub use self::divergence::{Comparison, Oracle};
 use self::effects_once::EffectsOnce;
 use self::honest_refusal::HonestRefusal;
 use self::kept::Kept;
 use self::one_emitter::OneEmitter;
 use self::one_value::OneValue;
 use self::order::Order;
+use self::standing::Standing;
 use crate::faults::Faults;
 use crate::violation::Violations;
-use crate::{Event, Promise, Violation};
+use crate::{Coverage, Event, Promise, Violation};
 
 /// The safety checkers of one session.
 pub(crate) struct Safety<O> {
@@ -38,6 +40,7 @@ pub(crate) struct Safety<O> {
     divergence: Divergence<O>,
     pub(crate) faults: Faults,
     pub(crate) violations: Violations,
+    coverage: Coverage,
     latest: SkyTime,
 }
 
@@ -61,6 +64,7 @@ impl<O: Oracle> Safety<O> {
             divergence: Divergence::new(oracle),
             faults: Faults::default(),
             violations: Violations::new(session),
+            coverage: Coverage::default(),
             latest: SkyTime::ZERO,
         }
     }
@@ -76,9 +80,11 @@ impl<O: Oracle> Safety<O> {
             }
             Event::Arrived { client, host, term, acknowledged, first, ref outputs } => {
                 let client = self.clients.entry(client).or_default();
+                self.coverage.sampled(Promise::OneEmitter, 1);
                 note(Promise::OneEmitter, self.emitter.arrived(at, host, term, &self.faults));
                 note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(acknowledged));
                 for (offset, output) in (0..).zip(outputs) {
+                    self.coverage.sampled(Promise::OneValue, client.values.remembers(first + offset).into());
                     note(Promise::OneValue, client.values.arrived("output", first + offset, output));
                 }
             }
@@ -103,6 +109,7 @@ impl<O: Oracle> Safety<O> {
                 note(Promise::AcknowledgedMeansKept, client.kept.refused(refusal, self.faults.fatal_by(at)));
             }
             Event::Effect { term, effect, ref body, applied } => {
+                self.coverage.sampled(Promise::OneValue, self.effect_values.remembers(effect).into());
                 note(Promise::OneValue, self.effect_values.arrived("effect", effect, body));
                 note(Promise::EffectsOnce, self.effects.arrived(term, effect, applied));
             }
@@ -117,18 +124,23 @@ impl<O: Oracle> Safety<O> {
     }
 
     /// Adds what only the end of the record can show.
-    pub fn finish(mut self) -> Vec<Violation> {
+    pub fn finish(mut self) -> (Vec<Violation>, Coverage) {
         let mut note = |promise, check| self.violations.note(promise, self.latest, check);
         note(Promise::CompleteRecord, self.complete.finish());
-        // A session that stands refused has told its clients that it owes them, and has no final state to show.
-        let serving = self.clients.values().filter(|client| !client.refusal.stands());
-        if self.complete.ended() {
-            serving.clone().for_each(|client| note(Promise::AcknowledgedMeansKept, client.kept.finish()));
-            if serving.count() == self.clients.len() {
-                note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected()));
-                note(Promise::NoDivergence, self.divergence.finish());
-            }
+        // A cut record has already failed, and what it lacks says nothing about the session.
+        let cut = !self.complete.ended();
+        let standing = |client: &Client| if cut { Standing::Refused } else { client.refusal.standing() };
+        let coverage = &mut self.coverage;
+        for client in self.clients.values() {
+            coverage.sampled(Promise::Order, client.order.count());
+            note(Promise::AcknowledgedMeansKept, client.kept.finish(standing(client), coverage));
         }
-        self.violations.kept
+        // One client that is not refused shows that the session could send its effects. But the
+        // never-moved run needs the outputs of every client.
+        let standings = || self.clients.values().map(standing);
+        let [best, worst] = [standings().min(), standings().max()].map(|it| it.unwrap_or(Standing::Refused));
+        note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected(), best, coverage));
+        note(Promise::NoDivergence, self.divergence.finish(worst, coverage));
+        (self.violations.kept, self.coverage)
     }
 }

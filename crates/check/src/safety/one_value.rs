@@ -27,9 +27,18 @@ impl OneValue {
         Ok(())
     }
 
+    /// Whether another arrival with this number would be compared with an earlier one.
+    pub fn remembers(&self, number: Seq) -> bool {
+        self.latest_in_slot_of(number) == Some(number)
+    }
+
+    fn latest_in_slot_of(&self, number: Seq) -> Option<Seq> {
+        self.0.get((number.0 % REMEMBERED) as usize).map(|slot| slot.0)
+    }
+
     /// Without raw arrivals this promise and the first would pass for want of evidence.
     pub fn has_arrived(&self, output: Seq) -> Check {
-        let known = self.0.get((output.0 % REMEMBERED) as usize).is_some_and(|slot| slot.0 >= output);
+        let known = self.latest_in_slot_of(output).is_some_and(|latest| latest >= output);
         require!(known, "output {output} was delivered, but its arrival is not in the record");
         Ok(())
     }

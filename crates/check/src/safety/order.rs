@@ -10,6 +10,10 @@ pub(super) struct Order {
 }
 
 impl Order {
+    pub fn count(&self) -> u64 {
+        self.last.0
+    }
+
     pub fn delivered(&mut self, output: Seq) -> Check {
         let last = std::mem::replace(&mut self.last, output);
         require!(output == last.next(), "output {output} was delivered after output {last}");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_check::{
-    Event, Fault, Findings, Limits, Oracle, Promise, SessionCheck, Severity, Subject, Verdict,
+    Comparison, Event, Fault, Findings, Limits, Oracle, Promise, SessionCheck, Severity, Subject, Verdict,
 };
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{ClientId, HostId, Seq, SiteId, Term};
@@ -24,28 +24,41 @@ pub fn ms(count: u64) -> Duration {
 
 /// The app echoes each input, and makes an effect of every hundredth.
 #[derive(Default)]
-pub struct Echo(Vec<Bytes>);
+pub struct Echo {
+    inputs: Vec<Bytes>,
+    echoed: u64,
+    last_effect: u64,
+}
 
 impl Oracle for Echo {
     fn offered(&mut self, _: ClientId, _: Seq, payload: &Bytes) {
-        self.0.push(payload.clone());
+        self.inputs.push(payload.clone());
     }
 
     fn output(&mut self, _: ClientId, output: Seq, payload: &Bytes) -> Result<(), String> {
-        let same = self.0.get(output.0 as usize - 1) == Some(payload);
-        same.then_some(()).ok_or("not the echo".into())
+        self.echoed = self.echoed.max(output.0);
+        self.compare(output.0, payload)
     }
 
     fn effect(&mut self, effect: Seq, body: &Bytes) -> Result<(), String> {
-        self.output(CLIENT, Seq(effect.0 * 100), body)
+        self.last_effect = self.last_effect.max(effect.0);
+        self.compare(effect.0 * 100, body)
     }
 
     fn effects_expected(&self) -> Seq {
-        Seq(self.0.len() as u64 / 100)
+        Seq(self.echoed / 100)
     }
 
-    fn finish(&mut self) -> Result<(), String> {
-        Ok(())
+    fn finish(&mut self) -> Result<Comparison, String> {
+        let left_over = self.last_effect.saturating_sub(self.echoed.div_ceil(100));
+        Ok(Comparison { equal: self.echoed, left_over, final_state: self.echoed > 0 })
+    }
+}
+
+impl Echo {
+    fn compare(&self, input: u64, bytes: &Bytes) -> Result<(), String> {
+        let same = self.inputs.get(input as usize - 1) == Some(bytes);
+        same.then_some(()).ok_or("not the echo".into())
     }
 }
 

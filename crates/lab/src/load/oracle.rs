@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use statite_check::Oracle;
+use statite_check::{Comparison, Oracle};
 use statite_protocol::{ClientId, Seq};
 use statite_reference::{Reference, Settings, Verified};
 
@@ -76,15 +76,15 @@ impl Oracle for NeverMoved<'_> {
         Seq(self.reference.finish().map_or(0, |verified| verified.effects_emitted))
     }
 
-    fn finish(&mut self) -> Result<(), String> {
-        match self.reference.finish().map_err(|mismatch| mismatch.to_string())? {
-            Verified { final_digest: None, turns, .. } => {
-                Err(format!("the session never showed its final state; {turns} turns were compared"))
-            }
-            Verified { unverified: 0, .. } => Ok(()),
-            Verified { unverified, .. } => {
-                Err(format!("{unverified} outputs and effects could not be compared"))
-            }
+    fn finish(&mut self) -> Result<Comparison, String> {
+        let verified = self.reference.finish().map_err(|mismatch| mismatch.to_string())?;
+        match verified.unexplained_answers {
+            0 => Ok(Comparison {
+                equal: verified.outputs + verified.effects,
+                left_over: verified.unverified,
+                final_state: verified.final_digest.is_some(),
+            }),
+            answers => Err(format!("the app was given {answers} answers that the sink never gave")),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use statite_check::{Distribution, Figures, Findings, Promise, Spread, Violation};
+use statite_check::{Coverage, Distribution, Figures, Findings, Promise, Spread, Violation};
 use statite_emulator::Record;
 use statite_protocol::SiteId;
 use statite_sky::Sky;
@@ -59,8 +59,10 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Broken promises about time, where the scenario says that those do not decide the verdict.
     pub waived: Vec<Violation>,
-    /// The promises that nothing in this run could have broken.
+    /// The promises that were not broken, and that this run does not show to be kept either.
     pub untested: Vec<Promise>,
+    #[serde(default)]
+    pub coverage: Coverage,
     pub stopped_early: bool,
     pub name: String,
     pub seed: u64,
@@ -102,6 +104,7 @@ impl Report {
             violations,
             waived,
             untested: verdict.untested,
+            coverage: verdict.coverage,
             stopped_early: evidence.stopped,
             name: name.to_owned(),
             seed: scenario.seed,

@@ -76,6 +76,12 @@ impl Report {
         let number =
             if promise == Promise::CompleteRecord { String::new() } else { (promise as u8).to_string() };
         writeln!(f, "{number:>3} {promise:<24} {verdict}")?;
+        if let Some(count) = self.coverage.unchecked.get(&promise) {
+            writeln!(
+                f,
+                "      {count} could not be checked, because the record ends before they were delivered"
+            )?;
+        }
         let all = [broken, waived].concat();
         for Violation { session, at_s, what, .. } in all.iter().take(SHOWN_PER_PROMISE) {
             let session = session.map(|session| format!("session {session} ")).unwrap_or_default();

@@ -1,0 +1,106 @@
+//! Sessions that are not being served when their record ends, and promises without evidence.
+
+use std::time::Duration;
+
+use statite_check::Promise::{self, *};
+use statite_check::{Event, Severity, Verdict};
+use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::{ClientId, Ending, Seq};
+
+use crate::story::*;
+
+const CLOSED: Reason = Reason::Ended(Ending::Closed);
+const FINAL_CHECKS: [Promise; 3] = [AcknowledgedMeansKept, EffectsOnce, NoDivergence];
+
+/// The session serves inputs 1 to 1,000 and then refuses. `lacks` removes events from before that.
+fn stops(reason: Reason, lacks: impl Fn(Duration, &Event) -> bool) -> Verdict {
+    let story = Story::new().hit(10_020..10_020, Severity::Fatal).refused(10_500, reason, 1_000);
+    story.tampered(|at, event| match event {
+        Event::Offered { .. } | Event::Refused { .. } | Event::End { .. } | Event::Fault(_) => true,
+        _ => at < ms(10_020) && !lacks(at, event),
+    })
+}
+
+fn last_receipts(_: Duration, event: &Event) -> bool {
+    matches!(event, Event::Delivered { output: Seq(991..), .. })
+}
+
+fn last_effect(_: Duration, event: &Event) -> bool {
+    matches!(event, Event::Effect { effect: Seq(10), .. })
+}
+
+/// The sink then has effects of turns that no client heard of.
+fn late_outputs(at: Duration, event: &Event) -> bool {
+    at > ms(5_000) && matches!(event, Event::Delivered { .. })
+}
+
+#[test]
+fn a_session_that_stops_owing_nothing_keeps_its_promises() {
+    for reason in [CLOSED, Reason::Recovering] {
+        let verdict = stops(reason, |_, _| false);
+        assert_breaks(&verdict, &[]);
+        assert!(FINAL_CHECKS.iter().all(|promise| !verdict.untested.contains(promise)));
+    }
+}
+
+#[test]
+fn a_closed_session_must_have_delivered_everything() {
+    assert_breaks(&stops(CLOSED, last_receipts), &[AcknowledgedMeansKept]);
+    assert_breaks(&stops(CLOSED, last_effect), &[EffectsOnce]);
+    assert_breaks(&stops(CLOSED, late_outputs), &[AcknowledgedMeansKept, NoDivergence]);
+}
+
+#[test]
+fn what_a_refused_session_still_owes_is_never_reported_as_kept() {
+    let unchecked = |lacks: fn(Duration, &Event) -> bool, promise| {
+        let verdict = stops(Reason::Recovering, lacks);
+        assert_breaks(&verdict, &[]);
+        assert!(verdict.untested.contains(&promise), "{promise} is reported as kept");
+        verdict.coverage.unchecked[&promise]
+    };
+    assert_eq!(unchecked(last_receipts, AcknowledgedMeansKept), 10);
+    assert_eq!(unchecked(last_effect, EffectsOnce), 1);
+    assert_eq!(unchecked(late_outputs, NoDivergence), 5);
+}
+
+#[test]
+fn one_refused_client_does_not_excuse_a_missing_effect() {
+    let refusal = Refusal { reason: Reason::Unreachable, saved_through: Seq(0) };
+    let story = Story::new().hit(29_000..31_000, Severity::Outage);
+    let story = story.with(29_500, Event::Refused { client: ClientId(1), refusal });
+    assert_breaks(&story.verdict(), &[]);
+    let verdict = story.tampered(|_, event| !matches!(event, Event::Effect { effect: Seq(30), .. }));
+    assert_breaks(&verdict, &[EffectsOnce]);
+}
+
+#[test]
+fn a_session_that_never_served_tests_only_its_refusal() {
+    let verdict = Story::new()
+        .hit(0..31_000, Severity::Outage)
+        .refused(500, Reason::Unreachable, 0)
+        .tampered(|_, event| {
+            matches!(
+                event,
+                Event::Offered { .. } | Event::Refused { .. } | Event::End { .. } | Event::Fault(_)
+            )
+        });
+    assert_breaks(&verdict, &[]);
+    let kept: Vec<_> = Promise::ALL.into_iter().filter(|it| !verdict.untested.contains(it)).collect();
+    assert_eq!(kept, [CompleteRecord, HonestRefusal, AbruptLoss, RefusalIsRare]);
+}
+
+#[test]
+fn latency_is_not_tested_when_faults_or_loss_excuse_every_input() {
+    assert!(!Story::new().verdict().untested.contains(&NoHiding));
+    assert!(Story::new().hit(0..30_000, Severity::Single).verdict().untested.contains(&NoHiding));
+    let mut lossy = Story::new();
+    lossy.limits.lossy = true;
+    assert!(lossy.verdict().untested.contains(&NoHiding));
+}
+
+#[test]
+fn only_a_repeat_tests_that_a_number_has_one_value() {
+    assert!(Story::new().verdict().untested.contains(&OneValue));
+    let verdict = Story::new().with(9_000, arrival(0, 1, 5, payload(5))).verdict();
+    assert_eq!(verdict.coverage.samples[&OneValue], 1);
+}
