@@ -4,16 +4,21 @@
 //!     cargo run --release -p statite-model --example explore -- surveys=2 empty_disks=1 flaw=FoundByMajority
 
 use statite_model::check;
-use statite_model::crew::{Bounds, CrewModel, Flaw};
+use statite_model::crew::{Bounds, CrewModel, Flaw, Shortcut};
 
 fn main() -> Result<(), String> {
-    let mut model = CrewModel { bounds: Bounds::default(), flaw: None };
+    let mut model = CrewModel { bounds: Bounds::default(), flaw: None, shortcut: None };
     let mut threads = 8;
     for argument in std::env::args().skip(1) {
         let (name, value) = argument.split_once('=').ok_or(format!("write {argument} as name=value"))?;
         if name == "flaw" {
             let flaw = Flaw::ALL.into_iter().find(|flaw| format!("{flaw:?}") == value);
             model.flaw = Some(flaw.ok_or(format!("{value} is not one of {:?}", Flaw::ALL))?);
+            continue;
+        }
+        if name == "shortcut" {
+            let rule = Shortcut::ALL.into_iter().find(|rule| format!("{rule:?}") == value);
+            model.shortcut = Some(rule.ok_or(format!("{value} is not one of {:?}", Shortcut::ALL))?);
             continue;
         }
         let bounds = &mut model.bounds;
@@ -29,7 +34,12 @@ fn main() -> Result<(), String> {
             "empty_disks" => &mut bounds.empty_disks,
             "expired_tombstones" => &mut bounds.expired_tombstones,
             "surveys" => &mut bounds.surveys,
-            _ => return Err(format!("{name} is not flaw, threads or one of {:?}", Bounds::default())),
+            _ => {
+                return Err(format!(
+                    "{name} is not flaw, shortcut, threads or one of {:?}",
+                    Bounds::default()
+                ));
+            }
         };
         *setting = value.parse().map_err(|_| format!("{name} must be a small number, not {value}"))?;
     }

@@ -1,7 +1,7 @@
 //! Bounds here are small enough for every run of the tests. The `explore` example takes larger ones.
 
-use statite_model::check;
-use statite_model::crew::{Bounds, CrewModel, Flaw};
+use statite_model::crew::{Bounds, CrewModel, Flaw, Shortcut};
+use statite_model::{Verdict, check};
 
 const THREADS: usize = 2;
 
@@ -11,13 +11,13 @@ macro_rules! bounds {
 
 #[track_caller]
 fn holds(bounds: Bounds) {
-    let verdict = check(CrewModel { bounds, flaw: None }, THREADS);
+    let verdict = check(CrewModel { bounds, flaw: None, shortcut: None }, THREADS);
     assert!(verdict.counterexample.is_none() && verdict.unreached.is_empty(), "{verdict}");
 }
 
 #[track_caller]
 fn fails(flaw: Flaw, bounds: Bounds) {
-    let verdict = check(CrewModel { bounds, flaw: Some(flaw) }, THREADS);
+    let verdict = check(CrewModel { bounds, flaw: Some(flaw), shortcut: None }, THREADS);
     assert!(verdict.counterexample.is_some(), "{flaw:?} went unnoticed: {verdict}");
     println!("{flaw:?}: {verdict}");
 }
@@ -86,4 +86,42 @@ fn recovery_must_hear_from_every_host() {
 #[test]
 fn a_founding_must_be_unanimous() {
     fails(Flaw::FoundByMajority, bounds!(surveys: 2, empty_disks: 1));
+}
+
+fn with(shortcut: Shortcut, bounds: Bounds) -> Verdict {
+    check(CrewModel { bounds, flaw: None, shortcut: Some(shortcut) }, THREADS)
+}
+
+#[track_caller]
+fn forks_the_history(shortcut: Shortcut, bounds: Bounds) {
+    let verdict = with(shortcut, bounds);
+    assert_eq!(verdict.counterexample.as_ref().map(|it| it.property), Some("one history"), "{verdict}");
+}
+
+#[test]
+fn a_survivor_may_have_been_behind() {
+    forks_the_history(Shortcut::OneSurvivor, bounds!(turns: 1, surveys: 1, old_disks: 2));
+}
+
+#[test]
+fn a_surviving_source_may_have_been_deposed() {
+    forks_the_history(Shortcut::SourceSurvived, bounds!(elections: 1, surveys: 1, old_disks: 2));
+}
+
+#[test]
+fn hosts_that_a_source_took_for_dead_may_have_carried_on_without_it() {
+    forks_the_history(Shortcut::LeaseUntilLoss, bounds!(turns: 1, elections: 1, surveys: 1, old_disks: 2));
+}
+
+#[test]
+fn survivors_of_an_unfinished_recovery_may_hold_only_old_disks() {
+    forks_the_history(Shortcut::MajoritySurvived, bounds!(turns: 1, surveys: 2, old_disks: 2));
+}
+
+#[test]
+fn confirmation_adds_nothing_where_no_other_majority_can_have_committed() {
+    for shortcut in [Shortcut::LeaseUntilAnswers, Shortcut::FollowingMajoritySurvived] {
+        let verdict = with(shortcut, bounds!(elections: 1, surveys: 1, old_disks: 2));
+        assert!(verdict.counterexample.is_none() && verdict.unreached.is_empty(), "{verdict}");
+    }
 }

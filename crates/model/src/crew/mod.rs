@@ -3,10 +3,12 @@
 mod fence;
 mod raft;
 mod recovery;
+mod shortcut;
 mod state;
 
 use stateright::{Model, Property};
 
+pub use self::shortcut::Shortcut;
 pub use self::state::Bounds;
 use self::state::{Content, Crew, Entry, HostId, Members, Role, Term, World, crews, in_force};
 
@@ -64,6 +66,7 @@ impl Flaw {
 pub struct CrewModel {
     pub bounds: Bounds,
     pub flaw: Option<Flaw>,
+    pub shortcut: Option<Shortcut>,
 }
 
 /// One atomic step, by the host that is named first.
@@ -236,6 +239,7 @@ impl Model for CrewModel {
         self.take(&mut next, step)?;
         next.reigns.sort();
         next.ballots.sort();
+        next.trusted.sort();
         Some(next)
     }
 
@@ -270,6 +274,13 @@ impl Model for CrewModel {
         if bounds.surveys > 0 {
             properties.push(Property::<Self>::sometimes("a recovered session serves", |_, world| {
                 state::end(&world.released).term >= recovery::EPOCH
+            }));
+        }
+        if self.shortcut.is_some() {
+            // A shortcut changes no step, only whether a log that lacks something is shown to clients.
+            properties.retain(|property| property.name == "one history");
+            properties.push(Property::<Self>::sometimes("a session serves unconfirmed", |_, world| {
+                world.released.iter().any(|entry| world.trusted.contains(&(entry.term, entry.author)))
             }));
         }
         properties

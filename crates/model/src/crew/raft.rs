@@ -101,7 +101,10 @@ pub fn release(model: &CrewModel, world: &mut World, history: Vec<Entry>) {
     } else if !world.released.starts_with(&history) {
         let unconfirmed =
             |entry: &Entry| matches!(entry.content, Content::Founding(_)) && !world.released.contains(entry);
-        if history.iter().any(unconfirmed) && !model.has(Flaw::SkipConfirmation) {
+        let trusted = |entry: &Entry| world.trusted.contains(&(entry.term, entry.author));
+        if history.iter().any(|entry| unconfirmed(entry) && !trusted(entry))
+            && !model.has(Flaw::SkipConfirmation)
+        {
             world.refused = true;
         } else {
             world.diverged = true;

@@ -2,13 +2,17 @@
 
 use super::state::{Ballot, Crew, Host, HostId, Members, News, Role, Survey, Term, World};
 use super::state::{crews, end, in_force};
-use super::{CrewModel, Enabled, Flaw, require, spend};
+use super::{CrewModel, Enabled, Flaw, require, shortcut, spend};
 
 /// A founding skips to the next multiple of this, past any term that no disk remembers.
 pub const EPOCH: Term = 16;
 
 /// The host gives up its identity for good.
-fn seal(host: &mut Host) {
+fn seal(model: &CrewModel, world: &mut World, id: HostId) {
+    if model.shortcut.is_some() && world.host(id).role != Role::Remnant {
+        world.host_mut(id).survivor = Some(shortcut::survivor(world, id));
+    }
+    let host = world.host_mut(id);
     if host.role != Role::Remnant {
         host.incarnation += 1;
     }
@@ -21,7 +25,7 @@ pub fn restart(model: &CrewModel, world: &mut World, by: HostId, entries: Option
     host.log.truncate(entries.unwrap_or(host.synced));
     host.synced = host.log.len();
     host.applied = in_force(&host.log, host.applied);
-    (host.term, host.vote, host.survey) = (0, None, None);
+    (host.term, host.vote, host.survey, host.survivor) = (0, None, None, None);
     if model.has(Flaw::ReuseIdentity) {
         (host.role, host.term) = (Role::Follower, end(&host.log).term);
     } else {
@@ -71,7 +75,7 @@ pub fn begin_survey(model: &CrewModel, world: &mut World, by: HostId) -> Enabled
 fn survey(model: &CrewModel, world: &mut World, by: HostId, about: News) -> Enabled {
     require(about.crew.all().meets(Members::on(by)))?;
     world.host_mut(by).survey = Some(Survey { about, ..Survey::default() });
-    seal(world.host_mut(by));
+    seal(model, world, by);
     ask(model, world, by, by)
 }
 
@@ -81,8 +85,9 @@ pub fn ask(model: &CrewModel, world: &mut World, by: HostId, of: HostId) -> Enab
     if let Some(newer) = news(model, world.host(of)).filter(|news| *news > open.about) {
         return survey(model, world, by, newer);
     }
-    let asked = world.host_mut(of);
-    seal(asked);
+    seal(model, world, of);
+    let asked = world.host(of);
+    open.survivors[of.index()] = asked.survivor;
     open.logs[of.index()] = (!asked.log.is_empty()).then(|| end(&asked.log));
     open.fresh = open.fresh.with(world.identity(of));
     world.host_mut(by).survey = Some(open);
@@ -91,7 +96,8 @@ pub fn ask(model: &CrewModel, world: &mut World, by: HostId, of: HostId) -> Enab
 
 pub fn refound(model: &CrewModel, world: &mut World, by: HostId) -> Enabled {
     let me = world.identity(by);
-    let Survey { about: News { crew: old, at, .. }, fresh, logs } = world.host_mut(by).survey.take()?;
+    let Survey { about: News { crew: old, at, .. }, fresh, logs, survivors } =
+        world.host_mut(by).survey.take()?;
     let answered: Members = fresh.hosts().map(Members::on).collect();
     let enough = model.has(Flaw::SurveyMajority) && old.has_quorum(answered);
     require(old.all().without(answered).count() == 0 || enough)?;
@@ -103,6 +109,10 @@ pub fn refound(model: &CrewModel, world: &mut World, by: HostId) -> Enabled {
     let renew = |half: Members| half.hosts().map(|host| fresh.among(Members::on(host))).collect();
     let crew = Crew { incoming: renew(old.incoming), outgoing: renew(old.outgoing) };
     let term = (log_end?.term.max(at.term) / EPOCH + 1) * EPOCH;
+    world.trusted.retain(|founding| *founding != (term, by));
+    if model.shortcut.is_some_and(|rule| rule.applies(world, old, &survivors)) {
+        world.trusted.push((term, by));
+    }
     let host = world.host_mut(by);
     (host.role, host.term, host.vote) = (Role::Pledged, term, Some(by));
     world.ballots.retain(|ballot| (ballot.candidate, ballot.term) != (by, term));

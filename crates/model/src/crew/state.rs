@@ -179,6 +179,18 @@ pub struct Survey {
     /// The identity under which each host that answered would join a new crew.
     pub fresh: Members,
     pub logs: [Option<Position>; HOSTS],
+    pub survivors: [Option<Survivor>; HOSTS],
+}
+
+/// What a member was when it gave up its identity without restarting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Survivor {
+    pub identity: Members,
+    /// The term that it believed itself to lead.
+    pub led: Option<Term>,
+    pub had_lease: bool,
+    /// It had voted for a founding and not received its log, so what it holds may be from an old disk.
+    pub pledged: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -194,6 +206,8 @@ pub struct Host {
     pub applied: usize,
     pub tombstone: Option<News>,
     pub survey: Option<Survey>,
+    /// Kept only when a shortcut is being tried, since it multiplies the states.
+    pub survivor: Option<Survivor>,
 }
 
 impl Host {
@@ -260,6 +274,8 @@ pub struct World {
     pub diverged: bool,
     /// A client found that a recovered session lacks something it saw.
     pub refused: bool,
+    /// The foundings, by term and founder, that a shortcut lets serve unconfirmed.
+    pub trusted: Vec<(Term, HostId)>,
 }
 
 impl World {
