@@ -76,7 +76,7 @@ pub fn elements(data: &[u8]) {
     };
     let text = Some(String::from_utf8_lossy(data).lines().map(mend).collect());
     let place = toml::from_str("name = 'farm'\nlatitude = 51.3\nlongitude = 160.2").expect("it is a place");
-    let elements = Some(ElementSets { file: None, text, min_elevation: 25.0 });
+    let elements = Some(ElementSets { text, min_elevation: 25.0, ..<_>::default() });
     look_at(&SkyConfig { places: vec![place], elements, ..SkyConfig::default() });
 }
 

@@ -22,7 +22,7 @@ const NODE_BREAK: f64 = 1.5 * PI / 180.0;
 const WIDEST_LINKED_NODES: f64 = PI / 3.0;
 
 /// Hosts given by element sets, numbered in the order of the file, after those of any shells.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ElementSets {
     /// Two-line or three-line element sets, or a JSON array of OMM records.
@@ -110,7 +110,9 @@ impl Tracked {
         let unusable = |error: &dyn std::fmt::Display| {
             format!("object {} cannot be propagated ({error}); remove it", set.norad_id)
         };
-        let constants = Constants::from_elements(set).map_err(|error| unusable(&error))?;
+        // Element sets are fitted with the constants of WGS 72, which only this mode uses.
+        let constants =
+            Constants::from_elements_afspc_compatibility_mode(set).map_err(|error| unusable(&error))?;
         let age_minutes =
             set.datetime_to_minutes_since_epoch(&newest.datetime).map_err(|error| unusable(&error))?.0;
         let at_zero =

@@ -1,13 +1,15 @@
 //! A sky whose windows, delays and routes follow from orbits.
 
+mod earth;
 mod elements;
 mod grid;
 mod space;
 mod walker;
 
+use self::earth::{Earth, Observer};
 pub use self::elements::ElementSets;
 use self::grid::Grid;
-use self::space::{EARTH_SPIN, Point, footprint};
+use self::space::{EARTH_SPIN, Point};
 pub use self::walker::Shell;
 use crate::advice::{HostId, SiteId};
 use crate::config::{ConfigError, SkyConfig};
@@ -50,8 +52,8 @@ struct Group {
 pub(crate) struct Orbital {
     groups: Vec<Group>,
     grid: Grid,
-    /// In the frame that turns with the Earth.
-    sites: Vec<Point>,
+    earth: Earth,
+    sites: Vec<Observer>,
     /// How far the Earth has turned at time zero.
     earth_angle: f64,
 }
@@ -60,7 +62,7 @@ impl Orbital {
     pub fn new(config: &SkyConfig, places: &[Place]) -> Result<Self, ConfigError> {
         let mut builder = grid::Builder::default();
         let mut groups = Vec::new();
-        let mut earth_angle = 0.0;
+        let (mut earth, mut earth_angle) = (Earth::SPHERE, 0.0);
         for (i, shell) in config.shells.iter().enumerate() {
             let group = shell.group(config.link_mbit, &mut builder);
             groups.push(group.map_err(|error| error.under(&format!("shells[{i}]")))?);
@@ -69,10 +71,11 @@ impl Orbital {
             let (group, angle) =
                 sets.group(config.link_mbit, &mut builder).map_err(|error| error.under("elements"))?;
             groups.push(group);
-            earth_angle = angle;
+            (earth, earth_angle) = (Earth::WGS84, angle);
         }
-        let sites = places.iter().map(|place| Point::on_ground(place.latitude, place.longitude)).collect();
-        Ok(Self { groups, grid: builder.finish(), sites, earth_angle })
+        let observer = |&Place { latitude, longitude, .. }| earth.observer(Location { latitude, longitude });
+        let sites = places.iter().map(observer).collect();
+        Ok(Self { groups, grid: builder.finish(), earth, sites, earth_angle })
     }
 
     fn group(&self, host: HostId) -> &Group {
@@ -84,19 +87,20 @@ impl Orbital {
         group.motion.position(host.0 - group.first, t)
     }
 
-    fn site_position(&self, site: SiteId, t: f64) -> Point {
-        self.sites[site.0 as usize].turned(self.earth_angle + EARTH_SPIN * t)
+    /// In the frame that turns with the Earth.
+    fn position_over_ground(&self, host: HostId, t: f64) -> Option<Point> {
+        Some(self.position(host, t)?.turned(-(self.earth_angle + EARTH_SPIN * t)))
     }
 
     /// Whether `host` is in range at `tick`, and for how many ticks it is sure to stay out of range.
     fn sight(&self, host: HostId, site: SiteId, tick: i64) -> (bool, i64) {
         let (group, t) = (self.group(host), tick as f64 * TICK);
-        let Some(position) = self.position(host, t) else { return (false, LONGEST_WINDOW) };
+        let Some(position) = self.position_over_ground(host, t) else { return (false, LONGEST_WINDOW) };
         let envelope = group.motion.envelope(host.0 - group.first);
-        let away = position.angle_to(self.site_position(site, t));
-        let in_range = away <= footprint(position.length(), group.min_elevation);
-        let clear = away - footprint(envelope.greatest_radius, group.min_elevation);
-        (in_range, (clear / envelope.greatest_sweep / TICK) as i64)
+        let observer = &self.sites[site.0 as usize];
+        let away = position.angle_to(observer.position);
+        let clear = away - observer.footprint(envelope.greatest_radius, group.min_elevation);
+        (observer.sees(position, group.min_elevation), (clear / envelope.greatest_sweep / TICK) as i64)
     }
 
     /// The last tick in range, going from `inside` in `direction`.
@@ -147,9 +151,9 @@ impl Geometry for Orbital {
 
     fn ground_ms(&self, host: HostId, site: SiteId, t: f64) -> Option<f64> {
         let (in_range, _) = self.sight(host, site, (t / TICK).floor() as i64);
-        self.position(host, t)
+        self.position_over_ground(host, t)
             .filter(|_| in_range)
-            .map(|position| position.light_ms(self.site_position(site, t)))
+            .map(|position| position.light_ms(self.sites[site.0 as usize].position))
     }
 
     fn reach(&self, _: HostId, _: f64) -> Option<Span> {
@@ -169,11 +173,11 @@ impl Geometry for Orbital {
     }
 
     fn site_location(&self, site: SiteId) -> Option<Location> {
-        Some(self.sites[site.0 as usize].location())
+        Some(self.sites[site.0 as usize].location)
     }
 
     fn host_location(&self, host: HostId, t: f64) -> Option<Location> {
-        Some(self.position(host, t)?.turned(-(self.earth_angle + EARTH_SPIN * t)).location())
+        Some(self.earth.beneath(self.position_over_ground(host, t)?))
     }
 }
 

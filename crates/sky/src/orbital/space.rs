@@ -1,14 +1,12 @@
-//! Points in space, in kilometres from the Earth's centre, and the Earth's shape and spin.
+//! Points in space, in kilometres from the Earth's centre, and the Earth's size and spin.
 
 use std::ops::Sub;
-
-use crate::sites::Location;
 
 pub const EARTH_MEAN_RADIUS_KM: f64 = 6371.0;
 /// In km³/s².
 pub const EARTH_GRAVITY: f64 = 398_600.441_8;
 /// In radians per second, against the stars.
-pub const EARTH_SPIN: f64 = 7.292_115_9e-5;
+pub const EARTH_SPIN: f64 = 7.292_115_855_3e-5;
 const LIGHT_KM_PER_MS: f64 = 299.792_458;
 /// A laser that dips lower than this is lost in the atmosphere.
 const LOWEST_BEAM_KM: f64 = 80.0;
@@ -25,19 +23,6 @@ impl Sub for Point {
 }
 
 impl Point {
-    /// A place at sea level, in the frame that turns with the Earth. The Earth is taken as a
-    /// sphere, as altitudes of shells are; that moves the ends of a window by a few seconds.
-    pub fn on_ground(latitude: f64, longitude: f64) -> Self {
-        let (sin, cos) = latitude.to_radians().sin_cos();
-        Self([EARTH_MEAN_RADIUS_KM * cos, 0.0, EARTH_MEAN_RADIUS_KM * sin]).turned(longitude.to_radians())
-    }
-
-    /// The place beneath a point in the frame that turns with the Earth.
-    pub fn location(self) -> Location {
-        let [x, y, z] = self.0;
-        Location { latitude: z.atan2(x.hypot(y)).to_degrees(), longitude: y.atan2(x).to_degrees() }
-    }
-
     pub fn dot(self, other: Self) -> f64 {
         (0..3).map(|i| self.0[i] * other.0[i]).sum()
     }
@@ -68,11 +53,6 @@ impl Point {
         let lowest = self - Self(along.0.map(|x| x * share));
         lowest.length() >= EARTH_MEAN_RADIUS_KM + LOWEST_BEAM_KM
     }
-}
-
-/// How far from a site, as an angle at the Earth's centre, a host at `radius` is at `elevation`.
-pub fn footprint(radius: f64, elevation: f64) -> f64 {
-    (EARTH_MEAN_RADIUS_KM / radius * elevation.cos()).min(1.0).acos() - elevation
 }
 
 /// The fastest that a host's direction from the Earth's centre turns against the ground.

@@ -1,6 +1,7 @@
 //! The sky, through its public interface.
 
 mod advice;
+mod catalogues;
 mod forecast;
 mod orbits;
 mod written;

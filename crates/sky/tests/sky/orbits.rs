@@ -13,7 +13,7 @@ fn reference() -> Sky {
 }
 
 fn from_elements(text: String, place: &str) -> Sky {
-    let elements = Some(ElementSets { file: None, text: Some(text), min_elevation: 29.0 });
+    let elements = Some(ElementSets { text: Some(text), min_elevation: 29.0, ..<_>::default() });
     SkyConfig { elements, ..config(place) }.build().unwrap()
 }
 
