@@ -56,7 +56,9 @@ impl ClusterFile {
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        toml::from_str(&read(path)?).map_err(|error| wrong(path, error))
+        let mut file: Self = toml::from_str(&read(path)?).map_err(|error| wrong(path, error))?;
+        file.sky.embed_files(path.parent().unwrap_or(path)).map_err(|error| wrong(path, error))?;
+        Ok(file)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), FileError> {

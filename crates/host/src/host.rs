@@ -81,6 +81,12 @@ impl Host {
     pub fn start(config: &HostConfig, environment: Arc<dyn Environment>) -> Result<Self, HostError> {
         let (id, cluster) = (HostId(config.id), ClusterFile::load(&config.cluster)?);
         let sky = cluster.sky.build()?;
+        if cluster.sky.elements.as_ref().is_some_and(|sets| sets.hosts.is_empty() || sets.time_zero.is_none())
+        {
+            tracing::warn!(
+                "set sky.elements.hosts and time_zero, or newer element sets will displace the hosts"
+            );
+        }
         let credential: Credential = read_secret(&config.credentials)?;
         if credential.identity() != Identity::Host(id) {
             return Err(HostError::NotThisHost { id: id.0, holder: credential.identity() });

@@ -33,6 +33,7 @@ fn main() -> Result<(), ConfigError> {
             min_elevation,
             phasing: 1,
             bandwidth_kbits: None,
+            first_host: None,
         };
         let config = SkyConfig {
             spread_planes,

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::{ClusterFile, ClusterKey, write_secret};
@@ -12,6 +12,9 @@ use statite_net::{AddressBook, HostAddress, HostId};
 use statite_sky::{SkyConfig, Train};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_key};
+
+/// Drag and manoeuvres take a low satellite seconds away from an element set that is this old.
+const STALE_AFTER: Duration = Duration::from_secs(7 * 86_400);
 
 /// Make a cluster's key and cluster file, and credentials for its hosts and operators
 #[derive(clap::Args)]
@@ -76,8 +79,10 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
     ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
     let book = address_book(hosts)?;
-    let sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
-    let in_sky = sky.build().into_diagnostic().context("the sky is wrong")?.host_count() as usize;
+    let mut sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
+    sky.pin().into_diagnostic().context("the sky is wrong")?;
+    let epoch = choose_epoch(&mut sky)?;
+    let in_sky = sky.build().into_diagnostic()?.host_count() as usize;
     ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
 
     let key = ClusterKey::generate();
@@ -90,7 +95,7 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
         write_secret(&directory.join(format!("host-{}.credential", host.0)), &key.host(host))
             .into_diagnostic()?;
     }
-    let file = ClusterFile::new(key.authority(), SystemTime::now(), book, sky);
+    let file = ClusterFile::new(key.authority(), epoch, book, sky);
     file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
     println!(
         "Wrote to {}:
@@ -101,6 +106,20 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
         directory.display()
     );
     Ok(())
+}
+
+fn choose_epoch(sky: &mut SkyConfig) -> Result<SystemTime> {
+    let now = SystemTime::now();
+    let real = sky.align_with_real_time(now).into_diagnostic()?;
+    if real.is_none() && sky.elements.is_some() {
+        eprintln!("warning: with a speedup, the hosts are not where the real satellites are");
+    } else if let Some(age) = sky.age_of_elements(now).filter(|&age| age > STALE_AFTER) {
+        let days = age.as_secs() / 86_400;
+        eprintln!(
+            "warning: the newest element set is {days} days old, so windows will be wrong; get newer ones"
+        );
+    }
+    Ok(real.unwrap_or(now))
 }
 
 fn address_book(hosts: &[SocketAddr]) -> Result<AddressBook> {
@@ -127,8 +146,12 @@ fn read_sky(path: &Path) -> Result<SkyConfig> {
     struct WithSky {
         sky: SkyConfig,
     }
-    let read =
-        || Ok(toml::from_str::<WithSky>(&fs::read_to_string(path).into_diagnostic()?).into_diagnostic()?.sky);
+    let read = || {
+        let WithSky { mut sky } =
+            toml::from_str(&fs::read_to_string(path).into_diagnostic()?).into_diagnostic()?;
+        sky.embed_files(path.parent().unwrap_or(path)).into_diagnostic()?;
+        Ok(sky)
+    };
     read().map_err(|error: miette::Report| {
         error.context(format!("cannot take the sky from {}", path.display()))
     })

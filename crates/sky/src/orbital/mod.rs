@@ -1,13 +1,14 @@
 //! A sky whose windows, delays and routes follow from orbits.
 
+mod catalogue;
 mod earth;
 mod elements;
 mod grid;
 mod space;
 mod walker;
 
+pub use self::catalogue::{ElementSets, Satellite};
 use self::earth::{Earth, Observer};
-pub use self::elements::ElementSets;
 use self::grid::Grid;
 use self::space::{EARTH_SPIN, Point};
 pub use self::walker::Shell;

@@ -32,6 +32,9 @@ pub struct Shell {
     /// The capacity of this shell's laser links; the sky's `link_mbit` if left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bandwidth_kbits: Option<f64>,
+    /// The number of its first host. If given, an edit to the shells that would change it is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_host: Option<u32>,
 }
 
 fn full_circle() -> f64 {
@@ -70,6 +73,12 @@ impl Shell {
             self.bandwidth_kbits.map(|kbits| within("bandwidth_kbits", kbits, 1.0..=1e10)).transpose()?;
 
         let first = grid.add_hosts(planes * sats);
+        if let Some(pinned) = self.first_host.filter(|&pinned| pinned != first) {
+            let problem = format!(
+                "the shells before it would renumber its hosts from {first}, and not {pinned}; add shells at the end"
+            );
+            return Err(ConfigError::new("first_host", problem));
+        }
         let host = |plane: u32, slot: u32| first + plane * sats + slot % sats;
         for plane in 0..planes {
             grid.add_plane(&(0..sats).map(|slot| host(plane, slot)).collect::<Vec<_>>());

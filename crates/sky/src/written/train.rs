@@ -1,5 +1,7 @@
 //! A short way to write a long list of passes.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,9 @@ pub struct Train {
     pub planes: Option<u32>,
     /// Each site sees the train this much later than the site before it.
     pub site_lag_s: f64,
+    /// By name, how late a site sees the train, in place of what `site_lag_s` would give it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub lags_s: BTreeMap<String, f64>,
     /// Chooses the lengths of the windows.
     pub seed: u64,
 }
@@ -37,12 +42,23 @@ impl Default for Train {
             overlap_s: 30.0,
             planes: None,
             site_lag_s: 0.0,
+            lags_s: BTreeMap::new(),
             seed: 0,
         }
     }
 }
 
 impl Train {
+    fn lags<'a>(&self, sites: &'a [String]) -> impl Iterator<Item = (&'a String, f64)> {
+        let lag = |i, site| self.lags_s.get(site).copied().unwrap_or(self.site_lag_s * i as f64);
+        sites.iter().enumerate().map(move |(i, site)| (site, lag(i, site)))
+    }
+
+    pub(crate) fn pin(&mut self, sites: &[String]) {
+        let lagging = self.lags(sites).filter(|&(_, lag)| lag != 0.0);
+        (self.lags_s, self.site_lag_s) = (lagging.map(|(site, lag)| (site.clone(), lag)).collect(), 0.0);
+    }
+
     /// One round of passes, and how long it takes. Host 0 is the first to set.
     pub(super) fn passes(&self, sites: &[String]) -> Result<(Vec<WrittenPass>, f64), ConfigError> {
         let depth = within("train.in_range", self.in_range, 1..=64)?;
@@ -50,7 +66,10 @@ impl Train {
         let shortest = within("train.window_s", self.window_s[0], 1.0..=1e6)?;
         let longest = within("train.window_s", self.window_s[1], shortest..=1e6)?;
         let overlap = within("train.overlap_s", self.overlap_s, 0.0..=shortest * 0.9)?;
-        let lag = within("train.site_lag_s", self.site_lag_s, 0.0..=1e6)?;
+        within("train.site_lag_s", self.site_lag_s, 0.0..=1e6)?;
+        for (site, &lag) in &self.lags_s {
+            within(format!("train.lags_s.{site}"), lag, 0.0..=1e9)?;
+        }
         let planes = within("train.planes", self.planes.unwrap_or(hosts), 1..=hosts)?;
 
         // A host rises just before the one `depth` ahead of it sets, so its window is the overlap
@@ -69,11 +88,11 @@ impl Train {
                 let problem = format!("{hosts} hosts come round again before they have set; add hosts");
                 return Err(ConfigError::new("train.hosts", problem));
             }
-            passes.extend(sites.iter().enumerate().map(|(i, site)| WrittenPass {
+            passes.extend(self.lags(sites).map(|(site, lag)| WrittenPass {
                 host,
                 sites: vec![site.clone()],
-                rise_s: set - window + lag * i as f64,
-                set_s: set + lag * i as f64,
+                rise_s: set - window + lag,
+                set_s: set + lag,
                 plane: Some(host % planes),
                 ..WrittenPass::default()
             }));

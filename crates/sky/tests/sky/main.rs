@@ -2,6 +2,7 @@
 
 mod advice;
 mod catalogues;
+mod edits;
 mod forecast;
 mod orbits;
 mod written;
