@@ -42,7 +42,7 @@ fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
 /// Runs one turn of each kind, as the next entry.
 fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
     let client = ClientId(0);
-    // A second start would end the session before anything else had run.
+    // A second start would suspend the session before anything else had run.
     let start = (!machine.bookmark.ledger.started).then(|| Event::Start { args: Bytes::new() });
     let effect = machine.bookmark.ledger.effects.settled().next();
     let others = [
@@ -51,8 +51,9 @@ fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
         Event::Answer { effect, status: 200, body: Bytes::new() },
     ];
     let events = start.into_iter().chain(others).collect();
+    let (position, host) = (after(&machine.bookmark), statite_protocol::HostId(0));
     machine
-        .run(Batch { position: after(&machine.bookmark), events, most_bytes: usize::MAX, ..Batch::default() })
+        .run(Batch { position, host, events, notes: Vec::new(), most_bytes: usize::MAX, sent_ahead: false })
         .data
 }
 
@@ -75,7 +76,9 @@ pub fn recording(data: &[u8]) {
 pub fn recordings() -> Vec<Vec<u8>> {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
     let entries = [exercise(&mut machine), exercise(&mut machine)];
-    assert_eq!(machine.bookmark.ledger.ending, None, "the app must survive, or nothing is exercised");
+    let ledger = &machine.bookmark.ledger;
+    let survived = ledger.suspension.is_none() && ledger.clients.iter().all(|(_, it)| it.failed.is_empty());
+    assert!(survived, "the app must survive, or nothing is exercised");
     vec![entries.join(SEPARATOR)]
 }
 

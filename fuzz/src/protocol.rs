@@ -97,7 +97,8 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Move { session, to: Some(HostId(1)) },
         Request::Drain(true),
         Request::Status,
-        Request::Close { session },
+        Request::Close { session, force: false },
+        Request::Resume { session, resume: Default::default() },
     ];
     vec![requests.map(|request| wire::encode(&request)).join(SEPARATOR)]
 }

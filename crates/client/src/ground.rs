@@ -71,7 +71,7 @@ impl Ground {
             events: Vec::new(),
             outgoing: Vec::new(),
         };
-        Ok((ground, Client::new(options.start, options.settings, Time::ZERO)))
+        Ok((ground, Client::new(options.start, options.settings, rand::random(), Time::ZERO)))
     }
 
     pub fn receive(&mut self, client: &mut Client, mut tap: impl FnMut(Instant, HostId, &HostMessage)) {

@@ -1,4 +1,4 @@
-//! An app that misbehaves ends its own session, and its hosts go on serving the others.
+//! An app that misbehaves fails its own input and at worst suspends its own session, and its hosts go on serving the others.
 
 mod common;
 
@@ -9,7 +9,7 @@ use statite_client::operator::NewSession;
 use statite_client::{Grant, Options, Session};
 use statite_membrane::{Assets, Bundle, Manifest};
 use statite_protocol::wire::Reason;
-use statite_protocol::{Ending, HostId, SiteId};
+use statite_protocol::{ClientEvent, HostId, Seq, SiteId};
 
 const MANIFEST: &str = "name = 'bad'\nmodule = 'bad.wasm'\nlimits = { memory_mib = 2, turn_time = '200ms' }";
 
@@ -27,7 +27,7 @@ fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Sess
 /// There are only three hosts, so every session shares all of its own with the sound one. Were the
 /// fatal input to kill a host, the client would offer it to the next, and the next.
 #[test]
-fn an_app_that_traps_loops_recurses_or_hoards_ends_only_its_own_session() {
+fn an_app_that_traps_loops_recurses_or_hoards_stops_only_its_own_session() {
     let mut fleet = Fleet::start(still_sky(3));
     let mut neighbour = fleet.open_session();
     neighbour.served_by(|_| true);
@@ -40,14 +40,20 @@ fn an_app_that_traps_loops_recurses_or_hoards_ends_only_its_own_session() {
         ("hoards", hoard, "out of memory"),
     ] {
         let session = open_session_that_runs(&mut fleet, name, on_input);
-        session.send(&b"fatal"[..]).unwrap();
+        let mut failed = Vec::new();
+        (0..4).for_each(|_| _ = session.send(&b"fatal"[..]).unwrap());
         let refusal = eventually("the client is told", || {
-            session.next_event_within(Duration::from_millis(10));
-            session.refusal().filter(|refusal| !refusal.can_reopen())
+            if let Some(ClientEvent::Failed(input)) = session.next_event_within(Duration::from_millis(10)) {
+                assert!(input.why.contains(expected), "the app that {name}: {input:?}");
+                failed.push(input.number);
+            }
+            session
+                .refusal()
+                .filter(|refusal| failed.len() == 3 && matches!(refusal.reason, Reason::Suspended(_)))
         });
-        let has_reason =
-            matches!(&refusal.reason, Reason::Ended(Ending::Trapped(why)) if why.contains(expected));
+        let has_reason = matches!(&refusal.reason, Reason::Suspended(why) if why.contains(expected));
         assert!(has_reason, "the app that {name}: {refusal:?}");
+        assert_eq!((failed, refusal.saved_through), ([1, 2, 3].map(Seq).into(), Seq(3)));
         neighbour.served_by(|_| true);
     }
 

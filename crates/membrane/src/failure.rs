@@ -57,5 +57,10 @@ pub(crate) fn explain(error: &wasmtime::Error, refused_growth: Option<u64>) -> T
         reason += &format!(" (in {})", names.join(" < "));
     }
     reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
-    Trap(reason)
+    // Whatever is not known to be the app's doing may be this host's.
+    let depends_on_host = match (error.downcast_ref::<Failure>(), error.downcast_ref::<wasmtime::Trap>()) {
+        (Some(failure), _) => matches!(failure, Failure::TooSlow(_) | Failure::Broken),
+        (None, trap) => trap.is_none_or(|&trap| trap == wasmtime::Trap::StackOverflow),
+    };
+    Trap { why: reason, depends_on_host }
 }

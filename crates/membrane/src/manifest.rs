@@ -4,6 +4,7 @@ use std::{fmt, path::PathBuf, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use statite_protocol::Policy;
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -55,7 +56,7 @@ pub struct Limits {
     /// The size, in MiB, beyond which `memory.grow` fails.
     #[schemars(range(min = 1, max = 4096))]
     pub memory_mib: u32,
-    /// How long one turn may run before the session is ended, such as `"250ms"`.
+    /// How long one turn may run before it has failed, such as `"250ms"`.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub turn_time: Duration,
@@ -63,11 +64,26 @@ pub struct Limits {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub start_time: Duration,
+    /// This many failed inputs within a minute suspend the session. Until then each is skipped, and its client told.
+    /// With 1, the first suspends it.
+    #[schemars(range(min = 1, max = 16))]
+    pub suspend_after_failures: u32,
+    /// How long a client may be away before it is refused for good. Outages are not counted.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub client_expiry: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_mib: 64, turn_time: Duration::from_secs(1), start_time: Duration::from_secs(10) }
+        let Policy { suspend_after_failures, client_expiry } = Policy::default();
+        Self {
+            memory_mib: 64,
+            turn_time: Duration::from_secs(1),
+            start_time: Duration::from_secs(10),
+            suspend_after_failures,
+            client_expiry,
+        }
     }
 }
 
@@ -191,6 +207,8 @@ impl Manifest {
                 "above zero and at most 300s",
             )?;
         }
+        let failures = limits.suspend_after_failures;
+        require((1..=16).contains(&failures), "limits.suspend_after_failures", failures, "from 1 to 16")?;
         let Capabilities { clock, timers, .. } = self.capabilities;
         require(clock || !timers, "capabilities.clock", clock, "true, because timers are set by the clock")?;
         if let Some(service) = &self.capabilities.service {

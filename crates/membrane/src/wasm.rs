@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use statite_protocol::{App, Emission, Event, Trap};
+use statite_protocol::{App, Emission, Event, Policy, Trap};
 use wasmtime::{Memory, Store, UpdateDeadline};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -257,14 +257,30 @@ fn copy_of(lent: &Lent) -> Result<Region, ImageError> {
 impl App for Wasm {
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.store.get_mut().data_mut().tape.record();
-        self.turn(event, self.time_limit(event), emitted)?;
+        let outcome = self.turn(event, self.time_limit(event), emitted);
         tape.extend_from_slice(self.store.get_mut().data().tape.recorded());
-        Ok(())
+        outcome
     }
 
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.store.get_mut().data_mut().tape.replay(tape);
         self.turn(event, TimeLimit::default(), emitted)
+    }
+
+    fn discard(&mut self, event: &Event) {
+        let state = &mut self.store.get_mut().data_mut().state;
+        match *event {
+            Event::Timer { id } => _ = state.timers.clear(id),
+            Event::Answer { effect, .. } => {
+                state.effects_answered = effect.0.min(state.effects_emitted).max(state.effects_answered)
+            }
+            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } => {}
+        }
+    }
+
+    fn policy(&self) -> Policy {
+        let limits = &self.program.bundle().manifest().limits;
+        Policy { suspend_after_failures: limits.suspend_after_failures, client_expiry: limits.client_expiry }
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {

@@ -33,9 +33,9 @@ fn each_way_to_fail_has_its_reason() {
             let mut emitted = Vec::new();
             let trap = statite_protocol::App::record(&mut wasm, &input(0), &mut Vec::new(), &mut emitted)
                 .unwrap_err();
-            assert!(trap.0.contains(reason), "{engine}, {on_input}: {trap}");
+            assert!(trap.why.contains(reason), "{engine}, {on_input}: {trap}");
             assert_eq!(emitted, [], "a failed turn emits nothing");
-            assert!(record(&mut wasm, &input(0)).unwrap_err().0.contains("an earlier turn failed"));
+            assert!(record(&mut wasm, &input(0)).unwrap_err().why.contains("an earlier turn failed"));
         }
     }
 }

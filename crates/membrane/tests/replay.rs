@@ -49,7 +49,7 @@ fn a_tape_that_does_not_fit_is_a_divergence() {
         let mut projection = started(&curious(), Engine::Winch);
         replay(&mut projection, &input(0), &tape(&right)).unwrap();
         let trap = replay(&mut projection, &input(0), &tape(readings)).unwrap_err();
-        assert!(trap.0.contains("diverged"), "{readings:?}: {trap}");
+        assert!(trap.why.contains("diverged"), "{readings:?}: {trap}");
     }
 }
 

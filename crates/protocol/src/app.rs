@@ -1,5 +1,6 @@
 //! What the protocol needs from an application. The membrane provides it for WebAssembly.
 
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,18 @@ pub enum Event {
     },
 }
 
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Start { .. } => f.write_str("the start"),
+            Self::Joined { client } => write!(f, "client {} joining", client.0),
+            Self::Input { client, payload } => write!(f, "{} bytes from client {}", payload.len(), client.0),
+            Self::Timer { id } => write!(f, "timer {id}"),
+            Self::Answer { effect, .. } => write!(f, "the answer to effect {effect}"),
+        }
+    }
+}
+
 /// What a turn wants the outside world to see, once its entry is committed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Emission {
@@ -56,18 +69,52 @@ pub struct Effect {
 
 /// Why a turn did not finish. The app's state is useless afterwards.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct Trap(pub String);
+#[error("{why}")]
+pub struct Trap {
+    pub why: String,
+    /// Another host might have finished the turn, so the app is not to blame until a second one has tried.
+    pub depends_on_host: bool,
+}
+
+impl Trap {
+    /// One that every host would meet.
+    pub fn new(why: impl Into<String>) -> Self {
+        Self { why: why.into(), depends_on_host: false }
+    }
+}
+
+/// What an app's author has chosen for its sessions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Policy {
+    /// This many failed inputs within a minute suspend the session.
+    pub suspend_after_failures: u32,
+    /// A client that has been away for this much of the session's uptime is refused for good.
+    pub client_expiry: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { suspend_after_failures: 3, client_expiry: Duration::from_secs(3600) }
+    }
+}
 
 /// A deterministic program, whose only other inputs pass through a tape.
 pub trait App {
-    /// Runs a new turn with its capabilities bound, appending what they returned to `tape`.
+    /// Runs a new turn with its capabilities bound, appending what they returned to `tape`, even if it fails.
     ///
     /// The app must bound what one turn records and emits, and the effects it leaves unanswered.
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap>;
 
     /// Runs a recorded turn with nothing bound. A tape that is not used up exactly is an error.
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap>;
+
+    /// Uses up an event on which the app failed elsewhere, without running the app: a timer is cleared, and an
+    /// effect counts as answered.
+    fn discard(&mut self, _event: &Event) {}
+
+    fn policy(&self) -> Policy {
+        Policy::default()
+    }
 
     /// The earliest timer, and the time until it is due. Handling its event clears it.
     fn next_timer(&self) -> Option<(u64, Duration)>;

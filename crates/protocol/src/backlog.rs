@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Seq};
 
 /// Charged for each item beside its bytes, so that empty items are bounded too.
-const ITEM_OVERHEAD: usize = 32;
+pub(crate) const ITEM_OVERHEAD: usize = 32;
 /// A buffer that once held a long backlog is given back when it is this much too large.
 const SLACK: usize = 256 << 10;
 
@@ -19,7 +19,7 @@ const SLACK: usize = 256 << 10;
 #[serde(from = "Portable", into = "Portable")]
 pub struct Backlog {
     settled: Seq,
-    /// Chained over items `1..=settled`.
+    /// Chained over the items that were settled, and not those that were only discarded.
     digest: Digest,
     buffer: Vec<u8>,
     /// Where in `buffer` the first item starts, and where each ends.
@@ -55,7 +55,14 @@ impl Backlog {
     }
 
     pub(crate) fn weight(&self) -> usize {
-        self.buffer.len() - self.start + ITEM_OVERHEAD * self.ends.len()
+        self.weight_after(self.settled)
+    }
+
+    /// What the items after `number` weigh.
+    pub(crate) fn weight_after(&self, number: Seq) -> usize {
+        let earlier = (number.beyond(self.settled) as usize).min(self.ends.len());
+        let start = earlier.checked_sub(1).map_or(self.start, |last| self.ends[last]);
+        self.buffer.len() - start + ITEM_OVERHEAD * (self.ends.len() - earlier)
     }
 
     /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
@@ -72,11 +79,17 @@ impl Backlog {
     }
 
     pub(crate) fn settle(&mut self, through: Seq) {
+        self.digest =
+            self.items().take(through.beyond(self.settled) as usize).fold(self.digest, Digest::chain);
+        self.discard(through);
+    }
+
+    pub(crate) fn discard(&mut self, through: Seq) {
         while self.settled < through
             && let Some(end) = self.ends.pop_front()
         {
             self.settled = self.settled.next();
-            self.digest = self.digest.chain(&self.buffer[self.start..end]);
+
             self.start = end;
         }
         // Moving the rest down only when it is the smaller part keeps the cost constant per byte.

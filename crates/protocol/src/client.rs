@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::stream::{Inbound, LossGauge, Outbound};
 use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Received, Refusal};
-use crate::{Digest, Ending, HostId, MAX_PAYLOAD, Seq, Term, Time};
+use crate::{Digest, Ending, FailedInput, Holder, HostId, MAX_PAYLOAD, Seq, Term, Time};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without service, every host in range is asked.
@@ -30,7 +30,7 @@ pub enum Start {
     #[default]
     Fresh,
     /// Carry on where an earlier process stopped. Inputs after `acknowledged` must be offered
-    /// again, with the same bytes, since the session may hold them already.
+    /// again, with the same bytes, since the session may hold them already. If they differ, it is refused.
     At { acknowledged: Seq, outputs: Seq, digest: Option<Digest> },
 }
 
@@ -63,6 +63,8 @@ pub enum ClientEvent {
         term: Term,
         host: HostId,
     },
+    /// The app failed on this input, and the session carried on from the state before it. The acknowledgement follows.
+    Failed(FailedInput),
     /// Inputs up to this one will never be lost.
     Acknowledged(Seq),
     Output {
@@ -89,7 +91,12 @@ pub enum OfferError {
 pub struct Client {
     settings: ClientSettings,
     fresh: bool,
+    holder: Holder,
     term: Term,
+    /// See [`Emit::since`].
+    since: Time,
+    /// The source has said that the session runs no turns.
+    halted: bool,
     heard_of: Term,
     recovery: Term,
     source: Option<HostId>,
@@ -132,7 +139,8 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(start: Start, settings: ClientSettings, now: Time) -> Self {
+    /// `nonce` must be fresh randomness, since it tells this process from any other with the same token.
+    pub fn new(start: Start, settings: ClientSettings, nonce: u64, now: Time) -> Self {
         let (acknowledged, outputs, digest) = match start {
             Start::Fresh => (Seq(0), Seq(0), Some(Digest::default())),
             Start::At { acknowledged, outputs, digest } => (acknowledged, outputs, digest),
@@ -140,6 +148,9 @@ impl Client {
         Self {
             settings,
             fresh: start == Start::Fresh,
+            holder: Holder { nonce, generation: 1 },
+            since: Time::ZERO,
+            halted: false,
             term: Term(0),
             heard_of: Term(0),
             recovery: Term(0),
@@ -217,7 +228,11 @@ impl Client {
             return;
         }
         match message {
-            HostMessage::Emit(emit) if emit.term >= self.term.max(self.recovery) => {
+            HostMessage::Emit(Emit { holder, .. }) | HostMessage::Refused { holder, .. }
+                if holder != self.holder => {}
+            HostMessage::Emit(emit)
+                if emit.term >= self.recovery && (emit.term, emit.since) >= (self.term, self.since) =>
+            {
                 self.on_emit(now, from, emit)
             }
             HostMessage::Emit(_) => {}
@@ -237,14 +252,21 @@ impl Client {
                 self.heard_of = self.heard_of.max(term);
                 self.hear(now, Reason::Unreachable);
             }
+            // A process takes a token over only before it has been served, so two cannot go on displacing each other.
+            HostMessage::Refused {
+                refusal: Refusal { reason: Reason::Displaced { generation }, .. },
+                ..
+            } if self.source.is_none() => {
+                (self.holder.generation, self.hello_at) = (generation.saturating_add(1), now);
+            }
             // A host that holds an old disk may not know that the session lives on elsewhere.
-            HostMessage::Refused { term, refusal }
+            HostMessage::Refused { term, refusal, .. }
                 if refusal.can_reopen()
                     || (refusal.reason == Reason::Ended(Ending::Lost) && term <= self.term) =>
             {
                 self.hear(now, refusal.reason);
             }
-            HostMessage::Refused { term, refusal } if term >= self.term.max(self.recovery) => {
+            HostMessage::Refused { term, refusal, .. } if term >= self.term.max(self.recovery) => {
                 self.refuse(refusal)
             }
             HostMessage::Refused { .. } => {}
@@ -289,7 +311,11 @@ impl Client {
         let mut deadline = self.hello_at.min(refuse_at);
         if self.source.is_some() {
             deadline = deadline.min(self.outbound.deadline()).min(self.inbound.report_by());
-            if self.outbound.next_unsent() <= self.offered() && self.outbound.has_room() && !self.congested {
+            if self.outbound.next_unsent() <= self.offered()
+                && self.outbound.has_room()
+                && !self.congested
+                && !self.halted
+            {
                 deadline = deadline.min(self.send_at);
             }
         }
@@ -322,21 +348,24 @@ impl Client {
     }
 
     fn on_emit(&mut self, now: Time, from: HostId, emit: Emit) {
-        let used_before = self.fresh && self.source.is_none() && emit.inputs.through > Seq(0);
-        if used_before || emit.confirmed > self.inbound.through() {
+        if emit.confirmed > self.inbound.through() {
             let reason = Reason::OutOfStep { outputs: emit.confirmed };
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
         }
+        if (emit.term, emit.since) > (self.term, self.since) {
+            // Whatever the source had received and not yet run is gone.
+            (self.outbound, self.since) = (Outbound::after(self.acknowledged), emit.since);
+        }
         if emit.term > self.term {
             (self.term, self.source) = (emit.term, Some(from));
-            // What the old source held in memory went with it.
-            self.outbound = Outbound::after(self.acknowledged);
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
 
+        self.halted = emit.halt.is_some();
+
         // A source that is congested drops inputs on purpose.
         let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);
-        if has_gap && !emit.congested {
+        if has_gap && !emit.congested && !self.halted {
             self.loss.saw_loss(now);
         }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
@@ -352,7 +381,7 @@ impl Client {
         let outputs_flow = brings_next || emit.produced < next;
         // Outputs that come late show that the session served then, and not that it still does.
         let progress = self.owed_outputs_since.take_if(|_| outputs_flow);
-        let is_content = (outputs_flow && !self.waiting) || own_fault;
+        let is_content = (outputs_flow && !self.waiting) || own_fault || self.halted;
         if let Some(served_at) = if is_content { Some(now) } else { progress } {
             self.on_service(now, served_at);
         }
@@ -360,6 +389,9 @@ impl Client {
             for payload in self.unacknowledged.drain(..saved as usize) {
                 self.buffered -= payload.len() + INPUT_OVERHEAD;
             }
+            let newly_saved = self.acknowledged.next()..=self.acknowledged + saved;
+            let failed = emit.failed.into_iter().filter(|failed| newly_saved.contains(&failed.number));
+            self.events.extend(failed.map(ClientEvent::Failed));
             self.acknowledged = self.acknowledged + saved;
             self.waiting = !self.unacknowledged.is_empty();
             // A caller that only sends must not make the queue grow.
@@ -385,9 +417,12 @@ impl Client {
             && now.since(self.resumed_at) >= SEARCH_AFTER
             && self.outage.is_some_and(|(_, began)| now + SEARCH_AFTER >= began + REFUSE_AFTER);
         let is_over = |&mut (input, _): &mut (Seq, Time)| {
-            own_fault || is_answered(input) || (is_steady && !self.inbound.has_holes())
+            own_fault || self.halted || is_answered(input) || (is_steady && !self.inbound.has_holes())
         };
         self.outage.take_if(is_over);
+        if let Some(reason) = emit.halt {
+            self.refuse(Refusal { reason: *reason, saved_through: self.acknowledged });
+        }
     }
 
     fn on_service(&mut self, now: Time, served_at: Time) {
@@ -395,13 +430,14 @@ impl Client {
             self.resumed_at = now;
         }
         self.served_at = self.served_at.max(served_at);
-        if now < self.served_at + REFUSE_AFTER && self.refusal.take().is_some() {
+        if now < self.served_at + REFUSE_AFTER && !self.halted && self.refusal.take().is_some() {
             self.events.push_back(ClientEvent::Reopened);
         }
     }
 
     fn hear(&mut self, now: Time, reason: Reason) {
         let hope = |reason: &Reason| match reason {
+            Reason::Disputed { .. } | Reason::Suspended(_) | Reason::TooManyClients => 3,
             Reason::Recovering => 2,
             Reason::Ended(_) => 0,
             _ => 1,
@@ -413,10 +449,18 @@ impl Client {
         }
     }
 
-    /// Reports the first refusal of an outage, and any that makes it final.
+    /// Reports the first refusal of an outage, any that makes it final, and any that needs an operator.
     fn refuse(&mut self, mut refusal: Refusal) {
-        if self.refusal.is_none() || !refusal.can_reopen() {
-            refusal.saved_through = refusal.saved_through.max(self.acknowledged);
+        let needs_operator = matches!(refusal.reason, Reason::Suspended(_) | Reason::Disputed { .. });
+        let is_news =
+            |told: &Refusal| !refusal.can_reopen() || (needs_operator && told.reason != refusal.reason);
+        if self.refusal.as_ref().is_none_or(is_news) {
+            refusal.saved_through = match refusal.reason {
+                Reason::Disputed { held } => held.min(self.acknowledged),
+                // The session may hold another process's inputs under the numbers after these.
+                Reason::Displaced { .. } | Reason::OutOfStep { .. } => self.acknowledged,
+                _ => refusal.saved_through.max(self.acknowledged),
+            };
             self.events.push_back(ClientEvent::Refused(refusal.clone()));
             self.refusal = Some(refusal);
         }
@@ -425,14 +469,18 @@ impl Client {
     fn say_hello(&mut self, now: Time, unserved: Duration, out: &mut Vec<(HostId, ClientMessage)>) {
         self.hello_at = now + HELLO_INTERVAL;
         let searching = self.is_searching(now);
+        // Moving the session would not help a client that its source has turned away.
+        let is_turned_away = matches!(&self.rumour, Some((Reason::TooManyClients | Reason::Suspended(_), at)) if now.since(*at) < COMPLAIN_AFTER);
         let hello = Hello {
+            holder: self.holder,
+            fresh: self.fresh && self.source.is_none(),
             lossy: self.loss.is_lossy(now),
             term: self.term,
             acknowledged: self.acknowledged,
             outputs: self.inbound.through(),
             digest: self.digest,
             recovery: self.recovery,
-            unserved: unserved >= COMPLAIN_AFTER && !self.congested,
+            unserved: unserved >= COMPLAIN_AFTER && !self.congested && !is_turned_away,
         };
         let concerned = |host: &&HostId| searching || self.source == Some(**host) || self.crew.contains(host);
         out.extend(self.in_range.iter().filter(concerned).map(|&host| (host, ClientMessage::Hello(hello))));
@@ -442,7 +490,7 @@ impl Client {
     }
 
     fn send_inputs(&mut self, now: Time, source: HostId, out: &mut Vec<(HostId, ClientMessage)>) {
-        let fresh = now >= self.send_at && !self.congested;
+        let fresh = now >= self.send_at && !self.congested && !self.halted;
         if fresh && self.loss.is_lossy(now) && self.outbound.next_unsent() <= self.offered() {
             self.outbound.send_spares(now);
         }
@@ -459,8 +507,13 @@ impl Client {
             if fresh && !payloads.is_empty() {
                 self.send_at = now + self.settings.batch_interval;
             }
-            let inputs =
-                Inputs { first, payloads, outputs: self.inbound.report(), confirmed: self.confirmed };
+            let inputs = Inputs {
+                holder: self.holder,
+                first,
+                payloads,
+                outputs: self.inbound.report(),
+                confirmed: self.confirmed,
+            };
             out.push((source, ClientMessage::Inputs(inputs)));
         }
     }
@@ -487,6 +540,10 @@ mod tests {
     fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         Emit {
             term: Term(term),
+            since: Time::ZERO,
+            holder: Holder { nonce: 0, generation: 1 },
+            failed: vec![],
+            halt: None,
             acknowledged: Seq(saved),
             inputs: Received::default(),
             confirmed: Seq(0),
@@ -500,7 +557,7 @@ mod tests {
     fn is_refused(answers: impl Iterator<Item = (u64, Emit)>) -> bool {
         let at = |ms| Time::at(Duration::from_millis(ms));
         let mut answers = [(0, emit(1, 0, 0))].into_iter().chain(answers).peekable();
-        let mut client = Client::new(Start::Fresh, ClientSettings::default(), at(0));
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
         let mut refused = false;
         for ms in (0..=1900).step_by(10) {
             client.offer(Bytes::new()).unwrap();

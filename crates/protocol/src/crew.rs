@@ -47,6 +47,8 @@ pub struct Crew {
     pub learners: Vec<MemberId>,
     /// The term in which the session was last recovered from disks; zero if it never was.
     pub refounded: Term,
+    /// Where the log ended that was recovered then.
+    pub recovered_end: Position,
 }
 
 impl Crew {
@@ -57,6 +59,7 @@ impl Crew {
             outgoing: Vec::new(),
             learners: Vec::new(),
             refounded: Term(0),
+            recovered_end: Position::GENESIS,
         }
     }
 
@@ -82,6 +85,12 @@ impl Crew {
         hosts.sort();
         hosts.dedup();
         hosts
+    }
+
+    /// Whether this crew was recovered without an entry that was `committed` before. It then came from old
+    /// disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
+    pub(crate) fn was_recovered_without(&self, committed: Position) -> bool {
+        committed > self.recovered_end && committed.term < self.refounded
     }
 
     /// Whether `holds` is true of a majority of each half.

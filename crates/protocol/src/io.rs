@@ -166,7 +166,7 @@ pub enum Order {
 
 #[derive(Debug)]
 pub enum CopyReport {
-    Ready { position: Position, ledger: Ledger },
+    Ready { position: Position, ledger: Box<Ledger> },
     Ran { ran: Ran, usage: Usage },
     Replayed { outcomes: Vec<Outcome>, usage: Usage },
     Diverged(Divergence),
@@ -268,6 +268,14 @@ pub enum Notice {
         term: Term,
         log: Position,
     },
+    /// The app failed on this event here. If `blamed` is false, another host is to try it.
+    TurnFailed {
+        event: String,
+        why: String,
+        blamed: bool,
+    },
+    /// The session is suspended until an operator acts.
+    Suspended(String),
     Ended(Ending),
     Retired,
 }

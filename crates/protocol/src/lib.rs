@@ -31,3 +31,4 @@ pub use ledger::*;
 pub use machine::*;
 pub use node::Node;
 pub use settings::*;
+pub use wire::Ending;

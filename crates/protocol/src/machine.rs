@@ -8,34 +8,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::backlog::ITEM_OVERHEAD;
 use crate::{
-    App, ClientId, Digest, Emission, Ending, Entry, EntryKind, Event, Ledger, Outcome, Position, Seq, Step,
-    Term, wire,
+    Account, App, ClientId, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Ledger, Note,
+    Outcome, Position, Step, Trap, wire,
 };
 
 /// One slice of the app's state is digested after each this many turns.
 const TURNS_PER_SLICE: u64 = 256;
 /// An app that keeps setting timers which are already due must still let inputs in.
 const TIMERS_PER_BATCH: usize = 64;
+const ATTEMPTS_REMEMBERED: usize = 64;
 
 /// What the source wants in its next log entry.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub position: Position,
+    /// The source.
+    pub host: HostId,
     pub events: Vec<Event>,
-    pub notes: Notes,
-    /// It stops short once it has recorded and emitted this much.
+    pub notes: Vec<Note>,
+    /// It stops short once it has recorded and emitted this much. With zero it runs no turn at all.
     pub most_bytes: usize,
     /// It was made before the last batch had been reported. If that one stopped short, this runs nothing.
     pub sent_ahead: bool,
-}
-
-/// What an entry tells the ledger without involving the app.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Notes {
-    pub confirmed: Vec<(ClientId, Seq)>,
-    pub vouched: Option<Term>,
-    pub ending: Option<Ending>,
 }
 
 /// The data of an entry of kind [`EntryKind::Turns`].
@@ -44,7 +40,7 @@ pub struct Recording {
     /// Each turn's event, and the length of its part of `tape`.
     pub turns: Vec<(Event, u32)>,
     pub tape: Bytes,
-    pub notes: Notes,
+    pub notes: Vec<Note>,
     /// Two bytes of the digest after each turn, so that a divergence can name its turn.
     pub marks: Vec<[u8; 2]>,
     /// Chained over every emission and state slice since the session began.
@@ -77,9 +73,37 @@ pub struct Bookmark {
     pub ledger: Ledger,
     turns: u64,
     digest: Digest,
+    /// Events that one host could not finish and that are still to be run, oldest first.
+    attempts: Vec<(Subject, HostId)>,
+}
+
+/// Tells apart the events that can be waiting at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Subject {
+    Start,
+    Joined(ClientId),
+    NextInput(ClientId),
+    Timer(u64),
+    NextAnswer,
+}
+
+impl Subject {
+    fn of(event: &Event) -> Self {
+        match *event {
+            Event::Start { .. } => Self::Start,
+            Event::Joined { client } => Self::Joined(client),
+            Event::Input { client, .. } => Self::NextInput(client),
+            Event::Timer { id } => Self::Timer(id),
+            Event::Answer { .. } => Self::NextAnswer,
+        }
+    }
 }
 
 impl Bookmark {
+    fn forget_attempt(&mut self, event: &Event) {
+        self.attempts.retain(|&(subject, _)| subject != Subject::of(event));
+    }
+
     fn mark(&self) -> [u8; 2] {
         (self.digest.0 as u16).to_le_bytes()
     }
@@ -90,7 +114,7 @@ pub struct Machine<A> {
     /// Must be replaced whenever the app's state is, and never otherwise.
     pub bookmark: Bookmark,
     emitted: Vec<Emission>,
-    /// The last batch left events over, or ended the session.
+    /// The last batch left events over.
     stopped_short: bool,
 }
 
@@ -102,19 +126,20 @@ impl<A: App> Machine<A> {
 
     /// Runs the timers that are due and then the batch's events.
     ///
-    /// A turn that traps is left out of the recording, which ends the session in its place. No
-    /// other host ever runs that turn, so it cannot bring them down one after another.
+    /// A turn that traps ends the entry with a note, and leaves the app half changed: the caller must throw
+    /// this copy away. Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
-        let Batch { position, events, mut notes, most_bytes, sent_ahead } = batch;
+        let Batch { position, host, events, mut notes, most_bytes, sent_ahead } = batch;
+        self.note_expiries(&mut notes);
         let may_run = !(sent_ahead && self.stopped_short);
         let mut events = events.into_iter();
         let mut outcome = Outcome { position, ..Outcome::default() };
         outcome.steps.reserve(2 * events.len() + 2);
         let (mut turns, mut tape) = (Vec::with_capacity(events.len()), Vec::new());
         let mut marks = Vec::with_capacity(events.len());
-        let (mut timers, mut emitted_bytes) = (0, 0);
+        let mut timers = 0;
 
-        while may_run && notes.ending.is_none() && tape.len() + emitted_bytes < most_bytes {
+        while may_run && tape.len() + outcome.weight < most_bytes {
             let event = match self.app.next_timer() {
                 Some((id, Duration::ZERO)) if timers < TIMERS_PER_BATCH => {
                     timers += 1;
@@ -127,21 +152,45 @@ impl<A: App> Machine<A> {
             };
             let tape_start = tape.len();
             if let Err(trap) = self.app.record(&event, &mut tape, &mut self.emitted) {
-                tape.truncate(tape_start);
                 self.emitted.clear();
-                notes.ending = Some(Ending::Trapped(trap.0));
+                notes.push(self.judge(host, event, tape.split_off(tape_start), trap));
                 break;
             }
-            emitted_bytes += self.finish_turn(&event, &mut outcome);
+            self.finish_turn(&event, &mut outcome);
             turns.push((event, (tape.len() - tape_start) as u32));
             marks.push(self.bookmark.mark());
         }
 
-        self.stopped_short = !may_run || events.len() > 0 || notes.ending.is_some();
+        self.stopped_short = !may_run || events.len() > 0;
         self.finish_entry(&notes, &mut outcome);
         let recording = Recording { turns, tape: tape.into(), notes, marks, digest: self.bookmark.digest };
         let next_timer = self.app.next_timer().map(|(_, wait)| wait);
         Ran { data: wire::encode(&recording), outcome, left_over: events.collect(), next_timer }
+    }
+
+    fn note_expiries(&self, notes: &mut Vec<Note>) {
+        let ledger = &self.bookmark.ledger;
+        if notes.iter().any(|note| matches!(note, Note::Served { .. }))
+            && let Some(latest) = ledger.uptime.checked_sub(self.app.policy().client_expiry)
+        {
+            notes.extend(ledger.clients.away_since(latest).map(Note::Expired));
+        }
+    }
+
+    /// The app is blamed only for what every host would see, or two hosts have seen. A session carries on
+    /// without an input, whose client can be told, but not without any other event.
+    fn judge(&self, host: HostId, event: Event, tape: Vec<u8>, trap: Trap) -> Note {
+        let Bookmark { attempts, ledger, .. } = &self.bookmark;
+        let failed_elsewhere = attempts.iter().any(|&(it, by)| it == Subject::of(&event) && by != host);
+        let is_one_too_many =
+            ledger.recent_failures() + 1 >= self.app.policy().suspend_after_failures as usize;
+        let suspends = is_one_too_many || !matches!(event, Event::Input { .. });
+        let failure = Box::new(Failure { event, tape: tape.into(), why: trap.why });
+        if trap.depends_on_host && !failed_elsewhere {
+            Note::Attempted { failure, host }
+        } else {
+            Note::Failed { failure, suspends }
+        }
     }
 
     /// Replays the entry that follows this copy's position.
@@ -163,8 +212,8 @@ impl<A: App> Machine<A> {
             let own =
                 tape.split_off(..*length as usize).ok_or_else(|| diverged("the tape is short".into()))?;
             let turn = self.bookmark.turns + 1;
-            let differs = |how: &str| diverged(format!("turn {turn} ({}): {how}", describe(event)));
-            self.app.replay(event, own, &mut self.emitted).map_err(|trap| differs(&trap.0))?;
+            let differs = |how: &str| diverged(format!("turn {turn} ({event}): {how}"));
+            self.app.replay(event, own, &mut self.emitted).map_err(|trap| differs(&trap.why))?;
             self.finish_turn(event, &mut outcome);
             if recording.marks.get(number) != Some(&self.bookmark.mark()) {
                 return Err(differs("its outputs, effects or sampled state are not the source's"));
@@ -179,19 +228,13 @@ impl<A: App> Machine<A> {
         Ok(outcome)
     }
 
-    /// Digests the turn and notes what it did. Returns the bytes it emitted.
-    fn finish_turn(&mut self, event: &Event, outcome: &mut Outcome) -> usize {
+    /// Digests the turn and notes what it did.
+    fn finish_turn(&mut self, event: &Event, outcome: &mut Outcome) {
         outcome.turns += 1;
-        outcome.steps.extend(match event {
-            Event::Start { .. } => Some(Step::Started),
-            Event::Joined { client } => Some(Step::Joined(*client)),
-            Event::Input { client, .. } => Some(Step::Took(*client)),
-            Event::Answer { .. } => Some(Step::Answered),
-            Event::Timer { .. } => None,
-        });
+        self.use_up(event, outcome);
 
         let Bookmark { digest, turns, .. } = &mut self.bookmark;
-        let mut bytes = 0;
+
         for emission in self.emitted.drain(..) {
             let (addressed, payload) = match &emission {
                 Emission::Output { to: None, payload } => (*digest, payload),
@@ -199,7 +242,7 @@ impl<A: App> Machine<A> {
                 Emission::Effect(effect) => (digest.chain(effect.path.as_bytes()), &effect.body),
             };
             *digest = addressed.chain(payload);
-            bytes += payload.len();
+            outcome.weight += payload.len() + ITEM_OVERHEAD;
             outcome.steps.push(match emission {
                 Emission::Output { to, payload } => {
                     outcome.outputs.extend_from_slice(&payload);
@@ -212,24 +255,41 @@ impl<A: App> Machine<A> {
         if *turns % TURNS_PER_SLICE == 0 {
             *digest = digest.chain(&self.app.digest_slice(*turns / TURNS_PER_SLICE).to_le_bytes());
         }
-        bytes
     }
 
-    fn finish_entry(&mut self, notes: &Notes, outcome: &mut Outcome) {
-        outcome.steps.extend(notes.confirmed.iter().map(|&(client, seq)| Step::Confirmed(client, seq)));
-        outcome.steps.extend(notes.vouched.map(Step::Vouched));
-        outcome.steps.extend(notes.ending.clone().map(Box::new).map(Step::Ended));
+    fn use_up(&mut self, event: &Event, outcome: &mut Outcome) {
+        self.bookmark.forget_attempt(event);
+        outcome.steps.extend(match event {
+            Event::Start { .. } => Some(Step::Started),
+            Event::Joined { client } => Some(Step::Joined(*client)),
+            Event::Input { client, payload } => Some(Step::Took(*client, Account::hash(payload))),
+            Event::Answer { .. } => Some(Step::Answered),
+            Event::Timer { .. } => None,
+        });
+    }
+
+    fn finish_entry(&mut self, notes: &[Note], outcome: &mut Outcome) {
+        for note in notes {
+            match note {
+                // Nothing can run before the start, so a session that is resumed tries that again.
+                Note::Failed { failure, .. } if matches!(failure.event, Event::Start { .. }) => {
+                    self.bookmark.forget_attempt(&failure.event)
+                }
+                Note::Failed { failure, .. } => {
+                    self.app.discard(&failure.event);
+                    self.use_up(&failure.event, outcome);
+                }
+                Note::Attempted { failure, host } => {
+                    self.bookmark.forget_attempt(&failure.event);
+                    let attempts = &mut self.bookmark.attempts;
+                    attempts.drain(..attempts.len().saturating_sub(ATTEMPTS_REMEMBERED - 1));
+                    attempts.push((Subject::of(&failure.event), *host));
+                }
+                _ => {}
+            }
+            outcome.steps.push(Step::Note(note.clone()));
+        }
         self.bookmark.ledger.apply(outcome);
         self.bookmark.position = outcome.position;
-    }
-}
-
-fn describe(event: &Event) -> String {
-    match event {
-        Event::Start { .. } => "the start".into(),
-        Event::Joined { client } => format!("client {} joining", client.0),
-        Event::Input { client, payload } => format!("{} bytes from client {}", payload.len(), client.0),
-        Event::Timer { id } => format!("timer {id}"),
-        Event::Answer { effect, .. } => format!("the answer to effect {effect}"),
     }
 }

@@ -216,7 +216,7 @@ impl Reference {
         self.turns += 1;
         // Replay also refuses a monotonic clock that goes back, or that is short of a fired timer's deadline.
         let outcome = self.app.replay(&event, &self.tape, &mut self.emitted);
-        outcome.map_err(|trap| Mismatch::Turn { turn: self.turns, why: trap.0 })?;
+        outcome.map_err(|trap| Mismatch::Turn { turn: self.turns, why: trap.why })?;
 
         for emission in self.emitted.drain(..) {
             match emission {

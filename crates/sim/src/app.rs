@@ -81,7 +81,7 @@ impl Mixer {
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(0) })
             }
             Event::Input { payload, .. } if payload.last() == Some(&POISON) => {
-                return Err(Trap("the input was poison".into()));
+                return Err(Trap::new("the input was poison"));
             }
             Event::Input { client, payload } => {
                 state.digest = state.digest.chain(&client.0.to_le_bytes()).chain(payload);
@@ -91,7 +91,7 @@ impl Mixer {
                 }
             }
             Event::Timer { id } => {
-                state.timers.remove(id).ok_or_else(|| Trap(format!("timer {id} was not set")))?;
+                state.timers.remove(id).ok_or_else(|| Trap::new(format!("timer {id} was not set")))?;
                 if *id == OVERLAY_TIMER {
                     state.timers.insert(OVERLAY_TIMER, now + ms(100 + roll % 400));
                     emitted.push(Emission::Output { to: None, payload: state.show(0) });
@@ -102,7 +102,7 @@ impl Mixer {
                 }
             }
             Event::Answer { body, .. } => {
-                state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap("nothing was asked".into()))?;
+                state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;
                 state.digest = state.digest.chain(body);
             }
         }
@@ -128,9 +128,9 @@ impl App for Mixer {
 
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         if std::mem::take(&mut self.glitch) {
-            return Err(Trap(GLITCH.into()));
+            return Err(Trap::new(GLITCH));
         }
-        self.turn(event, tape.try_into().map_err(|_| Trap("the tape has the wrong length".into()))?, emitted)
+        self.turn(event, tape.try_into().map_err(|_| Trap::new("the tape has the wrong length"))?, emitted)
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {

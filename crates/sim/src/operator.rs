@@ -140,8 +140,8 @@ impl World {
         self.terminals[session.first_terminal].poisons = finale == Finale::Trap;
         let session = session.id;
         match self.survey(session).source() {
-            Some((source, status)) if finale == Finale::Close && status.ending.is_none() => {
-                self.operate(*source, Request::Close { session }).map(drop)
+            Some((source, status)) if finale == Finale::Close && !status.is_closed() => {
+                self.operate(*source, Request::Close { session, force: false }).map(drop)
             }
             _ => Ok(()),
         }

@@ -46,6 +46,7 @@ pub struct Terminal {
     pub session: usize,
     pub id: ClientId,
     client: Client,
+    restarts: u64,
     clock: Clock,
     alarm: Alarm,
     /// The inputs after `acknowledged`, each with the time when it was offered.
@@ -76,7 +77,8 @@ impl Terminal {
         Self {
             session,
             id,
-            client: Client::new(Start::Fresh, plan.client_settings.clone(), clock.read(joins)),
+            client: Client::new(Start::Fresh, plan.client_settings.clone(), 0, clock.read(joins)),
+            restarts: 0,
             clock,
             alarm: Alarm::default(),
             unacknowledged: VecDeque::new(),
@@ -121,10 +123,11 @@ impl Terminal {
             (self.saved.acknowledged, self.saved.delivered, self.saved.digest);
         self.saved.inputs.drain(..).rev().for_each(|input| self.unacknowledged.push_front(input));
 
+        self.restarts += 1;
         let start =
             Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
         let settings = ClientSettings { buffer_bytes: usize::MAX, ..plan.client_settings.clone() };
-        self.client = Client::new(start, settings, self.clock.read(when));
+        self.client = Client::new(start, settings, self.restarts, self.clock.read(when));
         self.unacknowledged.iter().for_each(|(_, payload)| _ = self.client.offer(payload.clone()));
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
         (self.unsaved_bytes, self.congested) = (0, false);
@@ -305,6 +308,9 @@ impl World {
                 self.fingerprint = self.fingerprint.chain(&payload);
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
+            ClientEvent::Failed(failed) => {
+                ensure!(terminal.poisons, HonestRefusal, "client {index} was told, untruly, of {failed:?}")
+            }
             ClientEvent::Reopened => (terminal.refusal, terminal.answered_at) = (None, now),
             ClientEvent::Congested(congested) => terminal.congested = congested,
         }
@@ -319,11 +325,11 @@ impl World {
             Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
             Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
             Reason::Ended(Ending::Closed) => (session.finale == Some(Finale::Close), "refusals: closed"),
-            Reason::Ended(Ending::Trapped(_)) => (session.finale == Some(Finale::Trap), "refusals: trapped"),
-            Reason::Ended(Ending::Lost) | Reason::OutOfStep { .. } => {
+            Reason::Suspended(_) => (session.finale == Some(Finale::Trap), "refusals: trapped"),
+            Reason::Ended(Ending::Lost) | Reason::Disputed { .. } | Reason::OutOfStep { .. } => {
                 (session.oracle.may_lose, "refusals: lost")
             }
-            Reason::FellBehind | Reason::TooManyClients => (false, ""),
+            Reason::Removed(_) | Reason::Displaced { .. } | Reason::TooManyClients => (false, ""),
         };
         ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
         let excused = self.agenda.now() < terminal.excused_until + ms(500);

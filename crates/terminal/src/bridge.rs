@@ -181,6 +181,9 @@ impl<'a> Bridge<'a> {
                 self.served = true;
                 ToHeadset::Moved { term, host }.into()
             }
+            ClientEvent::Failed(failed) => {
+                ToHeadset::Failed { input: failed.number, message: failed.why }.into()
+            }
             ClientEvent::Acknowledged(through) => ToHeadset::Acknowledged { through }.into(),
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),

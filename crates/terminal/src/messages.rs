@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Digest, Ending, HostId, Seq, Term};
+use statite_protocol::{Digest, Ending, HostId, Removal, Seq, Term};
 use tungstenite::Message;
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -43,6 +43,7 @@ fn hexadecimal<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Dige
 pub(crate) enum ToHeadset {
     Opened { session: String, client: u32, site: String, max_payload: usize, window: usize },
     Moved { term: Term, host: HostId },
+    Failed { input: Seq, message: String },
     Acknowledged { through: Seq },
     Congested { congested: bool },
     Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },
@@ -101,12 +102,15 @@ impl From<Refusal> for ToHeadset {
             Reason::NoHostInRange => "no_host_in_range",
             Reason::Unreachable => "unreachable",
             Reason::Recovering => "recovering",
-            Reason::Ended(Ending::Closed) => "closed",
-            Reason::Ended(Ending::Trapped(_)) => "app_failed",
-            Reason::Ended(Ending::Lost) => "lost",
-            Reason::FellBehind => "fell_behind",
-            Reason::OutOfStep { .. } => "out_of_step",
+            Reason::Suspended(_) | Reason::Disputed { .. } => "suspended",
             Reason::TooManyClients => "too_many_clients",
+            Reason::Ended(Ending::Closed) => "closed",
+            Reason::Ended(Ending::Lost) => "lost",
+            Reason::Removed(Removal::Expired) => "expired",
+            Reason::Removed(Removal::FellBehind) => "fell_behind",
+            Reason::Removed(Removal::Barred) => "barred",
+            Reason::OutOfStep { .. } => "out_of_step",
+            Reason::Displaced { .. } => "displaced",
         };
         let (message, can_reopen) = (refusal.reason.to_string(), refusal.can_reopen());
         Self::Refused { reason, message, saved_through: refusal.saved_through, can_reopen }

@@ -117,6 +117,7 @@ fn show_clients_side(session: &Session) {
             },
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
             ClientEvent::Refused(refusal) => say("refused", &refusal.reason.to_string()),
+            ClientEvent::Failed(failed) => say("failed", &format!("input {}: {}", failed.number, failed.why)),
             ClientEvent::Reopened => say("reopened", "the session answers again"),
             ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
         }

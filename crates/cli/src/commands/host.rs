@@ -133,7 +133,7 @@ fn drain(args: &Drain) -> Result<ExitCode> {
     let give_up = Instant::now() + args.wait;
     let remaining = loop {
         let mut sessions = operator.status_of(&[host]).remove(0).into_diagnostic()?.sessions;
-        sessions.retain(|held| held.role != Role::Remnant && held.ending.is_none());
+        sessions.retain(|held| held.role != Role::Remnant && !held.is_closed());
         if sessions.is_empty() || Instant::now() >= give_up {
             break sessions;
         }

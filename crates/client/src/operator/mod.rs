@@ -110,7 +110,7 @@ impl Operator {
 
     /// Ends a session for good. Returns the source that agreed to it.
     pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
-        self.tell_source(session, &Request::Close { session })
+        self.tell_source(session, &Request::Close { session, force: false })
     }
 
     /// Makes a host hand its sessions on and decline new ones, or stop doing so.

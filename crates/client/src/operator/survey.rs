@@ -103,7 +103,7 @@ impl Sighting {
     }
 
     pub fn is_open(&self) -> bool {
-        self.holders.iter().all(|(_, held)| held.ending.is_none())
+        self.holders.iter().all(|(_, held)| !held.is_closed())
     }
 }
 

@@ -15,7 +15,7 @@ use super::{Job, Shared};
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Progress {
-    Done(Bookmark, Image),
+    Done(Box<Bookmark>, Image),
     Again(Cut),
     /// A leap has replaced the state that was being copied.
     Overtaken,

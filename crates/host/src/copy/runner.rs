@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use statite_membrane::{Finish, Wasm, give_way};
-use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, SessionId, Usage};
+use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, Ran, SessionId, Usage};
 
 use super::cut::Progress;
 use super::speed::{Governor, Stopwatch};
@@ -45,7 +45,13 @@ impl Runner {
 
     fn perform_on(&mut self, mut machine: Box<Machine<Wasm>>, job: Job) -> Option<CopyReport> {
         let report = match job {
-            Job::Run(batch) => Some(self.run(&mut machine, batch)),
+            Job::Run(batch) => match self.run(&mut machine, batch) {
+                // The instance is half changed, so nothing more may be run on it or cut from it.
+                (ran, usage) if ran.outcome.unfinished_turn().is_some() => {
+                    return Some(CopyReport::Ran { ran, usage });
+                }
+                (ran, usage) => Some(CopyReport::Ran { ran, usage }),
+            },
             Job::Replay { entries, eager } => match self.replay(&mut machine, &entries, eager) {
                 Ok(report) => Some(report),
                 Err(divergence) => return Some(CopyReport::Diverged(divergence)),
@@ -54,7 +60,7 @@ impl Runner {
             Job::BeginCut(reply) => reply.send(self.stop_for_cut(|| machine.app.begin_cut())).ok().and(None),
             Job::FinishCut(cut, reply) => {
                 let progress = self.stop_for_cut(|| match machine.app.finish_cut(cut) {
-                    Finish::Done(image) => Progress::Done(machine.bookmark.clone(), image),
+                    Finish::Done(image) => Progress::Done(machine.bookmark.clone().into(), image),
                     Finish::Again(cut) => Progress::Again(cut),
                     Finish::Foreign => Progress::Overtaken,
                     Finish::Failed => Progress::Failed,
@@ -70,16 +76,16 @@ impl Runner {
     fn adopt(&mut self, built: Result<Machine<Wasm>, String>) -> CopyReport {
         built.map_or_else(CopyReport::Failed, |machine| {
             let bookmark = &self.machine.insert(Box::new(machine)).bookmark;
-            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() }
+            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() }
         })
     }
 
-    fn run(&mut self, machine: &mut Machine<Wasm>, batch: Batch) -> CopyReport {
+    fn run(&mut self, machine: &mut Machine<Wasm>, batch: Batch) -> (Ran, Usage) {
         let work = Stopwatch::start();
         let ran = machine.run(batch);
         self.context.metrics.turns_run.inc_by(ran.outcome.turns.into());
         let usage = self.usage(work, ran.outcome.turns, machine);
-        CopyReport::Ran { ran, usage }
+        (ran, usage)
     }
 
     fn replay(

@@ -191,8 +191,7 @@ impl Live {
         leaving.next_check = now + DRAIN_CHECK;
         let out_of_time = now >= leaving.at_the_latest;
         let sessions = self.status().sessions;
-        let needed =
-            sessions.iter().filter(|held| held.role != Role::Remnant && held.ending.is_none()).count();
+        let needed = sessions.iter().filter(|held| held.role != Role::Remnant && !held.is_closed()).count();
         if needed > 0 && out_of_time {
             tracing::warn!(sessions = needed, "stopping with sessions that were not handed on");
         }

@@ -17,7 +17,12 @@ impl Live {
             Event::Rejected { host, reason } => {
                 tracing::warn!(peer = %host, reason, "a host's credential is not of this cluster");
             }
-            Event::Disconnected(Peer::Client(grant)) => _ = self.clients.remove(&named_by(grant)),
+            Event::Disconnected(Peer::Client(grant)) => {
+                let (session, client) = named_by(grant);
+                self.clients.remove(&(session, client));
+                self.node
+                    .handle(now, Input::Client { session, client, message: wire::ClientMessage::Goodbye });
+            }
             // The protocol expects messages to be lost, and finds out about silence by itself.
             Event::Connected(_) | Event::Disconnected(_) => {}
         }

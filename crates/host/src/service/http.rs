@@ -120,7 +120,10 @@ impl Service {
             .call()?;
         match response.status() {
             StatusCode::OK => {}
-            StatusCode::NOT_FOUND => return Ok(None),
+            // Each of these is how some server says that it has no such resource.
+            StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED | StatusCode::NOT_IMPLEMENTED => {
+                return Ok(None);
+            }
             status => return Err(Unanswered::Status(status)),
         }
         let body = bounded_body(response)?.unwrap_or_default();

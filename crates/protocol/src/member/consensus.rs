@@ -126,6 +126,10 @@ impl Consensus {
         Index(self.raft.raft_log.committed)
     }
 
+    pub fn committed_position(&self) -> Position {
+        self.log().outline.position(self.committed()).unwrap_or_default()
+    }
+
     /// The log is committed, and on this host's disk, up to here.
     pub fn applied(&self) -> Index {
         Index(self.raft.raft_log.applied)

@@ -21,7 +21,7 @@ pub(crate) use projection::Projection;
 
 use crate::context::Context;
 use crate::wire::Hello;
-use crate::{Action, ClientId, HostId, Index, Needs, Order, Origin, Position, Time};
+use crate::{Action, ClientId, HostId, Index, Ledger, Needs, Order, Origin, Position, Term, Time};
 
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
@@ -32,16 +32,20 @@ pub(crate) struct Member {
     pub consensus: Consensus,
     pub bases: Bases,
     pub copy: Option<Projection>,
-    pub visitors: BTreeMap<ClientId, Visitor>,
+    pub visitors: Visitors,
     pub needs: Needs,
     rebuild_at: Time,
 }
+
+pub(crate) type Visitors = BTreeMap<ClientId, Visitor>;
 
 /// A client that is in touch with this host.
 pub(crate) struct Visitor {
     pub hello: Hello,
     pub at: Time,
     pub answered: bool,
+    /// It has been told that the session waits to be confirmed. The hello is still to be answered after that.
+    pub warned: bool,
 }
 
 /// What a member should hold, and where it can get it.
@@ -61,7 +65,7 @@ impl Member {
 
     pub fn on_hello(&mut self, now: Time, client: ClientId, hello: Hello) {
         if self.visitors.len() < MAX_VISITORS || self.visitors.contains_key(&client) {
-            self.visitors.insert(client, Visitor { hello, at: now, answered: false });
+            self.visitors.insert(client, Visitor { hello, at: now, answered: false, warned: false });
         }
     }
 
@@ -73,6 +77,16 @@ impl Member {
     pub fn measured_needs(&self) -> Needs {
         let cores = self.copy.as_ref().and_then(|copy| copy.meter.load(copy.meter.turn_rate));
         Needs { cores: cores.unwrap_or(self.needs.cores), ..self.needs }
+    }
+
+    /// Whether the log is known to need no confirmation, or to have had it.
+    pub fn is_confirmed(&self) -> bool {
+        self.ledger().map_or(Term(0), |ledger| ledger.vouched) >= self.consensus.crew().refounded
+    }
+
+    /// The committed ledger, if there is a copy to read it from.
+    pub fn ledger(&self) -> Option<&Ledger> {
+        Some(self.copy.as_ref()?.committed_ledger(&self.consensus)?.0)
     }
 
     pub fn drop_copy(&mut self, ctx: &mut Context) {

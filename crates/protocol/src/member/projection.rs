@@ -1,6 +1,7 @@
 //! A member's live copy, as seen from the protocol: what it has been fed, what it has done, and
 //! how much of that is committed and so may be shown to the world.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use super::log::Verdict;
 use super::meter::{Forecast, Meter};
 use crate::context::Context;
 use crate::{
-    Account, Action, Batch, CatchUp, ClientId, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin,
-    Outcome, Position, Time, Usage,
+    Action, Batch, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome, Position,
+    Time, Usage,
 };
 
 const ORDER_BYTES: usize = 64 << 10;
@@ -56,6 +57,7 @@ pub(crate) struct Projection {
     released: Ledger,
     released_at: Position,
     unreleased: VecDeque<Outcome>,
+    unreleased_weight: usize,
     /// When the copy had its base, until it is first hot.
     cold_since: Option<Time>,
     /// A leap leaves the copy about as far behind as the leap took.
@@ -83,6 +85,7 @@ impl Projection {
             released: Ledger::default(),
             released_at: Position::GENESIS,
             unreleased: VecDeque::new(),
+            unreleased_weight: 0,
             cold_since: None,
             last_leap: HOT * 2,
             futile_leaps: 0,
@@ -134,16 +137,24 @@ impl Projection {
         (committed && !self.is_building()).then_some((&self.released, self.released_at))
     }
 
-    /// What a client has been promised, or can be once the copy's position is committed.
-    pub fn account(&self, client: ClientId) -> Option<&Account> {
-        self.released.clients.get(&client)
+    /// What clients have been promised, or can be once the copy's position is committed.
+    pub fn released(&self) -> &Ledger {
+        &self.released
     }
 
     /// The ledger after everything that the copy has run, committed or not.
-    pub fn newest_ledger(&self) -> Ledger {
-        let mut ledger = self.released.clone();
-        self.unreleased.iter().for_each(|outcome| ledger.apply(outcome));
+    pub fn newest_ledger(&self) -> Cow<'_, Ledger> {
+        let mut ledger = Cow::Borrowed(&self.released);
+        self.unreleased
+            .iter()
+            .filter(|outcome| !outcome.steps.is_empty())
+            .for_each(|outcome| ledger.to_mut().apply(outcome));
         ledger
+    }
+
+    /// What the outputs and effects that await commit will weigh in the ledger.
+    pub fn unreleased_weight(&self) -> usize {
+        self.unreleased_weight
     }
 
     pub fn unreleased_entries(&self) -> usize {
@@ -172,6 +183,7 @@ impl Projection {
         self.phase = Phase::Running;
         (self.fed, self.done, self.released_at, self.released) = (position, position, position, ledger);
         self.unreleased.clear();
+        self.unreleased_weight = 0;
         self.orders = 0;
         self.meter.jumped();
     }
@@ -187,6 +199,7 @@ impl Projection {
         self.state_bytes = usage.state_bytes;
         self.meter.worked(usage.busy, &outcomes);
         self.done = outcomes.last().map_or(self.done, |outcome| outcome.position);
+        self.unreleased_weight += outcomes.iter().map(|outcome| outcome.weight).sum::<usize>();
         self.unreleased.extend(outcomes);
     }
 
@@ -203,6 +216,7 @@ impl Projection {
                 return false;
             }
             self.released.apply(&outcome);
+            self.unreleased_weight -= outcome.weight;
             self.released_at = outcome.position;
         }
         if self.phase == Phase::Running && outline.judge(self.done) == Verdict::Holds {

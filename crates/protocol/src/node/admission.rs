@@ -73,8 +73,13 @@ impl Node {
         from: HostId,
         session: SessionId,
         needs: Needs,
-        crew: &Crew,
+        (crew, confirmed): (&Crew, bool),
     ) {
+        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.committed_position());
+        let committed = seated.or_else(|| Some(self.remnants.get(&session)?.papers.committed_crew));
+        if !confirmed && committed.is_some_and(|committed| crew.was_recovered_without(committed)) {
+            return self.host.at(now, session).send(from, PeerBody::Decline);
+        }
         if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {
             // A member that was removed and is wanted again comes back under a new identity.
             if !crew.contains(consensus.me) && crew.since >= consensus.crew().since {

@@ -73,6 +73,12 @@ impl Inquest {
         &self.crew
     }
 
+    /// The voters' hosts that have not answered lately.
+    pub fn silent_hosts(&self) -> Vec<HostId> {
+        let hosts = self.crew.electors().map(MemberId::host);
+        hosts.filter(|&host| host != self.member.host() && self.answer(host).is_none()).collect()
+    }
+
     /// Whether the answers so far show the session going on without the asker.
     pub fn hears_of_life(&self) -> bool {
         self.answers.values().any(|(holding, _)| matches!(holding, Holding::Seat { leader: Some(_), .. }))
@@ -190,6 +196,7 @@ impl Inquest {
             outgoing: rename(&self.crew.outgoing),
             learners: Vec::new(),
             refounded: term,
+            recovered_end: end,
         };
         crew.is_well_formed().then_some(Finding::Refound(crew))
     }

@@ -7,6 +7,7 @@ mod offers;
 mod operate;
 mod remnant;
 mod seat;
+mod state;
 
 use std::collections::BTreeMap;
 
@@ -150,12 +151,12 @@ impl Node {
         }
         // Opening never creates. A host that knows nothing of the session says nothing.
         let ClientMessage::Hello(hello) = message else { return };
-        let ending = self.tombstones.get(&session).and_then(|tombstone| tombstone.ending.clone());
+        let ending = self.tombstones.get(&session).and_then(|tombstone| tombstone.ending);
         let certain = ending.map(|ending| (hello.term.next(), Reason::Ended(ending)));
         let supposed = || Some((hello.term, self.remnants.get(&session)?.reason()?));
         if let Some((term, reason)) = certain.or_else(supposed) {
             let refusal = Refusal { reason, saved_through: hello.acknowledged };
-            ctx.reply(client, HostMessage::Refused { term, refusal });
+            ctx.reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });
         }
     }
 
@@ -192,7 +193,9 @@ impl Node {
                     inquest.on_standing(now, sender, *standing);
                 }
             }
-            PeerBody::Invite { needs, crew } => self.on_invite(now, sender, session, needs, &crew),
+            PeerBody::Invite { needs, crew, confirmed } => {
+                self.on_invite(now, sender, session, needs, (&crew, confirmed))
+            }
             PeerBody::Welcome(welcome) => self.on_welcome(now, sender, session, *welcome),
             PeerBody::Enquire(enquiry) => self.on_enquiry(now, sender, session, &enquiry),
             PeerBody::Release { member, tombstone } => {

@@ -25,7 +25,10 @@ impl Node {
             Request::Move { session, to } => {
                 self.source(now, session).map(|source| source.request_move(now, to))
             }
-            Request::Close { session } => self.source(now, session).map(Source::close),
+            Request::Close { session, force } => self.source(now, session).map(|source| source.close(force)),
+            Request::Resume { session, resume } => {
+                self.source(now, session).and_then(|source| source.resume(resume))
+            }
             Request::Drain(draining) => {
                 self.operator_draining = draining;
                 self.set_disk_failing(self.disk_failing);

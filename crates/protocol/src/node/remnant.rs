@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::inquest::{Finding, Inquest, Own};
 use crate::context::Context;
 use crate::member::{Papers, Projection, Verdict};
-use crate::wire::{Holding, Reason, Role, SessionStatus};
+use crate::wire::{Holding, Reason, Role, SessionStatus, State};
 use crate::{Action, Ending, MemberId, Needs, Position, StoredLog, Time};
 
 /// A recovery, or an invitation back, follows a sealing within this if it comes at all.
@@ -99,7 +99,12 @@ impl Remnant {
             lag: None,
             needs: self.needs,
             clients: 0,
-            ending: self.lost.then_some(Ending::Lost),
+            state: Some(if self.lost {
+                State::Lost
+            } else {
+                State::Recovering { silent: self.inquest.silent_hosts() }
+            }),
+            unanswered_effects: 0,
         }
     }
 }

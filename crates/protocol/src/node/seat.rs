@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::inquest::{Finding, Inquest};
+use super::state;
 use crate::context::Context;
 use crate::member::{Member, Upkeep, Urgency};
 use crate::source::{Departure, Source};
@@ -11,7 +12,7 @@ use crate::wire::{
     Brief, ClientMessage, Duty, Fence, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
     SessionStatus, Tombstone, Welcome,
 };
-use crate::{ClientId, CopyReport, HostId, MemberId, Notice, Position, TICK, Term, Time};
+use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, TICK, Term, Time};
 
 /// Without a leader for this long, a member asks what has become of the session.
 const ENQUIRE_AFTER: Duration = Duration::from_millis(500);
@@ -90,6 +91,7 @@ impl Seat {
                     if consensus.committed() >= crew.since.index { crew.refounded } else { Term(0) };
                 ctx.reply(client, HostMessage::Crew { term, hosts: crew.hosts(), recovery });
             }
+            ClientMessage::Goodbye => _ = self.member.visitors.remove(&client),
             ClientMessage::Inputs(inputs) => {
                 let consensus = &self.member.consensus;
                 match consensus.leader().or(self.cast.as_ref().map(|&(successor, ..)| successor)) {
@@ -180,7 +182,7 @@ impl Seat {
     pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
         let Some(copy) = &mut self.member.copy else { return };
         match (report, &mut self.source) {
-            (CopyReport::Ready { position, ledger }, _) => copy.on_ready(ctx.now, position, ledger),
+            (CopyReport::Ready { position, ledger }, _) => copy.on_ready(ctx.now, position, *ledger),
             (CopyReport::Replayed { outcomes, usage }, _) if copy.expects(&outcomes) => {
                 copy.on_done(outcomes, usage)
             }
@@ -350,7 +352,7 @@ impl Seat {
 
     pub fn status(&self, ctx: &Context) -> SessionStatus {
         let Member { consensus, bases, copy, visitors, needs, .. } = &self.member;
-        let ledger = copy.as_ref().and_then(|copy| copy.committed_ledger(consensus));
+
         SessionStatus {
             session: ctx.session,
             name: consensus.charter.name.clone(),
@@ -366,7 +368,8 @@ impl Seat {
             lag: copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
             needs: *needs,
             clients: visitors.len(),
-            ending: ledger.and_then(|(ledger, _)| ledger.ending.clone()),
+            state: state::of(&self.member, self.source.as_ref().is_some_and(Source::awaits_service)),
+            unanswered_effects: self.member.ledger().map_or(0, Ledger::unanswered_effects),
         }
     }
 }

@@ -1,84 +1,129 @@
 //! The source's side of one client's two streams.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::context::Context;
 use crate::stream::{Inbound, Outbound};
-use crate::wire::{Emit, Hello, HostMessage, Inputs};
-use crate::{Account, ClientId, Seq, Term, Time};
+use crate::wire::{Emit, Hello, HostMessage, Inputs, Reason};
+use crate::{Account, ClientId, Clients, Holder, Seq, Term, Time};
 
+/// A client with this much unconfirmed output gets no more inputs run.
+pub(super) const BRAKE: usize = 4 << 20;
 /// With this much received and not yet run, the client is asked to wait.
 const CONGESTED_BYTES: usize = 1 << 20;
 /// With this much its inputs are dropped. It has not been told that they arrived, so it keeps them.
 const FULL_BYTES: usize = 2 << 20;
 const INPUT_OVERHEAD: usize = 64;
+/// A client is prompt if it confirms each output within this long of its sending.
+const PROMPT: Duration = Duration::from_secs(1);
 
 pub(super) struct Gate {
+    pub holder: Holder,
     /// The client has shown that it saw nothing which the session lacks.
     pub admitted: bool,
+    /// It has repeated an input with other bytes than were run.
+    pub out_of_step: bool,
+    pub heard_at: Time,
+    /// See [`Emit::since`].
+    since: Time,
+    halted: bool,
     inbound: Inbound,
+    /// Inputs up to here were run for an earlier holder. This one's are compared with them, and not run.
+    repeats_through: Seq,
+    /// The last input that the client knows to be acknowledged.
+    known_saved: Seq,
     outbound: Outbound,
     lossy: bool,
     queued_bytes: usize,
     confirmed: Seq,
     logged_confirmed: Seq,
+    /// An output that the client has yet to confirm, and when that was the last one sent.
+    awaited: Option<(Seq, Time)>,
     /// The acknowledgement and congestion last sent; `None` when they should be sent again.
     told: Option<(Seq, bool)>,
 }
 
 impl Gate {
-    pub fn new(account: &Account) -> Self {
-        let confirmed = account.outputs.settled();
+    pub fn new(now: Time, clients: &Clients, account: &Account) -> Self {
+        let confirmed = clients.outputs(account).settled();
         Self {
+            holder: account.holder,
             admitted: false,
-            inbound: Inbound::after(account.inputs),
+            out_of_step: false,
+            heard_at: now,
+            since: now,
+            halted: false,
+            inbound: Inbound::after(if account.holder_agrees { account.inputs } else { Seq(0) }),
+            repeats_through: account.inputs,
+            known_saved: Seq(0),
             outbound: Outbound::after(confirmed),
             lossy: false,
             queued_bytes: 0,
             confirmed,
             logged_confirmed: confirmed,
+            awaited: None,
             told: None,
         }
     }
 
-    pub fn received_through(&self) -> Seq {
-        self.inbound.through()
+    /// The last input that has been run or queued, for this holder or an earlier one.
+    pub fn taken_through(&self) -> Seq {
+        if self.out_of_step { self.repeats_through } else { self.inbound.through().max(self.repeats_through) }
     }
 
-    pub fn has_delivered_all(&self, account: &Account) -> bool {
-        self.outbound.through() >= account.outputs.last()
+    /// Whether the client is taking its outputs as fast as they can be sent.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        let is_recent = |then: Time| now.since(then) < PROMPT;
+        is_recent(self.heard_at) && self.awaited.is_none_or(|(_, sent)| is_recent(sent))
     }
 
     /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
     /// rest again. A hello that merely came late costs a few repeats.
-    pub fn greet(&mut self, hello: &Hello) {
-        (self.told, self.lossy) = (None, hello.lossy);
+    pub fn greet(&mut self, now: Time, hello: &Hello) {
+        (self.admitted, self.heard_at, self.told, self.lossy) = (true, now, None, hello.lossy);
+        self.known_saved = self.known_saved.max(hello.acknowledged);
+        let not_repeated = hello.acknowledged.min(self.repeats_through);
+        if self.inbound.through() < not_repeated {
+            self.inbound = Inbound::after(not_repeated);
+        }
         let kept = hello.outputs.max(self.confirmed);
         if kept < self.outbound.through() {
             self.outbound = Outbound::after(kept);
         }
     }
 
-    /// Passes new inputs to `queue`, in order. `account` is the committed one.
+    /// Passes new inputs to `queue`, in order. `clients` and `account` are as committed.
     pub fn on_inputs(
         &mut self,
         now: Time,
-        account: &Account,
+        (clients, account): (&Clients, &Account),
         mut inputs: Inputs,
         mut queue: impl FnMut(Bytes),
     ) {
+        if inputs.holder != self.holder || self.out_of_step {
+            return;
+        }
         // A client cannot have had more than was committed, but a new source may not have caught up.
-        inputs.outputs.through = inputs.outputs.through.min(account.outputs.last());
+        let outputs = clients.outputs(account);
+        inputs.outputs.through = inputs.outputs.through.min(outputs.last());
         self.outbound.on_received(now, &inputs.outputs);
         self.confirmed = self.confirmed.max(inputs.confirmed.min(self.outbound.through()));
+        self.awaited.take_if(|(output, _)| *output <= self.confirmed);
 
         let oversized = inputs.payloads.iter().any(|payload| payload.len() > crate::MAX_PAYLOAD);
-        if self.queued_bytes < FULL_BYTES && !account.is_braked() && !account.dropped && !oversized {
-            self.inbound.accept(now, inputs.first, inputs.payloads, |_, payload| {
+        if self.queued_bytes >= FULL_BYTES || outputs.weight() > BRAKE || self.halted || oversized {
+            return;
+        }
+        self.inbound.accept(now, inputs.first, inputs.payloads, |number, payload| {
+            if number <= self.repeats_through {
+                self.out_of_step |= !account.ran(number, &payload);
+            } else if !self.out_of_step {
                 self.queued_bytes += payload.len() + INPUT_OVERHEAD;
                 queue(payload);
-            });
-        }
+            }
+        });
     }
 
     pub fn dequeued(&mut self, payload: &Bytes) {
@@ -99,29 +144,55 @@ impl Gate {
         fresh.then_some(self.confirmed)
     }
 
-    /// Sends what the client lacks of the committed `account`. The caller holds the lease.
-    pub fn emit(&mut self, ctx: &mut Context, term: Term, client: ClientId, account: &Account) {
-        let congested = self.queued_bytes > CONGESTED_BYTES || account.is_braked();
-        let news = Some((account.inputs, congested));
+    /// Sends what the client lacks of the committed ledger. The caller holds the lease.
+    pub fn emit(
+        &mut self,
+        ctx: &mut Context,
+        (term, client): (Term, ClientId),
+        (clients, account): (&Clients, &Account),
+        halt: Option<&Reason>,
+    ) {
+        if std::mem::replace(&mut self.halted, halt.is_some()) != halt.is_some() {
+            (self.since, self.told) = (ctx.now, None);
+        }
+        let outputs = clients.outputs(account);
+        let congested = self.queued_bytes > CONGESTED_BYTES || outputs.weight() > BRAKE;
+        // What an earlier holder sent counts for this one only as far as it has sent the same.
+        let acknowledged = account.inputs.min(self.inbound.through());
+        let news = Some((acknowledged, congested));
         let max_bytes = ctx.host.settings.datagram_bytes;
-        if self.lossy && self.outbound.next_unsent() <= account.outputs.last() {
+        if self.lossy && self.outbound.next_unsent() <= outputs.last() {
             self.outbound.send_spares(ctx.now);
         }
         loop {
-            let (first, outputs) =
-                match self.outbound.next_run(ctx.now, max_bytes, true, |n| account.outputs.get(n)) {
-                    Some(run) => run,
-                    None if self.told != news || ctx.is_due(self.inbound.report_by()) => {
-                        (self.outbound.next_unsent().min(account.outputs.last().next()), Vec::new())
-                    }
-                    None => break,
-                };
+            let (first, run) = match self.outbound.next_run(ctx.now, max_bytes, true, |n| outputs.get(n)) {
+                Some(run) => run,
+                None if self.told != news || ctx.is_due(self.inbound.report_by()) => {
+                    (self.outbound.next_unsent().min(outputs.last().next()), Vec::new())
+                }
+                None => break,
+            };
             self.told = news;
-            let (acknowledged, confirmed, inputs) =
-                (account.inputs, account.outputs.settled(), self.inbound.report());
-            let produced = account.outputs.last();
-            let emit = Emit { term, acknowledged, inputs, confirmed, produced, congested, first, outputs };
+            let unreported = account.failed.iter().filter(|failed| failed.number > self.known_saved);
+            let emit = Emit {
+                term,
+                since: self.since,
+                holder: self.holder,
+                acknowledged,
+                failed: unreported.cloned().collect(),
+                inputs: self.inbound.report(),
+                confirmed: outputs.settled(),
+                produced: outputs.last(),
+                congested,
+                halt: halt.cloned().map(Box::new),
+                first,
+                outputs: run,
+            };
             ctx.reply(client, HostMessage::Emit(emit));
+        }
+        let last_sent = self.outbound.next_unsent() - 1;
+        if last_sent > self.confirmed {
+            self.awaited.get_or_insert((last_sent, ctx.now));
         }
         ctx.is_due(self.outbound.deadline());
     }

@@ -1,6 +1,8 @@
 //! The member that leads. It serves the clients, keeps the crew in step with the sky, and decides
 //! when to stop for a fence.
 
+mod confirmation;
+mod connections;
 mod effects;
 mod gate;
 mod handover;
@@ -11,6 +13,7 @@ mod reshape;
 mod roster;
 mod service;
 mod strain;
+mod testimony;
 
 use std::time::Duration;
 
@@ -24,10 +27,12 @@ use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
 use crate::member::{Member, Upkeep, Urgency};
-use crate::wire::{Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Role, Tombstone};
+use crate::wire::{
+    Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone,
+};
 use crate::{
-    ClientId, Ending, EntryKind, HostId, Index, MemberId, Notice, Ran, ServiceAnswer, Shunned, Term, Time,
-    Usage,
+    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned,
+    Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -35,7 +40,9 @@ const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
 const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
 /// While a session lacks a steady source or its standby, a base with this long to go does not set out.
 const CAN_WAIT: Duration = Duration::from_secs(4);
-/// An ended session stays this long, so that clients can collect its last outputs.
+/// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
+const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
+/// A closed session stays this long, so that clients can collect its last outputs.
 const LINGER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Source {
@@ -50,7 +57,9 @@ pub(crate) struct Source {
     strain: Strain,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
-    closing: bool,
+    /// What an operator has asked for, which is logged once the service is open.
+    closure: Closure,
+    turns_wait_until: Time,
     ended_at: Option<Time>,
     brief_at: Time,
     unhurried: Vec<MemberId>,
@@ -84,7 +93,8 @@ impl Source {
             handover: Handover::new(ctx.now, member, fenced_from),
             strain: Strain::new(ctx.now),
             service: None,
-            closing: false,
+            closure: Closure::Open,
+            turns_wait_until: Time::ZERO,
             ended_at: None,
             brief_at: ctx.now,
             unhurried: Vec::new(),
@@ -116,8 +126,32 @@ impl Source {
             return member.drop_copy(ctx);
         }
         service.on_ran(ctx.now, &mut ran);
+        let unfinished = ran.outcome.unfinished_turn().cloned();
         copy.on_done(vec![ran.outcome], usage);
         member.consensus.propose(ctx, EntryKind::Turns, ran.data);
+        if let Some(note) = unfinished {
+            self.on_unfinished_turn(ctx, member, note);
+        }
+    }
+
+    /// The copy is half changed. The projections are not, so the session moves to one that is hot and in range,
+    /// or carries on here once the copy has been built again.
+    fn on_unfinished_turn(&mut self, ctx: &mut Context, member: &mut Member, note: Note) {
+        member.drop_copy(ctx);
+        (self.service, self.review) = (None, true);
+        let (failure, blamed, suspends) = match note {
+            Note::Failed { failure, suspends } => (failure, true, suspends),
+            Note::Attempted { failure, .. } => (failure, false, false),
+            _ => return,
+        };
+        ctx.notice(Notice::TurnFailed { event: failure.event.to_string(), why: failure.why.clone(), blamed });
+        if suspends {
+            ctx.notice(Notice::Suspended(failure.why));
+        }
+        if !blamed {
+            self.turns_wait_until = ctx.now + SECOND_HOST_WITHIN;
+            self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
+        }
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
@@ -159,6 +193,7 @@ impl Source {
                 self.roster.mark_dead(enquiry.member);
             }
         } else if crew.since >= enquiry.committed
+            && (member.is_confirmed() || !crew.was_recovered_without(enquiry.committed))
             && self.roster.is_self_sufficient(member)
             && !self.placement.may_invite(enquiry.member.host())
         {
@@ -171,8 +206,19 @@ impl Source {
         self.placement.request_move(now, to);
     }
 
-    pub fn close(&mut self) {
-        self.closing = true;
+    pub fn close(&mut self, force: bool) {
+        self.closure = self.closure.max(if force { Closure::Closed } else { Closure::Closing });
+    }
+
+    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        self.service
+            .as_mut()
+            .ok_or("the source is still loading the session's state; try again")?
+            .resume(resume)
+    }
+
+    pub fn awaits_service(&self) -> bool {
+        self.service.as_ref().is_some_and(Service::awaits_service)
     }
 
     pub fn role(&self, now: Time) -> Role {
@@ -243,10 +289,9 @@ impl Source {
         if self.handover.is_stopping() {
             return self.handover.try_fence(ctx, member, &self.roster);
         }
-        if let Some(service) = &mut self.service
-            && (in_range || self.closing)
-        {
-            service.run(ctx, member, self.closing);
+        if let Some(service) = &mut self.service {
+            service.close(self.closure);
+            service.run(ctx, member, in_range && ctx.now >= self.turns_wait_until);
         }
         None
     }
@@ -350,14 +395,14 @@ impl Source {
         member.keep_up(ctx, &Upkeep { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up });
     }
 
+    /// Nothing else deletes a whole session, and only an operator's request leads here.
     fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {
-        let (ledger, _) = member.copy.as_ref()?.committed_ledger(&member.consensus)?;
-        let ending: &Ending = ledger.ending.as_ref()?;
+        member.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
         let ended_at = *self.ended_at.get_or_insert_with(|| {
-            ctx.notice(Notice::Ended(ending.clone()));
+            ctx.notice(Notice::Ended(Ending::Closed));
             ctx.now
         });
         let crew = member.consensus.crew();
-        (ctx.now >= ended_at + LINGER).then(|| Tombstone { crew: crew.clone(), ending: Some(ending.clone()) })
+        (ctx.now >= ended_at + LINGER).then(|| Tombstone { crew: crew.clone(), ending: Some(Ending::Closed) })
     }
 }

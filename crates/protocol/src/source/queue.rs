@@ -27,8 +27,17 @@ impl Queue {
         self.held = self.inputs.keys().copied().filter(|&client| must_wait(client)).collect();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
+    pub fn is_held(&self, client: ClientId) -> bool {
+        self.held.contains(&client)
+    }
+
+    /// How many of this client's inputs wait, held or not.
+    pub fn count(&self, client: ClientId) -> u64 {
+        self.inputs.get(&client).map_or(0, |payloads| payloads.len() as u64)
+    }
+
+    pub fn remove(&mut self, client: ClientId) {
+        self.inputs.remove(&client);
     }
 
     pub fn push_back(&mut self, event: Event) {
@@ -64,14 +73,6 @@ impl Queue {
     }
 }
 
-impl FromIterator<Event> for Queue {
-    fn from_iter<I: IntoIterator<Item = Event>>(events: I) -> Self {
-        let mut queue = Self::default();
-        events.into_iter().for_each(|event| queue.push_back(event));
-        queue
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -80,9 +81,10 @@ mod tests {
     #[test]
     fn a_held_clients_inputs_wait_while_the_others_run() {
         let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
-        let mut queue: Queue = [input(1), input(2)].into_iter().collect();
+        let mut queue = Queue::default();
+        [1, 2].into_iter().for_each(|client| queue.push_back(input(client)));
         queue.hold(|client| client == ClientId(1));
-        assert_eq!((queue.pop_front(), queue.pop_front(), queue.is_empty()), (Some(input(2)), None, true));
+        assert_eq!((queue.pop_front(), queue.pop_front(), queue.len()), (Some(input(2)), None, 0));
         queue.hold(|_| false);
         assert_eq!(queue.pop_front(), Some(input(1)));
     }

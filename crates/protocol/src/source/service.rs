@@ -3,62 +3,51 @@
 //!
 //! Running never waits for the log. Emitting always does, and needs the lease as well.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::confirmation::Confirmation;
+use super::connections::Connections;
 use super::effects::Effects;
-use super::gate::Gate;
-use super::queue::Queue;
 use crate::context::Context;
-use crate::member::{Consensus, Member, Projection};
-use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
+use crate::member::{Consensus, Member, Projection, Visitors};
+use crate::wire::{HostMessage, Inputs, Reason, Refusal, Resume};
 use crate::{
-    Account, Batch, ClientId, CopyId, Ending, Event, Index, Ledger, Notes, Position, Ran, Seq, ServiceAnswer,
-    Step, Term, Time,
+    Batch, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Position, Ran,
+    ServiceAnswer, Step, Term, Time,
 };
 
-const MAX_CLIENTS: usize = 16;
 const BATCH_EVENTS: usize = 256;
 const BATCH_BYTES: usize = 64 << 10;
 /// With a second batch waiting behind the first, a busy copy never idles while its report is on the way.
 const BATCHES_IN_FLIGHT: u64 = 2;
 /// The source stops running this far ahead of the commit.
 const UNCOMMITTED_ENTRIES: usize = 4096;
-/// Confirmations ride on the next batch, or get an entry of their own after this long.
-const CONFIRM_AFTER: Duration = Duration::from_millis(200);
-/// After a recovery, how long the other clients get to object once one has vouched for the log.
-const OBJECTIONS: Duration = Duration::from_millis(300);
+/// Notes that nobody waits for go with the next batch, or get an entry of their own after this long.
+const NOTE_AFTER: Duration = Duration::from_millis(200);
+/// Uptime is logged in steps of about this. A step is never counted as more than twice as long.
+const UPTIME_STEP: Duration = Duration::from_millis(500);
 /// A queue of more than this much work is a backlog.
 const BACKLOG: Duration = Duration::from_millis(50);
 /// Below this share of a thread, a queue is waiting for something other than the copy.
 const BUSY: f32 = 0.8;
 
-/// A recovered session may have been read from old disks. It does nothing until those outside it
-/// confirm that it holds all they saw.
-#[derive(Clone, Copy, PartialEq)]
-enum Trust {
-    Doubted {
-        vouched_at: Option<Time>,
-    },
-    /// To be noted in the next entry.
-    Confirmed,
-    Disproved,
-    Established,
-}
-
 pub(super) struct Service {
     pub copy: CopyId,
-    gates: BTreeMap<ClientId, Gate>,
-    queue: Queue,
+    connections: Connections,
     effects: Effects,
-    trust: Trust,
+    /// These three are as they will be once `notes` and every earlier entry are committed.
+    confirmation: Option<Confirmation>,
+    suspended: bool,
+    closure: Closure,
+    /// For the next entry, which they do not wait for.
+    notes: Vec<Note>,
     /// How many batches the copy has been given and has not reported.
     running: u64,
     /// Events that those batches had no room for, in order. They are queued again once all have reported.
     left_over: Vec<Event>,
-    ended: bool,
     last_batch: Time,
     next_timer: Time,
+    uptime_logged_at: Time,
     serving_since: Option<Time>,
     /// Since when every batch has left more waiting.
     flat_out_since: Option<Time>,
@@ -67,20 +56,24 @@ pub(super) struct Service {
 impl Service {
     pub fn open(now: Time, copy: &Projection, consensus: &Consensus) -> Self {
         let ledger = copy.newest_ledger();
-        let start = (!ledger.started).then(|| Event::Start { args: consensus.charter.args.clone() });
-        let doubted = ledger.vouched < consensus.crew().refounded;
+        let mut connections = Connections::new(now, &copy.released().clients, &ledger.clients);
+        if !ledger.started {
+            connections.push(Event::Start { args: consensus.charter.args.clone() });
+        }
         Self {
             copy: copy.id,
-            gates: ledger.clients.iter().map(|(&client, account)| (client, Gate::new(account))).collect(),
-            queue: start.into_iter().collect(),
+            connections,
             effects: Effects::after(ledger.effects.settled()),
-            trust: if doubted { Trust::Doubted { vouched_at: None } } else { Trust::Established },
+            confirmation: Confirmation::of(&ledger, consensus.crew().refounded),
+            suspended: ledger.suspension.is_some(),
+            closure: ledger.closure,
+            notes: Vec::new(),
             running: 0,
             left_over: Vec::new(),
-            ended: ledger.ending.is_some(),
             last_batch: Time::ZERO,
             // Only the copy knows its timers, and it says so with each batch.
             next_timer: now,
+            uptime_logged_at: now,
             serving_since: None,
             flat_out_since: None,
         }
@@ -100,81 +93,137 @@ impl Service {
         self.flat_out_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
-    pub fn on_inputs(&mut self, now: Time, member: &Member, client: ClientId, inputs: Inputs) {
-        let account = member.copy.as_ref().and_then(|copy| copy.account(client));
-        if let (Some(gate), Some(account), Trust::Established) =
-            (self.gates.get_mut(&client), account, self.trust)
-        {
-            gate.on_inputs(now, account, inputs, |payload| {
-                self.queue.push_back(Event::Input { client, payload })
-            });
+    /// Whether the clients have done their part in confirming a recovery, so that it waits for the service.
+    pub fn awaits_service(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.awaits_clients())
+    }
+
+    pub fn on_inputs(&mut self, now: Time, member: &Member, client: ClientId, mut inputs: Inputs) {
+        if let (Some(copy), None) = (&member.copy, &self.confirmation) {
+            if self.closure != Closure::Open {
+                inputs.payloads.clear();
+            }
+            self.connections.on_inputs(now, &copy.released().clients, client, inputs);
         }
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
         if let Some(event) = self.effects.on_answer(now, answer) {
-            self.queue.push_back(event);
+            self.connections.push(event);
         }
     }
 
+    pub fn close(&mut self, closure: Closure) {
+        if closure > self.closure {
+            self.closure = closure;
+            self.notes.push(Note::Closure(closure));
+        }
+    }
+
+    /// Lifts one thing that stops the session: the doubt about a recovery if there is one, or else a failure.
+    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if let Some(confirmation) = &mut self.confirmation {
+            return confirmation.waive(resume);
+        }
+        if self.closure != Closure::Open {
+            return Err("the session is closing, and runs no more turns".into());
+        }
+        if std::mem::take(&mut self.suspended) {
+            self.notes.push(Note::Resumed);
+        }
+        Ok(())
+    }
+
     /// Hands the copy its next batch, if there is anything to run or to note.
-    pub fn run(&mut self, ctx: &mut Context, member: &mut Member, closing: bool) {
+    pub fn run(&mut self, ctx: &mut Context, member: &mut Member, may_run_turns: bool) {
         let consensus = &member.consensus;
         let last = consensus.end().index + self.running;
         let Some(copy) = member.copy.as_mut().filter(|copy| copy.is_fed_to(last)) else { return };
-        let too_far_ahead = copy.unreleased_entries() > UNCOMMITTED_ENTRIES || consensus.is_backed_up(ctx);
-        if self.ended || too_far_ahead || (matches!(self.trust, Trust::Doubted { .. }) && !closing) {
+        if copy.unreleased_entries() > UNCOMMITTED_ENTRIES || consensus.is_backed_up(ctx) {
             return;
         }
-        self.queue.hold(|client| copy.account(client).is_some_and(Account::is_braked));
-        let may_send_ahead = self.running < BATCHES_IN_FLIGHT && self.left_over.is_empty() && !closing;
-        if self.is_running() && (!may_send_ahead || self.queue.is_empty()) {
+        let committed = copy.released();
+        if self.closure == Closure::Closing && !self.is_running() {
+            self.wind_down(committed, &member.visitors);
+        }
+        let is_serving = may_run_turns && self.is_open_for_turns();
+        let runs_turns =
+            self.connections.brake(ctx.now, &committed.clients, copy.unreleased_weight()) && is_serving;
+        let has_events = runs_turns && self.connections.waiting() > 0;
+        let may_send_ahead = self.running < BATCHES_IN_FLIGHT && self.left_over.is_empty() && has_events;
+        if self.is_running() && !may_send_ahead {
             return;
         }
-        let due = if !self.queue.is_empty() || closing || self.trust != Trust::Established {
-            ctx.now
-        } else if self.gates.values().any(Gate::has_confirmation) {
-            // Only a confirmation that is in the log lets a braked client go on.
-            let is_awaited = |(&client, gate): (_, &Gate)| {
-                gate.has_confirmation() && copy.account(client).is_some_and(Account::is_braked)
-            };
-            let patience = if self.gates.iter().any(is_awaited) { Duration::ZERO } else { CONFIRM_AFTER };
-            self.next_timer.min(self.last_batch + patience)
-        } else {
-            self.next_timer
-        };
-        if !ctx.is_due(due) {
+        let uptime_since = self.serving_since.filter(|_| is_serving).map(|it| it.max(self.uptime_logged_at));
+        if !has_events && !ctx.is_due(self.idle_until(committed, runs_turns, uptime_since)) {
             return;
         }
 
-        let confirmed =
-            self.gates.iter_mut().filter_map(|(&client, gate)| Some((client, gate.take_confirmation()?)));
-        let mut notes = Notes { confirmed: confirmed.collect(), ..Notes::default() };
-        match std::mem::replace(&mut self.trust, Trust::Established) {
-            Trust::Disproved => notes.ending = Some(Ending::Lost),
-            Trust::Confirmed => notes.vouched = Some(consensus.crew().refounded),
-            _ if closing => notes.ending = Some(Ending::Closed),
-            _ => {}
+        let mut notes = std::mem::take(&mut self.notes);
+        self.connections.take_notes(&committed.clients, &mut notes);
+        if let Some(span) = uptime_since.map(|since| ctx.now.since(since)).filter(|&span| span >= UPTIME_STEP)
+        {
+            notes.push(Note::Served { millis: span.min(2 * UPTIME_STEP).as_millis() as u32 });
+            self.uptime_logged_at = ctx.now;
         }
-        // The first input of a batch waits for the last, so only a long queue is worth a full one.
-        let full = copy.meter.turns_per_order();
-        let most =
-            if self.queue.len() > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
-        let (mut events, mut bytes) = (Vec::with_capacity(self.queue.len().min(most)), 0);
+        let batch = Batch {
+            position: Position { term: consensus.term(), index: last.next() },
+            host: ctx.host.id,
+            events: if runs_turns { self.take_events(copy.meter.turns_per_order()) } else { Vec::new() },
+            notes,
+            most_bytes: if runs_turns { ctx.host.settings.entry_bytes } else { 0 },
+            sent_ahead: self.is_running(),
+        };
+        copy.run(ctx, batch);
+        (self.running, self.last_batch) = (self.running + 1, ctx.now);
+    }
+
+    fn is_open_for_turns(&self) -> bool {
+        self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
+    }
+
+    /// When a batch is due although no event is waiting.
+    fn idle_until(&self, committed: &Ledger, runs_turns: bool, uptime_since: Option<Time>) -> Time {
+        let notes = match self.connections.has_notes(&committed.clients) {
+            _ if !self.notes.is_empty() => Time::ZERO,
+            Some(true) => Time::ZERO,
+            Some(false) => self.last_batch + NOTE_AFTER,
+            None => Time::NEVER,
+        };
+        let uptime = uptime_since.filter(|_| committed.depends_on_uptime()).map(|since| since + UPTIME_STEP);
+        let timer = runs_turns.then_some(self.next_timer);
+        uptime.into_iter().chain(timer).fold(notes, Time::min)
+    }
+
+    /// The first input of a batch waits for the last, so only a long queue is worth a `full` one.
+    fn take_events(&mut self, full: usize) -> Vec<Event> {
+        let waiting = self.connections.waiting();
+        let most = if waiting > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
+        let (mut events, mut bytes) = (Vec::with_capacity(waiting.min(most)), 0);
         while events.len() < most
             && bytes < BATCH_BYTES
-            && let Some(event) = self.queue.pop_front()
+            && let Some(event) = self.connections.pop()
         {
-            if let Event::Input { client, payload } = &event {
+            if let Event::Input { payload, .. } = &event {
                 bytes += payload.len();
-                self.gates.entry(*client).and_modify(|gate| gate.dequeued(payload));
             }
             events.push(event);
         }
-        let position = Position { term: consensus.term(), index: last.next() };
-        let (most_bytes, sent_ahead) = (ctx.host.settings.entry_bytes, self.is_running());
-        copy.run(ctx, Batch { position, events, notes, most_bytes, sent_ahead });
-        (self.running, self.last_batch) = (self.running + 1, ctx.now);
+        events
+    }
+
+    /// A closing session logs the service's answers without running them. It is closed when the last is in, and
+    /// every connected client has its outputs.
+    fn wind_down(&mut self, committed: &Ledger, visitors: &Visitors) {
+        while let Some(event) = self.connections.pop() {
+            self.notes.extend(matches!(event, Event::Answer { .. }).then_some(Note::Answered));
+        }
+        let lacks_outputs =
+            visitors.iter().any(|(&client, it)| it.hello.lacks_outputs(&committed.clients, client));
+        let is_delivered = committed.unanswered_effects() == 0 && !lacks_outputs;
+        if committed.closure == Closure::Closing && self.confirmation.is_none() && is_delivered {
+            self.close(Closure::Closed);
+        }
     }
 
     pub fn on_ran(&mut self, now: Time, ran: &mut Ran) {
@@ -183,23 +232,13 @@ impl Service {
         if ran.outcome.steps.first() == Some(&Step::Started) {
             self.serving_since = self.serving_since.and(Some(now));
         }
-        self.ended |= matches!(ran.outcome.steps.last(), Some(Step::Ended(_)));
         self.next_timer = ran.next_timer.map_or(Time::NEVER, |wait| now + wait);
         self.left_over.append(&mut ran.left_over);
         if !self.is_running() {
-            self.requeue();
+            self.left_over.drain(..).rev().for_each(|event| self.connections.put_back(event));
         }
-        self.flat_out_since =
-            (!self.queue.is_empty()).then(|| self.flat_out_since.unwrap_or(self.last_batch));
-    }
-
-    fn requeue(&mut self) {
-        for event in self.left_over.drain(..).rev() {
-            if let Event::Input { client, payload } = &event {
-                self.gates.entry(*client).and_modify(|gate| gate.requeued(payload));
-            }
-            self.queue.push_front(event);
-        }
+        let is_flat_out = self.is_open_for_turns() && self.connections.waiting() > 0;
+        self.flat_out_since = is_flat_out.then(|| self.flat_out_since.unwrap_or(self.last_batch));
     }
 
     /// Everything that the outside world sees of a session leaves from here.
@@ -213,142 +252,73 @@ impl Service {
             return;
         };
         ctx.lease = lease;
-        let term = consensus.term();
-        let refounded = consensus.crew().refounded;
-        let trusted = ledger.vouched >= refounded;
-
-        if !trusted && ledger.ending.is_none() {
-            let hellos = visitors.iter().map(|(&client, visitor)| (client, visitor.hello));
-            let seen = self.weigh_testimony(ctx, ledger, (term, lease), refounded, hellos);
+        let (term, refounded) = (consensus.term(), consensus.crew().refounded);
+        if ledger.vouched < refounded {
+            refuse_unconfirmed(ctx, term, ledger, visitors);
+            let seen = self.confirm(ctx, (term, lease), ledger, visitors);
             return consensus.exceed(seen);
         }
-        self.serving_since.get_or_insert(ctx.now);
-        if trusted {
+        let since = *self.serving_since.get_or_insert(ctx.now);
+        if ledger.closure != Closure::Closed {
             self.effects.issue(ctx, term, lease, ledger);
         }
-
-        for (&client, visitor) in
-            visitors.iter_mut().filter(|(_, v)| v.hello.term <= term && is_final(&v.hello, refounded))
-        {
-            let account = ledger.clients.get(&client);
-            if !std::mem::replace(&mut visitor.answered, true)
-                && let Err(reason) = self.admit(client, &visitor.hello, ledger, trusted)
-            {
-                let refusal =
-                    Refusal { reason, saved_through: account.map_or(Seq(0), |account| account.inputs) };
-                ctx.reply(client, HostMessage::Refused { term, refusal });
-            }
-            if let (Some(gate), Some(account)) = (self.gates.get_mut(&client), account)
-                && gate.admitted
-                && !account.dropped
-            {
-                gate.emit(ctx, term, client, account);
-            }
-        }
+        self.connections.serve(ctx, (term, refounded, since), ledger, visitors);
     }
 
-    /// Answers a hello. A client's first one becomes an event for the app.
-    fn admit(
-        &mut self,
-        client: ClientId,
-        hello: &Hello,
-        ledger: &Ledger,
-        trusted: bool,
-    ) -> Result<(), Reason> {
-        let unknown = Account::default();
-        let account = ledger.clients.get(&client).unwrap_or(&unknown);
-        let gate = self.gates.get(&client);
-        if let Some(ending) = &ledger.ending
-            && (!trusted || account.dropped || gate.is_none_or(|gate| gate.has_delivered_all(account)))
-        {
-            return Err(Reason::Ended(ending.clone()));
-        }
-        if account.dropped {
-            return Err(Reason::FellBehind);
-        }
-        if !gate.is_some_and(|gate| gate.admitted) && !holds_all_seen(account, hello) {
-            let recovered = ledger.vouched > Term(0);
-            let outputs = account.outputs.settled();
-            return Err(if recovered { Reason::Ended(Ending::Lost) } else { Reason::OutOfStep { outputs } });
-        }
-        if gate.is_none() {
-            if self.gates.len() >= MAX_CLIENTS {
-                return Err(Reason::TooManyClients);
-            }
-            self.queue.push_back(Event::Joined { client });
-        }
-        let gate = self.gates.entry(client).or_insert_with(|| Gate::new(account));
-        gate.admitted = true;
-        gate.greet(hello);
-        Ok(())
-    }
-
-    /// Judges a recovered log by what clients and the service have seen. Returns a term that
-    /// this source's must exceed, if all of them are to listen to it.
-    fn weigh_testimony(
+    /// Judges a recovered log by what clients and the service have seen. Returns a term that this source's
+    /// must exceed, if all of them are to listen to it.
+    fn confirm(
         &mut self,
         ctx: &mut Context,
+        leased: (Term, Time),
         ledger: &Ledger,
-        (own_term, lease): (Term, Time),
-        refounded: Term,
-        hellos: impl Iterator<Item = (ClientId, Hello)>,
+        visitors: &Visitors,
     ) -> Term {
-        let Trust::Doubted { vouched_at } = &mut self.trust else { return Term(0) };
-        let service = self.effects.position.flatten();
-        let mut holds_all =
-            service.is_none_or(|seen| ledger.effects.accounts_for(seen.effects, Some(seen.digest)));
-        let (mut term, mut heard) = (service.map_or(Term(0), |seen| seen.term - 1), 0);
-        for (client, hello) in hellos {
-            let account = ledger.clients.get(&client);
-            holds_all &= holds_all_seen(account.unwrap_or(&Account::default()), &hello);
-            term = term.max(hello.term).max(hello.recovery - 1);
-            if !is_final(&hello, refounded) {
-                continue;
-            }
-            heard += usize::from(account.is_some());
-            // A newcomer has seen nothing, and so can vouch for nothing.
-            if account.is_some() || ledger.clients.is_empty() {
-                vouched_at.get_or_insert(ctx.now);
-            }
+        let Some(confirmation) = self.confirmation.as_mut().filter(|_| self.closure != Closure::Closed)
+        else {
+            return Term(0);
+        };
+        if let Some(note) = confirmation.hear_objections(ledger, visitors, &self.effects) {
+            ctx.notice(Notice::Suspended("the recovered log has been contradicted".into()));
+            self.notes.push(note);
         }
-        let agreed =
-            vouched_at.is_some_and(|at| heard == ledger.clients.len() || ctx.is_due(at + OBJECTIONS));
-        if !holds_all {
-            self.trust = Trust::Disproved;
-        } else if agreed && self.effects.position.is_some() {
-            self.trust = Trust::Confirmed;
-        } else if agreed {
-            // Asking shuts earlier terms out of the service too. It comes last, so that a crew which the
-            // clients would have disproved cannot cut off the real one.
-            self.effects.ask_position(ctx, own_term, lease);
+        if let Some(notes) = confirmation.conclude(ctx, leased, ledger, visitors, &mut self.effects) {
+            for note in &notes {
+                if let Note::Barred(client) = note {
+                    self.connections.disconnect(*client);
+                }
+            }
+            self.notes.extend(notes);
+            self.confirmation = None;
         }
-        term
+        let clients = visitors.values().map(|visitor| visitor.hello.term.max(visitor.hello.recovery - 1));
+        clients.chain(self.effects.position.flatten().map(|seen| seen.term - 1)).max().unwrap_or_default()
     }
 
     /// The length of the queue, if the copy is busy and it holds more than a moment's work.
     pub fn backlog(&self, member: &Member) -> Option<usize> {
-        let meter = &member.copy.as_ref()?.meter;
+        let meter = &member.copy.as_ref().filter(|_| self.is_open_for_turns())?.meter;
         let busy = meter.load(meter.turn_rate)? > BUSY;
-        Some(self.queue.len())
+        Some(self.connections.waiting())
             .filter(|&queued| busy && queued as f32 > meter.turn_rate * BACKLOG.as_secs_f32())
     }
 
     pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
-        let number = |(client, payloads): (ClientId, Vec<_>)| {
-            let first = self.gates[&client].received_through().next() - payloads.len() as u64;
-            (client, Inputs { first, payloads, outputs: Received::default(), confirmed: Seq(0) })
-        };
-        self.queue.into_inputs().map(number).collect()
+        self.connections.into_unrun_inputs()
     }
 }
 
-/// An output from before a recovery may still be on its way, though the log has lost it. So a hello
-/// shows all that its client will have seen only once the client has shut earlier terms out.
-fn is_final(hello: &Hello, refounded: Term) -> bool {
-    hello.term.max(hello.recovery) >= refounded
-}
-
-fn holds_all_seen(account: &Account, hello: &Hello) -> bool {
-    let outputs = account.dropped || account.outputs.accounts_for(hello.outputs, hello.digest);
-    outputs && hello.acknowledged <= account.inputs
+/// Tells each client that asks why a recovered session is not serving it.
+fn refuse_unconfirmed(ctx: &mut Context, term: Term, ledger: &Ledger, visitors: &mut Visitors) {
+    for (&client, visitor) in visitors.iter_mut().filter(|(_, visitor)| !visitor.warned) {
+        visitor.warned = true;
+        let held = ledger.clients.saved_through(client);
+        let reason = match ledger.closure {
+            Closure::Closed => Reason::Ended(Ending::Closed),
+            _ if ledger.dispute.is_empty() => Reason::Recovering,
+            _ => Reason::Disputed { held },
+        };
+        let refusal = Refusal { reason, saved_through: held.min(visitor.hello.acknowledged) };
+        ctx.reply(client, HostMessage::Refused { term, holder: visitor.hello.holder, refusal });
+    }
 }

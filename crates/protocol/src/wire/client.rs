@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::HostId;
 
-use crate::{Digest, Ending, Seq, Term};
+use crate::{Digest, FailedInput, Holder, Removal, Seq, Term, Time};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -16,11 +16,16 @@ pub enum ClientMessage {
     /// unknown. A host serves a client only after one of these.
     Hello(Hello),
     Inputs(Inputs),
+    /// The client has closed its connection, so its place is free at once.
+    Goodbye,
 }
 
 /// All that a client has seen, so that a session can prove that it still holds it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
+    pub holder: Holder,
+    /// The process has not been served yet, and believes that nobody has used this client number.
+    pub fresh: bool,
     pub term: Term,
     pub acknowledged: Seq,
     pub outputs: Seq,
@@ -37,6 +42,7 @@ pub struct Hello {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inputs {
+    pub holder: Holder,
     /// The number of the first payload. With no payloads, the next one that will be sent.
     pub first: Seq,
     pub payloads: Vec<Bytes>,
@@ -65,6 +71,8 @@ pub enum HostMessage {
     },
     Refused {
         term: Term,
+        /// Whose hello this answers.
+        holder: Holder,
         refusal: Refusal,
     },
 }
@@ -73,9 +81,15 @@ pub enum HostMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Emit {
     pub term: Term,
+    /// The source's clock when it last forgot what it held in memory for this client, or when `halt` last
+    /// changed. Within a term, a message with an earlier reading is out of date.
+    pub since: Time,
+    pub holder: Holder,
     /// Inputs up to here are on two disks.
     pub acknowledged: Seq,
-    /// What this source holds in memory. That is no promise, and counts for this term only.
+    /// The inputs on which the app failed, unless the client has shown that it knows.
+    pub failed: Vec<FailedInput>,
+    /// What this source holds in memory. That is no promise, and counts only with this `term` and `since`.
     pub inputs: Received,
     /// The session has forgotten outputs up to here, because the client confirmed them.
     pub confirmed: Seq,
@@ -83,6 +97,8 @@ pub struct Emit {
     pub produced: Seq,
     /// The source wants no more inputs for now.
     pub congested: bool,
+    /// Why the session runs no turns, if it does not. What earlier turns emitted is still delivered.
+    pub halt: Option<Box<Reason>>,
     /// The number of the first output. With no outputs, the next one that will be sent.
     pub first: Seq,
     pub outputs: Vec<Bytes>,
@@ -98,7 +114,17 @@ pub struct Refusal {
 impl Refusal {
     /// Whether the session can serve this client again. If so, the client library keeps trying.
     pub fn can_reopen(&self) -> bool {
-        matches!(self.reason, Reason::NoHostInRange | Reason::Unreachable | Reason::Recovering)
+        match self.reason {
+            Reason::NoHostInRange
+            | Reason::Unreachable
+            | Reason::Recovering
+            | Reason::Suspended(_)
+            | Reason::Disputed { .. }
+            | Reason::TooManyClients => true,
+            Reason::Ended(_) | Reason::Removed(_) | Reason::OutOfStep { .. } | Reason::Displaced { .. } => {
+                false
+            }
+        }
     }
 }
 
@@ -107,16 +133,37 @@ pub enum Reason {
     NoHostInRange,
     /// No host that is in range serves the session.
     Unreachable,
-    /// The crew has lost its majority, and waits for its hosts to come back.
+    /// The crew has lost its majority. It waits for its hosts to come back, or for its log to be confirmed.
     Recovering,
+    /// The app failed for this reason. Everything is kept, and an operator can resume it.
+    Suspended(String),
+    /// A client or the service has contradicted the recovered log, which holds this client's inputs up to `held`.
+    /// Everything is kept, and an operator must decide.
+    Disputed {
+        held: Seq,
+    },
+    /// As many clients as the session can take are connected.
+    TooManyClients,
     Ended(Ending),
-    /// The client left so much output unconfirmed that it was dropped.
-    FellBehind,
-    /// The client's numbers do not fit the session's, which has sent it `outputs` outputs.
+    /// The session goes on without this client.
+    Removed(Removal),
+    /// The client's numbers or repeated inputs do not fit the session's, which has sent it `outputs` outputs.
     OutOfStep {
         outputs: Seq,
     },
-    TooManyClients,
+    /// Another process has opened the same token, and holds it with this generation.
+    Displaced {
+        generation: u32,
+    },
+}
+
+/// Why a session is over for a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Closed,
+    /// Too few disks are left to recover the session, or it was recovered without something that this client
+    /// saw. What is left is kept until an operator closes it.
+    Lost,
 }
 
 impl fmt::Display for Reason {
@@ -124,15 +171,23 @@ impl fmt::Display for Reason {
         match self {
             Self::NoHostInRange => f.write_str("no host is in range"),
             Self::Unreachable => f.write_str("no host in range is serving the session"),
-            Self::Recovering => f.write_str("the session is waiting for its hosts to come back"),
-            Self::Ended(Ending::Closed) => f.write_str("the session was closed"),
-            Self::Ended(Ending::Trapped(why)) => write!(f, "the app failed: {why}"),
-            Self::Ended(Ending::Lost) => f.write_str("too many disks lost the session's data"),
-            Self::FellBehind => f.write_str("this client left too much output unconfirmed"),
-            Self::OutOfStep { outputs } => {
-                write!(f, "this client's numbers are not the session's, which is at output {outputs}")
+            Self::Recovering => f.write_str(
+                "the session is waiting for its hosts to come back, or for its log to be confirmed",
+            ),
+            Self::Suspended(why) => write!(f, "the session is suspended, because the app failed: {why}"),
+            Self::Disputed { .. } => {
+                f.write_str("the session is suspended, because its recovered log has been contradicted")
             }
-            Self::TooManyClients => f.write_str("the session has as many clients as it can take"),
+            Self::TooManyClients => f.write_str("the session has as many connected clients as it can take"),
+            Self::Ended(Ending::Closed) => f.write_str("the session was closed"),
+            Self::Ended(Ending::Lost) => f.write_str("too many disks lost the session's data"),
+            Self::Removed(Removal::Expired) => f.write_str("this client was away for too long"),
+            Self::Removed(Removal::FellBehind) => f.write_str("this client left too much output unconfirmed"),
+            Self::Removed(Removal::Barred) => f.write_str("an operator has barred this client"),
+            Self::OutOfStep { outputs } => {
+                write!(f, "this client's record is not the session's, which is at output {outputs}")
+            }
+            Self::Displaced { .. } => f.write_str("another process has opened this client's token"),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
 use super::Duty;
-use crate::{Charter, Crew, Ending, Index, MemberId, Needs, Position, SessionId, Term};
+use crate::{Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Position, SessionId, Term};
 
 /// Every request may be repeated safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,12 +21,30 @@ pub enum Request {
         session: SessionId,
         to: Option<HostId>,
     },
-    /// To the source.
+    /// To the source: run no more turns, deliver what is owed, and then delete the session. With `force`, delete
+    /// it whatever is owed. Like `Resume`, it can die with the source: repeat it until the session's state changes.
     Close {
         session: SessionId,
+        force: bool,
+    },
+    /// To the source: carry on after a failure of the app, or after a recovery that is disputed or unconfirmed.
+    Resume {
+        session: SessionId,
+        resume: Resume,
     },
     /// Hand every session on and decline new ones, or stop doing so.
     Drain(bool),
+}
+
+/// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resume {
+    /// Acknowledged inputs may be missing from the log.
+    pub accept_loss: bool,
+    /// These clients are refused for good. It must include each one that has contradicted the log.
+    pub bar: Vec<ClientId>,
+    /// The service is not asked how far it has got, so new effects may reuse keys that it has seen.
+    pub without_service: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,7 +79,47 @@ pub struct SessionStatus {
     pub lag: Option<Duration>,
     pub needs: Needs,
     pub clients: usize,
-    pub ending: Option<Ending>,
+    /// `None` while the host has no copy to read it from. The source's word is the newest and fullest.
+    pub state: Option<State>,
+    pub unanswered_effects: u64,
+}
+
+impl SessionStatus {
+    pub fn is_closed(&self) -> bool {
+        self.state == Some(State::Closed)
+    }
+}
+
+/// Whether a session runs turns, and if not, what it waits for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    Serving,
+    /// The app failed on `event`, in the entry at `position`. It waits for an operator.
+    Suspended {
+        position: Position,
+        event: String,
+        why: String,
+    },
+    /// The recovered log has been contradicted. It waits for an operator.
+    Disputed(Dispute),
+    /// The recovered log waits for any one of these clients to confirm it, and then for the service.
+    Unconfirmed {
+        clients: Vec<ClientId>,
+        awaits_service: bool,
+    },
+    /// This host holds data and no vote. Unless the session is served elsewhere, it waits for these hosts.
+    Recovering {
+        silent: Vec<HostId>,
+    },
+    /// Too few of the crew's disks are left to be sure of the log.
+    Lost,
+    /// It waits for its unanswered effects, for these clients to take their outputs, and, if `unconfirmed`, for
+    /// its recovered log to be confirmed.
+    Closing {
+        clients: Vec<ClientId>,
+        unconfirmed: bool,
+    },
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

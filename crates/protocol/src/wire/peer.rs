@@ -29,6 +29,8 @@ pub enum PeerBody {
     Invite {
         needs: Needs,
         crew: Box<Crew>,
+        /// The source knows that its log is not a stale one, which old disks have brought back.
+        confirmed: bool,
     },
     Accept(MemberId),
     Decline,

@@ -1,7 +1,7 @@
 //! Calls to the outside service. The stage's sink checks each one's number and bytes.
 
-use statite_protocol::wire::Reason;
-use statite_protocol::{Ending, Seq};
+use statite_protocol::Seq;
+use statite_protocol::wire::{Reason, Request, Response, Resume};
 
 use crate::stage::Stage;
 
@@ -38,7 +38,7 @@ fn an_effect_waits_for_its_entry_to_commit() {
 
 /// The client saw nothing after the disks were copied, but the sink did.
 #[test]
-fn a_sink_that_saw_more_than_was_recovered_ends_the_session() {
+fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
     let mut stage = Stage::serving();
     stage.payload = "effect";
     stage.run(2);
@@ -48,6 +48,11 @@ fn a_sink_that_saw_more_than_was_recovered_ends_the_session() {
     old.into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
     stage.client_away = false;
     stage.run_until("the client is told", |stage| {
-        stage.refusals.iter().any(|refusal| refusal.reason == Reason::Ended(Ending::Lost))
+        stage.refusals.iter().any(|refusal| matches!(refusal.reason, Reason::Disputed { .. }))
     });
+    let (source, session) = (stage.source().unwrap(), stage.charter.id());
+    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+    assert!(matches!(stage.operate(source, Request::Resume { session, resume }), Response::Refused(_)));
+    stage.expect_no_service_for(15_000);
+    assert!((0..3).all(|host| !stage.hosts[host].disk.is_retired()));
 }

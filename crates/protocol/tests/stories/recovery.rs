@@ -1,6 +1,6 @@
 //! Restarts with current, old and empty disks.
 
-use statite_protocol::wire::{Reason, Role};
+use statite_protocol::wire::{Reason, Refusal, Role};
 use statite_protocol::{Ending, Notice};
 
 use crate::stage::{Disk, Fate, Stage};
@@ -117,14 +117,20 @@ fn knowing_nothing_is_no_vote_for_an_old_log() {
 
 /// Every disk is put back, and they all agree. Only the client knows better.
 #[test]
-fn a_client_that_saw_more_than_was_recovered_ends_the_session() {
+fn a_client_that_saw_more_than_was_recovered_suspends_the_session() {
     let mut stage = Stage::serving();
     let old = disks(&stage);
     stage.run(300);
     let emitted = stage.emissions.len();
     old.into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
-    stage.run_until("the client is told", told_of_loss);
-    assert!(anyone_refounded(&stage));
+    stage.run_until("the client is told", |stage| {
+        let is_honest = |it: &Refusal| {
+            matches!(it.reason, Reason::Disputed { .. }) && it.saved_through.0 < stage.acknowledged
+        };
+        stage.refusals.iter().any(is_honest)
+    });
+    stage.run(15_000);
+    assert!(anyone_refounded(&stage) && (0..3).all(|host| !stage.hosts[host].disk.is_retired()));
     assert_eq!(stage.emissions.len(), emitted);
 }
 

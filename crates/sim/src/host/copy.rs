@@ -91,7 +91,7 @@ impl World {
         copy.awaits = None;
         let report = match copy.machine.as_ref().map(|machine| &machine.bookmark) {
             Some(bookmark) => {
-                CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() }
+                CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() }
             }
             None => CopyReport::Failed("the base is missing or corrupt".into()),
         };
@@ -123,6 +123,7 @@ impl World {
                 Order::Run(batch) => {
                     let ran = machine.run(batch);
                     let usage = usage(ran.outcome.turns);
+                    copy.machine.take_if(|_| ran.outcome.unfinished_turn().is_some());
                     self.report(id, session, usage.busy, CopyReport::Ran { ran, usage });
                 }
                 Order::Replay { entries, .. } => {

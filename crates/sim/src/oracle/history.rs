@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use statite_protocol::{
-    Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Recording, Seq, Step, wire,
+    Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Note, Position, Recording, Seq, Step, wire,
 };
 
 use crate::app::{Mixer, input_number};
@@ -109,9 +109,12 @@ impl History {
         let index = entry.position.index;
         let outcome =
             self.machine.replay(entry).or_else(|why| Promise::NoDivergence.broken(why.to_string()))?;
-        if entry.kind == EntryKind::Turns && outcome.turns > 0 {
+        if entry.kind == EntryKind::Turns && !entry.data.is_empty() {
             let recording = wire::decode::<Recording>(&entry.data).unwrap_or_default();
             recording.turns.iter().try_for_each(|(event, _)| self.check_event(index, event))?;
+            if let Some(Note::Failed { failure, .. }) = outcome.unfinished_turn() {
+                self.check_event(index, &failure.event)?;
+            }
         }
         for (step, output) in outcome.steps() {
             match step.clone() {
@@ -124,7 +127,7 @@ impl History {
                         self.clients.iter_mut().filter(|(client, _)| to.is_none_or(|to| to == **client));
                     addressed.for_each(|(_, streams)| streams.outputs.push(index, payload.clone()));
                 }
-                Step::Took(client) => self.clients.entry(client).or_default().inputs.push(index, ()),
+                Step::Took(client, _) => self.clients.entry(client).or_default().inputs.push(index, ()),
                 _ => {}
             }
         }

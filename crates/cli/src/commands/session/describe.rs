@@ -108,8 +108,7 @@ fn state(session: &Sighting) -> &'static str {
 }
 
 fn ending(session: &Sighting) -> Option<String> {
-    let ending = session.holders.iter().find_map(|(_, held)| held.ending.clone())?;
-    Some(printable(&Reason::Ended(ending).to_string()))
+    (!session.is_open()).then(|| printable(&Reason::Ended(statite_protocol::Ending::Closed).to_string()))
 }
 
 fn role(role: Role) -> &'static str {

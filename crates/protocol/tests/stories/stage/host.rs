@@ -106,7 +106,8 @@ impl Host {
     }
 
     pub fn restore(&mut self, session: SessionId, (app, bookmark): Base) {
-        let report = CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone() };
+        let report =
+            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() };
         self.inbox.push_back(Input::Copy { session, copy: self.copy_id, report });
         self.copy = Some(Machine::new(app, bookmark));
     }

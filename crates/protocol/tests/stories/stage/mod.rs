@@ -105,7 +105,7 @@ impl Stage {
             notices: Vec::new(),
             calls: Vec::new(),
             applied: Vec::new(),
-            client: Client::new(Start::Fresh, ClientSettings::default(), Time::ZERO),
+            client: Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO),
             expected: VecDeque::new(),
             history: Digest::default(),
             meddler: Box::new(|_, _, _| Fate::Deliver),

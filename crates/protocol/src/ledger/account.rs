@@ -1,0 +1,103 @@
+//! What the ledger keeps for a client that may still use the session.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::outbox::Outbox;
+use crate::{Backlog, Seq};
+
+/// A client that resumes repeats inputs that the session may have run, and each is compared with a hash. It resumes
+/// from no earlier than the last output that it confirmed, so the hashes are kept from there, within these bounds.
+const LEAST_HASHES: usize = 1 << 10;
+const MOST_HASHES: usize = 1 << 16;
+const FAILURES_REMEMBERED: usize = 64;
+const LONGEST_REASON: usize = 400;
+
+/// One process that uses a client's token. A token can be opened twice, and only one of the two may be
+/// served, or each would take the other's acknowledgements for its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Drawn at random by the process.
+    pub nonce: u64,
+    /// It takes over only from a holder with a lower one, so a delayed message cannot bring an old holder back.
+    pub generation: u32,
+}
+
+/// An input that is in the history, but changed nothing because the app failed on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedInput {
+    pub number: Seq,
+    pub why: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    /// The last input that has been run.
+    pub inputs: Seq,
+    pub holder: Holder,
+    /// The holder has added an input of its own, so it has shown that it agrees with all earlier ones.
+    pub holder_agrees: bool,
+    /// The session's uptime when the client left, while it is away.
+    pub away_since: Option<Duration>,
+    /// The latest failures, oldest first.
+    pub failed: VecDeque<FailedInput>,
+    /// A hash of each of the latest inputs, ending with number `inputs`.
+    hashes: VecDeque<[u8; 4]>,
+    /// An output, and an input that had been run before it.
+    checkpoint: Option<(Seq, Seq)>,
+    pub(super) outbox: Outbox,
+}
+
+impl Account {
+    pub(super) fn new(outbox: Outbox) -> Self {
+        Self { outbox, ..Self::default() }
+    }
+
+    pub(crate) fn hash(payload: &[u8]) -> [u8; 4] {
+        (xxhash_rust::xxh3::xxh3_64(payload) as u32).to_le_bytes()
+    }
+
+    /// Inputs up to this one can no longer be compared with a repeat.
+    pub(crate) fn forgotten_inputs(&self) -> Seq {
+        self.inputs - self.hashes.len() as u64
+    }
+
+    /// Whether the input that was run under this number had these bytes.
+    pub(crate) fn ran(&self, number: Seq, payload: &[u8]) -> bool {
+        let place = number.0.checked_sub(self.forgotten_inputs().next().0);
+        place.and_then(|place| self.hashes.get(place as usize)) == Some(&Self::hash(payload))
+    }
+
+    pub(super) fn took(&mut self, broadcasts: &Backlog, hash: [u8; 4]) {
+        self.checkpoint.get_or_insert((self.outbox.with(broadcasts).last().next(), self.inputs));
+        (self.inputs, self.holder_agrees) = (self.inputs.next(), true);
+        if self.hashes.len() == MOST_HASHES {
+            self.hashes.pop_front();
+        }
+        self.hashes.push_back(hash);
+    }
+
+    pub(super) fn confirm(&mut self, broadcasts: &Backlog, through: Seq) {
+        self.outbox.settle(broadcasts, through);
+        if let Some((_, input)) = self.checkpoint.take_if(|(output, _)| *output <= through) {
+            let kept = self.inputs.beyond(input) as usize + LEAST_HASHES;
+            self.hashes.drain(..self.hashes.len().saturating_sub(kept));
+        }
+    }
+
+    /// Marks the latest input.
+    pub(super) fn fail(&mut self, why: &str) {
+        if self.failed.len() == FAILURES_REMEMBERED {
+            self.failed.pop_front();
+        }
+        let why = why[..why.floor_char_boundary(LONGEST_REASON)].to_owned();
+        self.failed.push_back(FailedInput { number: self.inputs, why });
+    }
+
+    /// What it holds beside the broadcasts.
+    pub(super) fn own_weight(&self) -> usize {
+        self.outbox.own_weight() + 4 * self.hashes.len() + LONGEST_REASON * self.failed.len()
+    }
+}

@@ -1,0 +1,191 @@
+//! Every client that a session has had. Their number has no limit, and what is kept for them has one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::outbox::{Outbox, Outputs};
+use super::{Account, Holder};
+use crate::{Backlog, ClientId, Seq};
+
+/// A client with this much unconfirmed output is removed, since timers and other clients can go on producing it.
+const CLIENT_LIMIT: usize = 32 << 20;
+/// All clients together may not hold more, so that a base always has room for its ledger. Back-pressure keeps
+/// those that are connected well below this.
+const TOTAL_LIMIT: usize = 128 << 20;
+/// With more accounts than this, the client that has been away longest expires early.
+const ACCOUNTS: usize = 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Clients {
+    accounts: BTreeMap<ClientId, Account>,
+    departed: BTreeMap<ClientId, Departed>,
+    /// Those that some account has yet to confirm.
+    broadcasts: Backlog,
+    /// The sum of every account's own weight.
+    own_weight: usize,
+    away: usize,
+}
+
+/// All that is kept of a client that is refused for good.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Departed {
+    /// The last input that was run.
+    pub inputs: Seq,
+    pub why: Removal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    Expired,
+    FellBehind,
+    Barred,
+}
+
+impl Clients {
+    pub fn get(&self, client: ClientId) -> Option<&Account> {
+        self.accounts.get(&client)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (ClientId, &Account)> {
+        self.accounts.iter().map(|(&client, account)| (client, account))
+    }
+
+    pub fn departed(&self, client: ClientId) -> Option<Departed> {
+        self.departed.get(&client).copied()
+    }
+
+    pub fn outputs<'a>(&'a self, account: &'a Account) -> Outputs<'a> {
+        account.outbox.with(&self.broadcasts)
+    }
+
+    /// The last input of this client that is in the history.
+    pub fn saved_through(&self, client: ClientId) -> Seq {
+        let departed = || self.departed(client).map(|departed| departed.inputs);
+        self.get(client).map(|account| account.inputs).or_else(departed).unwrap_or_default()
+    }
+
+    /// What is held of this client's unconfirmed outputs.
+    pub(crate) fn unconfirmed(&self, client: ClientId) -> usize {
+        self.get(client).map_or(0, |account| self.outputs(account).weight())
+    }
+
+    pub(super) fn any_is_away(&self) -> bool {
+        self.away > 0
+    }
+
+    /// The clients that left at this uptime or before.
+    pub(crate) fn away_since(&self, uptime: Duration) -> impl Iterator<Item = ClientId> {
+        let is_overdue = move |account: &Account| account.away_since.is_some_and(|since| since <= uptime);
+        self.iter().filter(move |(_, account)| is_overdue(account)).map(|(client, _)| client)
+    }
+
+    pub(super) fn join(&mut self, client: ClientId) {
+        if !self.departed.contains_key(&client) {
+            self.accounts.entry(client).or_insert_with(|| Account::new(Outbox::after(&self.broadcasts)));
+        }
+        if self.accounts.len() > ACCOUNTS
+            && let Some((_, longest)) = self.iter().filter_map(|(id, it)| Some((it.away_since?, id))).min()
+        {
+            self.expire(longest);
+        }
+    }
+
+    /// An input can have been on its way to the app when its client was removed.
+    pub(super) fn took(&mut self, client: ClientId, hash: [u8; 4]) {
+        if self.update(client, |account, broadcasts| account.took(broadcasts, hash)).is_none() {
+            self.departed.entry(client).and_modify(|departed| departed.inputs = departed.inputs.next());
+        }
+    }
+
+    pub(super) fn failed(&mut self, client: ClientId, why: &str) {
+        self.update(client, |account, _| account.fail(why));
+    }
+
+    pub(super) fn send(&mut self, client: ClientId, payload: &[u8]) {
+        self.update(client, |account, broadcasts| account.outbox.push(broadcasts, payload));
+    }
+
+    pub(super) fn broadcast(&mut self, payload: &[u8]) {
+        if !self.accounts.is_empty() {
+            self.broadcasts.push(payload);
+        }
+    }
+
+    pub(super) fn confirm(&mut self, client: ClientId, through: Seq) {
+        let slowest = self.broadcasts.settled();
+        let was_slowest = self.update(client, |account, broadcasts| {
+            let before = account.outbox.past_broadcast;
+            account.confirm(broadcasts, through);
+            before == slowest && account.outbox.past_broadcast > before
+        });
+        if was_slowest == Some(true) {
+            self.discard_broadcasts();
+        }
+    }
+
+    pub(super) fn claim(&mut self, client: ClientId, holder: Holder) {
+        self.update(client, |account, _| (account.holder, account.holder_agrees) = (holder, false));
+        self.set_away(client, None);
+    }
+
+    pub(super) fn set_away(&mut self, client: ClientId, since: Option<Duration>) {
+        if let Some(account) = self.accounts.get_mut(&client) {
+            let before = std::mem::replace(&mut account.away_since, since);
+            self.away = (self.away + usize::from(since.is_some())).saturating_sub(before.is_some().into());
+        }
+    }
+
+    pub(super) fn expire(&mut self, client: ClientId) {
+        if self.get(client).is_some_and(|account| account.away_since.is_some()) {
+            self.remove(client, Removal::Expired);
+        }
+    }
+
+    pub(super) fn remove(&mut self, client: ClientId, why: Removal) {
+        self.set_away(client, None);
+        self.departed.insert(client, Departed { inputs: self.saved_through(client), why });
+        if let Some(account) = self.accounts.remove(&client) {
+            self.own_weight = self.own_weight.saturating_sub(account.own_weight());
+            self.discard_broadcasts();
+        }
+    }
+
+    /// Removes the clients for which too much is held: first any that is over its own limit, and then the
+    /// largest of those that are away.
+    pub(super) fn enforce_limits(&mut self) {
+        while self.weight() > CLIENT_LIMIT {
+            let is_over_total = self.weight() > TOTAL_LIMIT;
+            let candidates = self.iter().filter_map(|(client, account)| {
+                let unconfirmed = self.outputs(account).weight();
+                let is_over = unconfirmed > CLIENT_LIMIT;
+                (is_over || is_over_total).then_some((
+                    is_over,
+                    account.away_since.is_some(),
+                    unconfirmed,
+                    client,
+                ))
+            });
+            let Some((.., client)) = candidates.max() else { return };
+            self.remove(client, Removal::FellBehind);
+        }
+    }
+
+    fn weight(&self) -> usize {
+        self.own_weight.saturating_add(self.broadcasts.weight())
+    }
+
+    fn discard_broadcasts(&mut self) {
+        let slowest = self.accounts.values().map(|account| account.outbox.past_broadcast).min();
+        self.broadcasts.discard(slowest.unwrap_or(self.broadcasts.last()));
+    }
+
+    fn update<T>(&mut self, client: ClientId, change: impl FnOnce(&mut Account, &Backlog) -> T) -> Option<T> {
+        let account = self.accounts.get_mut(&client)?;
+        let others = self.own_weight.saturating_sub(account.own_weight());
+        let result = change(account, &self.broadcasts);
+        self.own_weight = others.saturating_add(account.own_weight());
+        Some(result)
+    }
+}

@@ -1,0 +1,140 @@
+//! The part of a session's state that lies outside the app: its clients, the effects that await an
+//! answer, and whether it is serving, suspended or closing.
+//!
+//! It is a pure function of the log. A copy keeps one that travels in its bases. The member keeps
+//! another, advanced only as far as is committed, and that is the only thing a source emits from.
+
+mod account;
+mod clients;
+mod outbox;
+mod step;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::account::{Account, FailedInput, Holder};
+pub use self::clients::{Clients, Departed, Removal};
+pub use self::outbox::Outputs;
+pub use self::step::{Dispute, Failure, Note, Objection, Outcome, Step};
+use crate::{Backlog, Effect, Event, Position, Seq, Term};
+
+/// Failed inputs count towards a suspension for this long.
+const FAILURE_WINDOW: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub started: bool,
+    pub clients: Clients,
+    /// The bodies of the effects that await an answer, and their paths.
+    pub effects: Backlog,
+    effect_paths: VecDeque<String>,
+    /// How long the session has been served. Outages and suspensions are not counted.
+    pub uptime: Duration,
+    /// The uptime at each failure in the last minute.
+    failed_at: VecDeque<Duration>,
+    /// The failure that stopped the app, until an operator resumes it.
+    pub suspension: Option<Suspension>,
+    /// The latest recovery that has been confirmed to hold all that the outside world saw.
+    pub vouched: Term,
+    /// Who says that it does not. It stays in force when they go away.
+    pub dispute: Dispute,
+    pub closure: Closure,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Suspension {
+    pub position: Position,
+    pub failure: Failure,
+}
+
+/// Only an operator moves a session from one of these to the next, and nothing moves it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Closure {
+    #[default]
+    Open,
+    /// No more turns run, and what earlier turns emitted is being delivered.
+    Closing,
+    /// The session's data may be deleted.
+    Closed,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, outcome: &Outcome) {
+        outcome.steps().for_each(|(step, output)| self.step(outcome.position, step, output));
+        self.clients.enforce_limits();
+    }
+
+    /// The unanswered effect with this number.
+    pub fn effect(&self, number: Seq) -> Option<Effect> {
+        let body = Bytes::copy_from_slice(self.effects.get(number)?);
+        let path = self.effect_paths.get(number.beyond(self.effects.settled().next()) as usize)?;
+        Some(Effect { path: path.clone(), body })
+    }
+
+    pub fn unanswered_effects(&self) -> u64 {
+        self.effect_paths.len() as u64
+    }
+
+    pub(crate) fn recent_failures(&self) -> usize {
+        self.failed_at.len()
+    }
+
+    /// Whether anything here changes as uptime passes, so that even an idle source must log it.
+    pub(crate) fn depends_on_uptime(&self) -> bool {
+        !self.failed_at.is_empty() || self.clients.any_is_away()
+    }
+
+    fn step(&mut self, position: Position, step: &Step, output: &[u8]) {
+        match step {
+            Step::Started => self.started = true,
+            Step::Joined(client) => self.clients.join(*client),
+            Step::Took(client, hash) => self.clients.took(*client, *hash),
+            Step::Output { to: Some(client), .. } => self.clients.send(*client, output),
+            Step::Output { to: None, .. } => self.clients.broadcast(output),
+            Step::Effect(effect) => {
+                self.effects.push(&effect.body);
+                self.effect_paths.push_back(effect.path.clone());
+            }
+            Step::Answered => self.answered(),
+            Step::Note(note) => self.note(position, note),
+        }
+    }
+
+    fn note(&mut self, position: Position, note: &Note) {
+        match note {
+            Note::Confirmed(client, through) => self.clients.confirm(*client, *through),
+            Note::Claimed(client, holder) => self.clients.claim(*client, **holder),
+            Note::Left(client) => self.clients.set_away(*client, Some(self.uptime)),
+            Note::Returned(client) => self.clients.set_away(*client, None),
+            Note::Expired(client) => self.clients.expire(*client),
+            Note::Barred(client) => self.clients.remove(*client, Removal::Barred),
+            Note::Served { millis } => {
+                self.uptime = self.uptime.saturating_add(Duration::from_millis((*millis).into()));
+                self.failed_at.retain(|&at| self.uptime.saturating_sub(at) < FAILURE_WINDOW);
+            }
+            Note::Failed { failure, suspends } => {
+                if let Event::Input { client, .. } = failure.event {
+                    self.clients.failed(client, &failure.why);
+                }
+                self.failed_at.push_back(self.uptime);
+                if *suspends {
+                    self.suspension = Some(Suspension { position, failure: Failure::clone(failure) });
+                }
+            }
+            Note::Attempted { .. } => {}
+            Note::Resumed => (self.suspension, self.failed_at) = Default::default(),
+            Note::Disputed(dispute) => self.dispute = Dispute::clone(dispute),
+            Note::Vouched(term) => (self.vouched, self.dispute) = (*term, Dispute::default()),
+            Note::Answered => self.answered(),
+            Note::Closure(closure) => self.closure = self.closure.max(*closure),
+        }
+    }
+
+    fn answered(&mut self) {
+        self.effects.settle(self.effects.settled().next());
+        self.effect_paths.pop_front();
+    }
+}

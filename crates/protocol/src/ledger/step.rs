@@ -1,0 +1,128 @@
+//! What a log entry does to the ledger.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Closure, Holder};
+use crate::{ClientId, Effect, Event, HostId, Position, Seq, Term};
+
+/// What one entry did to the ledger.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    pub position: Position,
+    pub turns: u32,
+    pub(crate) steps: Vec<Step>,
+    /// The bytes of every output, end to end.
+    pub(crate) outputs: Vec<u8>,
+    /// What its outputs and effects will weigh in the ledger.
+    pub(crate) weight: usize,
+}
+
+impl Outcome {
+    /// Each step, with its bytes if it is an output.
+    pub fn steps(&self) -> impl Iterator<Item = (&Step, &[u8])> {
+        self.steps.iter().scan(&self.outputs[..], |rest, step| {
+            let length = if let Step::Output { length, .. } = step { *length } else { 0 };
+            Some((step, rest.split_off(..length as usize)?))
+        })
+    }
+
+    /// The note of a turn that did not finish, which ends its entry.
+    pub fn unfinished_turn(&self) -> Option<&Note> {
+        match self.steps.last()? {
+            Step::Note(note @ (Note::Failed { .. } | Note::Attempted { .. })) => Some(note),
+            _ => None,
+        }
+    }
+}
+
+/// One change to the ledger.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Started,
+    Joined(ClientId),
+    /// The client's next input, with a hash of its bytes.
+    Took(ClientId, [u8; 4]),
+    Output {
+        to: Option<ClientId>,
+        length: u32,
+    },
+    Effect(Box<Effect>),
+    Answered,
+    Note(Note),
+}
+
+/// What an entry says after its turns, without involving the app.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    /// The client's outputs may be forgotten up to here.
+    Confirmed(ClientId, Seq),
+    /// From here on, only this process is that client.
+    Claimed(ClientId, Box<Holder>),
+    Left(ClientId),
+    Returned(ClientId),
+    /// The client has been away for too long. This does nothing if it has returned meanwhile.
+    Expired(ClientId),
+    /// An operator has refused this client for good.
+    Barred(ClientId),
+    /// The session has been served for this much longer.
+    Served {
+        millis: u32,
+    },
+    /// The app failed on this event. The event is used up, and the app's state is as it was before.
+    Failed {
+        failure: Box<Failure>,
+        suspends: bool,
+    },
+    /// The turn failed in a way that may be this host's fault. The event is still to be run.
+    Attempted {
+        failure: Box<Failure>,
+        host: HostId,
+    },
+    /// An operator has lifted the suspension that a failure caused.
+    Resumed,
+    /// Everyone who has contradicted the recovered log so far.
+    Disputed(Box<Dispute>),
+    /// The log that was recovered in this term holds all that the outside world saw, or an operator has
+    /// accepted that it may not.
+    Vouched(Term),
+    /// The service answered the next effect while the session was closing, so the app is not told.
+    Answered,
+    Closure(Closure),
+}
+
+/// A turn that did not finish, with all that is needed to run it again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub event: Event,
+    /// What its host calls returned before it failed.
+    pub tape: Bytes,
+    pub why: String,
+}
+
+/// Who claims to have seen something that a recovered log does not hold. They may be right, so the session
+/// must not carry on. They may be wrong, so nothing may be deleted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dispute {
+    pub clients: BTreeMap<ClientId, Objection>,
+    /// How many effects the service has applied, and how many the log holds. If the first is no larger,
+    /// their bytes differ.
+    pub service: Option<(Seq, Seq)>,
+}
+
+impl Dispute {
+    pub fn is_empty(&self) -> bool {
+        self.clients.is_empty() && self.service.is_none()
+    }
+}
+
+/// One client's record beside the log's. If its numbers are no larger, its outputs' bytes differ.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Objection {
+    pub inputs_acknowledged: Seq,
+    pub inputs_held: Seq,
+    pub outputs_seen: Seq,
+    pub outputs_held: Seq,
+}

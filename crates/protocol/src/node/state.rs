@@ -1,0 +1,33 @@
+//! A session's state, as an operator is told it.
+
+use crate::Closure;
+use crate::member::Member;
+use crate::wire::State;
+
+/// Enough for an operator to know whom to ask.
+const CLIENTS_NAMED: usize = 64;
+
+pub(super) fn of(member: &Member, awaits_service: bool) -> Option<State> {
+    let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
+    Some(match (ledger.closure, &ledger.suspension) {
+        (Closure::Closed, _) => State::Closed,
+        (Closure::Closing, _) => {
+            let owed = member
+                .visitors
+                .iter()
+                .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
+            State::Closing { clients: owed.map(|(&client, _)| client).collect(), unconfirmed }
+        }
+        _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
+        _ if unconfirmed => {
+            let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
+            State::Unconfirmed { clients, awaits_service }
+        }
+        (Closure::Open, Some(suspension)) => State::Suspended {
+            position: suspension.position,
+            event: suspension.failure.event.to_string(),
+            why: suspension.failure.why.clone(),
+        },
+        (Closure::Open, None) => State::Serving,
+    })
+}

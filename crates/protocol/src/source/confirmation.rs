@@ -1,0 +1,131 @@
+//! A recovered log may have been read from old disks. The session does nothing with it until a client and
+//! the outside service have shown that it holds all they saw, or an operator has accepted that it may not.
+
+use std::time::Duration;
+
+use super::effects::Effects;
+use crate::context::Context;
+use crate::member::Visitors;
+use crate::wire::{Hello, Resume};
+use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
+
+/// How long the other clients get to object once one has vouched for the log.
+const OBJECTIONS: Duration = Duration::from_millis(300);
+
+pub(super) struct Confirmation {
+    refounded: Term,
+    vouched_at: Option<Time>,
+    /// As of the newest entry.
+    dispute: Dispute,
+    /// The operator's word, which stands in for the clients'.
+    waiver: Option<Resume>,
+}
+
+impl Confirmation {
+    /// `None` if the log needs none.
+    pub fn of(newest: &Ledger, refounded: Term) -> Option<Self> {
+        let dispute = newest.dispute.clone();
+        (newest.vouched < refounded).then_some(Self { refounded, vouched_at: None, dispute, waiver: None })
+    }
+
+    pub fn awaits_clients(&self) -> bool {
+        self.vouched_at.is_none() && self.waiver.is_none()
+    }
+
+    pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
+        if let Some((applied, held)) = self.dispute.service {
+            return Err(format!(
+                "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
+                 Carrying on would reuse their keys: save the session, close it by force, and restore it"
+            ));
+        }
+        if let Some(client) = self.unbarred_objector(&resume) {
+            return Err(format!(
+                "client {} has seen something that the recovered log lacks, and must be barred first",
+                client.0
+            ));
+        }
+        if !resume.accept_loss {
+            return Err("nobody has confirmed that the recovered log holds every acknowledged input, \
+                        so resuming needs that risk to be accepted"
+                .into());
+        }
+        self.waiver = Some(resume);
+        Ok(())
+    }
+
+    /// Notes everyone who contradicts the log.
+    pub fn hear_objections(
+        &mut self,
+        ledger: &Ledger,
+        visitors: &Visitors,
+        effects: &Effects,
+    ) -> Option<Note> {
+        let before = (self.dispute.clients.len(), self.dispute.service);
+        for (&client, visitor) in visitors {
+            if let Some(objection) = objection(&ledger.clients, client, &visitor.hello) {
+                self.dispute.clients.entry(client).or_insert(objection);
+            }
+        }
+        if let Some(seen) = effects.position.flatten()
+            && !ledger.effects.accounts_for(seen.effects, Some(seen.digest))
+        {
+            self.dispute.service = Some((seen.effects, ledger.effects.last()));
+        }
+        let has_grown = (self.dispute.clients.len(), self.dispute.service) != before;
+        has_grown.then(|| Note::Disputed(Box::new(self.dispute.clone())))
+    }
+
+    /// Once the log is confirmed, returns the notes that say so.
+    pub fn conclude(
+        &mut self,
+        ctx: &mut Context,
+        (term, lease): (Term, Time),
+        ledger: &Ledger,
+        visitors: &Visitors,
+        effects: &mut Effects,
+    ) -> Option<Vec<Note>> {
+        let clients_agree = match &self.waiver {
+            Some(resume) => self.unbarred_objector(resume).is_none(),
+            None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, visitors),
+        };
+        if !clients_agree || self.dispute.service.is_some() {
+            return None;
+        }
+        if effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service) {
+            // Asking shuts earlier terms out of the service too. It comes last, so that a crew which the
+            // clients would have contradicted cannot cut off the real one.
+            effects.ask_position(ctx, term, lease);
+            return None;
+        }
+        let barred = self.waiver.iter().flat_map(|resume| &resume.bar).copied().map(Note::Barred);
+        Some(barred.chain([Note::Vouched(self.refounded)]).collect())
+    }
+
+    fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, visitors: &Visitors) -> bool {
+        let mut vouching = 0;
+        for (&client, visitor) in visitors.iter().filter(|(_, it)| it.hello.is_final(self.refounded)) {
+            // A newcomer has seen nothing, and nor has a process that lost the client's state.
+            let remembers = clients.get(client).is_some_and(|it| visitor.hello.can_continue(clients, it));
+            vouching += usize::from(remembers);
+            if remembers || clients.iter().len() == 0 {
+                self.vouched_at.get_or_insert(ctx.now);
+            }
+        }
+        self.vouched_at.is_some_and(|at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTIONS))
+    }
+
+    fn unbarred_objector(&self, resume: &Resume) -> Option<ClientId> {
+        self.dispute.clients.keys().copied().find(|client| !resume.bar.contains(client))
+    }
+}
+
+fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objection> {
+    let is_barred = clients.departed(client).is_some_and(|departed| departed.why == Removal::Barred);
+    (!is_barred && !hello.is_held_by(clients, client)).then(|| Objection {
+        inputs_acknowledged: hello.acknowledged,
+        inputs_held: clients.saved_through(client),
+        outputs_seen: hello.outputs,
+        outputs_held: clients.get(client).map_or(Seq(0), |account| clients.outputs(account).last()),
+    })
+}

@@ -1,0 +1,269 @@
+//! The clients that are connected to the source: who is let in, and the events that wait for the app.
+//!
+//! A client's first hello becomes an event for the app. Each process that opens its token must then claim
+//! it in the log, and is served only once that claim is committed. So everything that an earlier holder
+//! sent is in the committed ledger by then, or will never be run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::gate::{BRAKE, Gate};
+use super::queue::Queue;
+use crate::context::Context;
+use crate::member::Visitors;
+use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
+use crate::{Account, ClientId, Clients, Closure, Ending, Event, Holder, Ledger, Note, Seq, Term, Time};
+
+const MOST_CONNECTED: usize = 16;
+/// A client that has been silent for this long while the session was served is logged as away.
+const AWAY_AFTER: Duration = Duration::from_secs(2);
+/// A prompt client with this much unconfirmed holds up every turn, or others could get it removed.
+const SHARED_BRAKE: usize = 16 << 20;
+
+#[derive(Default)]
+pub(super) struct Connections {
+    /// No client has both a gate and a claim.
+    gates: BTreeMap<ClientId, Gate>,
+    claims: BTreeMap<ClientId, Claim>,
+    queue: Queue,
+    /// For the next entry, in order.
+    notes: Vec<Note>,
+}
+
+struct Claim {
+    holder: Holder,
+    logged: bool,
+}
+
+impl Connections {
+    /// `newest` includes entries that are not committed yet. Whoever those touch needs a gate or a claim from
+    /// the start, since one that is made later is made from the committed ledger.
+    pub fn new(now: Time, committed: &Clients, newest: &Clients) -> Self {
+        let mut connections = Self::default();
+        for (client, account) in newest.iter() {
+            let before = committed.get(client);
+            if before.map_or(Holder::default(), |before| before.holder) != account.holder {
+                connections.claims.insert(client, Claim { holder: account.holder, logged: true });
+            } else if account.away_since.is_none() || before.is_none_or(|it| it.inputs != account.inputs) {
+                connections.gates.insert(client, Gate::new(now, newest, account));
+            }
+        }
+        connections
+    }
+
+    pub fn on_inputs(&mut self, now: Time, committed: &Clients, client: ClientId, inputs: Inputs) {
+        if let (Some(gate), Some(account)) = (self.gates.get_mut(&client), committed.get(client)) {
+            let queue = |payload| self.queue.push_back(Event::Input { client, payload });
+            gate.on_inputs(now, (committed, account), inputs, queue);
+        }
+    }
+
+    pub fn push(&mut self, event: Event) {
+        self.queue.push_back(event);
+    }
+
+    /// How many events could be run now.
+    pub fn waiting(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn pop(&mut self) -> Option<Event> {
+        let event = self.queue.pop_front()?;
+        if let Event::Input { client, payload } = &event {
+            self.gates.entry(*client).and_modify(|gate| gate.dequeued(payload));
+        }
+        Some(event)
+    }
+
+    /// Puts back an event that was taken and not run, unless its sender has been displaced since.
+    pub fn put_back(&mut self, event: Event) {
+        if let Event::Input { client, payload } = &event {
+            let Some(gate) = self.gates.get_mut(client) else { return };
+            gate.requeued(payload);
+        }
+        self.queue.push_front(event);
+    }
+
+    /// Holds back the inputs of clients with too much unconfirmed. Outputs that are not committed yet count
+    /// against every client, or a stall of the followers would let through more than any client may hold.
+    /// Returns whether any turn at all may run.
+    pub fn brake(&mut self, now: Time, committed: &Clients, uncommitted: usize) -> bool {
+        self.queue.hold(|client| committed.unconfirmed(client) + uncommitted > BRAKE);
+        let is_outrun =
+            |(&client, gate): (_, &Gate)| committed.unconfirmed(client) > SHARED_BRAKE && gate.is_prompt(now);
+        uncommitted <= BRAKE && !self.gates.iter().any(is_outrun)
+    }
+
+    /// `None` with nothing to log. Otherwise, whether anyone is waiting for it to be logged.
+    pub fn has_notes(&self, committed: &Clients) -> Option<bool> {
+        let claims =
+            self.claims.iter().filter(|&(&client, it)| !it.logged && committed.get(client).is_some());
+        let confirming = self.gates.iter().filter(|(_, gate)| gate.has_confirmation());
+        // Only a confirmation that is in the log lets a braked client go on.
+        let is_braked = |client| committed.unconfirmed(client) > BRAKE || self.queue.is_held(client);
+        let confirmations = confirming.map(|(&client, _)| is_braked(client));
+        confirmations.chain(claims.map(|_| true)).chain(self.notes.first().map(|_| false)).max()
+    }
+
+    pub fn take_notes(&mut self, committed: &Clients, notes: &mut Vec<Note>) {
+        notes.append(&mut self.notes);
+        for (&client, claim) in &mut self.claims {
+            if committed.get(client).is_some() && !std::mem::replace(&mut claim.logged, true) {
+                notes.push(Note::Claimed(client, Box::new(claim.holder)));
+            }
+        }
+        let confirmed =
+            |(&client, gate): (_, &mut Gate)| Some(Note::Confirmed(client, gate.take_confirmation()?));
+        notes.extend(self.gates.iter_mut().filter_map(confirmed));
+    }
+
+    /// Drops a client's gate and whatever it had queued. It was never told that those inputs were saved.
+    pub fn disconnect(&mut self, client: ClientId) {
+        self.gates.remove(&client);
+        self.queue.remove(client);
+    }
+
+    /// Answers hellos, and sends each client what it lacks. The caller holds the lease, and has since `since`.
+    pub fn serve(
+        &mut self,
+        ctx: &mut Context,
+        (term, refounded, since): (Term, Term, Time),
+        ledger: &Ledger,
+        visitors: &mut Visitors,
+    ) {
+        let clients = &ledger.clients;
+        self.follow_ledger(ctx.now, clients, visitors);
+        let is_crowded = self.gates.len() + self.claims.len() >= MOST_CONNECTED;
+        let is_away = |client, gate: &Gate| {
+            !visitors.contains_key(&client)
+                && (is_crowded || ctx.now.since(gate.heard_at.max(since)) > AWAY_AFTER)
+        };
+        self.let_go(clients, is_away);
+
+        let suspension = ledger.suspension.as_ref().filter(|_| ledger.closure == Closure::Open);
+        let halt = suspension.map(|suspension| Reason::Suspended(suspension.failure.why.clone()));
+        for (&client, visitor) in visitors.iter_mut() {
+            let hello = &visitor.hello;
+            if hello.term > term || !hello.is_final(refounded) {
+                continue;
+            }
+            let is_new = !std::mem::replace(&mut visitor.answered, true);
+            let verdict =
+                if is_new { self.admit(ctx.now, client, hello, ledger, halt.as_ref()) } else { Ok(()) };
+            if let (Some(gate), Some(account)) = (self.gates.get_mut(&client), clients.get(client))
+                && gate.admitted
+                && !gate.out_of_step
+            {
+                gate.emit(ctx, (term, client), (clients, account), halt.as_ref());
+            }
+            if let Err(reason) = verdict {
+                let refusal = Refusal { reason, saved_through: hello.saved_through(clients, client) };
+                ctx.reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });
+            }
+        }
+    }
+
+    /// Opens a gate for each claim that has been committed, and forgets the clients that have been removed.
+    fn follow_ledger(&mut self, now: Time, clients: &Clients, visitors: &mut Visitors) {
+        self.claims.retain(|&client, claim| match clients.get(client) {
+            Some(account) if account.holder == claim.holder => {
+                self.gates.insert(client, Gate::new(now, clients, account));
+                visitors.entry(client).and_modify(|visitor| visitor.answered = false);
+                false
+            }
+            _ => clients.departed(client).is_none(),
+        });
+        for (client, _) in self.gates.extract_if(.., |&client, _| clients.departed(client).is_some()) {
+            self.queue.remove(client);
+        }
+    }
+
+    /// A gate may go only when all that it let through is committed, because the next starts from there.
+    fn let_go(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &Gate) -> bool) {
+        while let Some((&client, gate)) = self.gates.iter_mut().find(|(client, gate)| {
+            let has_settled = |it: &Account| gate.taken_through() - self.queue.count(**client) <= it.inputs;
+            is_away(**client, gate) && clients.get(**client).is_some_and(has_settled)
+        }) {
+            self.notes.extend(gate.take_confirmation().map(|through| Note::Confirmed(client, through)));
+            self.notes.push(Note::Left(client));
+            self.disconnect(client);
+        }
+    }
+
+    fn admit(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        hello: &Hello,
+        ledger: &Ledger,
+        halt: Option<&Reason>,
+    ) -> Result<(), Reason> {
+        let clients = &ledger.clients;
+        if let Some(departed) = clients.departed(client) {
+            return Err(Reason::Removed(departed.why));
+        }
+        if ledger.closure != Closure::Open && !hello.lacks_outputs(clients, client) {
+            return Err(Reason::Ended(Ending::Closed));
+        }
+        let account = clients.get(client);
+        if let (None, Some(reason)) = (account, halt) {
+            return Err(reason.clone());
+        }
+        if self.claims.contains_key(&client) {
+            return Ok(());
+        }
+        let gate = self.gates.get(&client);
+        check(hello, ledger, client, gate)?;
+        if gate.is_none() && self.gates.len() + self.claims.len() >= MOST_CONNECTED {
+            return Err(Reason::TooManyClients);
+        }
+
+        if let Some(account) = account.filter(|account| account.holder == hello.holder) {
+            let gate = self.gates.entry(client).or_insert_with(|| {
+                self.notes.push(Note::Returned(client));
+                Gate::new(now, clients, account)
+            });
+            gate.greet(now, hello);
+        } else {
+            if account.is_none() && gate.is_none() {
+                self.queue.push_back(Event::Joined { client });
+            }
+            self.disconnect(client);
+            self.claims.insert(client, Claim { holder: hello.holder, logged: false });
+        }
+        Ok(())
+    }
+
+    pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
+        let number = |(client, payloads): (ClientId, Vec<_>)| {
+            let gate = &self.gates[&client];
+            let first = gate.taken_through().next() - payloads.len() as u64;
+            let (outputs, confirmed) = (Received::default(), Seq(0));
+            (client, Inputs { holder: gate.holder, first, payloads, outputs, confirmed })
+        };
+        self.queue.into_inputs().map(number).collect()
+    }
+}
+
+/// Whether this process may be served as `client`. One that may not does not disturb the one that is.
+fn check(hello: &Hello, ledger: &Ledger, client: ClientId, gate: Option<&Gate>) -> Result<(), Reason> {
+    let (clients, unknown) = (&ledger.clients, Account::default());
+    let account = clients.get(client).unwrap_or(&unknown);
+    let out_of_step = Reason::OutOfStep { outputs: clients.outputs(account).settled() };
+    let is_holder = account.holder == hello.holder && account.holder != Holder::default();
+    if !is_holder && hello.holder.generation <= account.holder.generation {
+        return Err(Reason::Displaced { generation: account.holder.generation });
+    }
+    let is_admitted = is_holder && gate.is_some_and(|gate| gate.admitted);
+    if !is_admitted && !hello.is_held_by(clients, client) {
+        let was_recovered = ledger.vouched > Term(0);
+        return Err(if was_recovered { Reason::Ended(Ending::Lost) } else { out_of_step });
+    }
+    let fits = if is_holder {
+        gate.is_none_or(|gate| !gate.out_of_step)
+    } else {
+        let is_used = gate.is_some_and(|gate| gate.taken_through() > Seq(0));
+        hello.can_continue(clients, account) && !(hello.fresh && is_used)
+    };
+    if fits { Ok(()) } else { Err(out_of_step) }
+}

@@ -1,0 +1,45 @@
+//! A client's hello, compared with the ledger.
+
+use crate::wire::Hello;
+use crate::{Account, ClientId, Clients, Digest, Seq, Term};
+
+impl Hello {
+    /// An output from before a recovery may still be on its way, though the log has lost it. So a hello
+    /// shows all that its client will have seen only once the client has shut earlier terms out.
+    pub(super) fn is_final(&self, refounded: Term) -> bool {
+        self.term.max(self.recovery) >= refounded
+    }
+
+    /// Whether the ledger holds all that the client says it has seen.
+    pub(super) fn is_held_by(&self, clients: &Clients, client: ClientId) -> bool {
+        let outputs = match clients.get(client) {
+            Some(account) => clients.outputs(account).accounts_for(self.outputs, self.digest),
+            // Its outputs were discarded, and it will get no more.
+            None if clients.departed(client).is_some() => true,
+            None => self.outputs == Seq(0) && self.digest.is_none_or(|digest| digest == Digest::default()),
+        };
+        outputs && self.acknowledged <= clients.saved_through(client)
+    }
+
+    /// Whether the client is far enough along for the ledger to continue its two streams.
+    pub(super) fn can_continue(&self, clients: &Clients, account: &Account) -> bool {
+        let is_used = self.fresh && account.inputs > Seq(0);
+        !is_used
+            && self.outputs >= clients.outputs(account).settled()
+            && self.acknowledged >= account.forgotten_inputs()
+    }
+
+    /// How far this process's inputs are saved. Later ones in the ledger may be another holder's.
+    pub(super) fn saved_through(&self, clients: &Clients, client: ClientId) -> Seq {
+        match clients.get(client) {
+            Some(account) if account.holder != self.holder || !account.holder_agrees => {
+                account.inputs.min(self.acknowledged)
+            }
+            _ => clients.saved_through(client),
+        }
+    }
+
+    pub(crate) fn lacks_outputs(&self, clients: &Clients, client: ClientId) -> bool {
+        clients.get(client).is_some_and(|account| self.outputs < clients.outputs(account).last())
+    }
+}
