@@ -37,30 +37,72 @@ pub(crate) enum Failure {
     Broken,
 }
 
+impl Failure {
+    /// Whether the same turn, from the same state and with the same readings, could end otherwise elsewhere.
+    fn depends_on_host(&self) -> bool {
+        match self {
+            Self::TooSlow(_)
+            | Self::Discarded
+            | Self::RealStackOverflow
+            | Self::Diverged(_)
+            | Self::Broken => true,
+            Self::Aborted(_)
+            | Self::Exited(_)
+            | Self::StackOverflow
+            | Self::BadPointer { .. }
+            | Self::TapeFull
+            | Self::OutOfOrder => false,
+        }
+    }
+}
+
 /// `refused_growth` is the memory limit, if the turn ran into it: most apps then trap without saying why.
 pub(crate) fn explain(error: &wasmtime::Error, refused_growth: Option<u64>) -> Trap {
     let mut reason = match refused_growth {
         Some(limit) => format!("the app ran out of memory at its limit of {} MiB, and ", limit >> 20),
         None => String::new(),
     };
-    reason += &match (error.downcast_ref::<Failure>(), error.downcast_ref::<wasmtime::Trap>()) {
-        (Some(failure), _) => failure.to_string(),
-        (None, Some(wasmtime::Trap::StackOverflow)) => Failure::RealStackOverflow.to_string(),
-        (None, Some(trap)) => {
-            format!("the app trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))
-        }
-        (None, None) => format!("the host could not finish the turn: {}", error.root_cause()),
-    };
+    let (what, depends_on_host) = cause(error);
+    reason += &what;
     let frames = error.downcast_ref::<WasmBacktrace>().map_or(&[][..], WasmBacktrace::frames);
     let names: Vec<_> = frames.iter().filter_map(|frame| frame.func_name()).take(FRAMES_SHOWN).collect();
     if !names.is_empty() {
         reason += &format!(" (in {})", names.join(" < "));
     }
     reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
-    // Whatever is not known to be the app's doing may be this host's.
-    let depends_on_host = match (error.downcast_ref::<Failure>(), error.downcast_ref::<wasmtime::Trap>()) {
-        (Some(failure), _) => matches!(failure, Failure::TooSlow(_) | Failure::Broken),
-        (None, trap) => trap.is_none_or(|&trap| trap == wasmtime::Trap::StackOverflow),
-    };
     Trap { why: reason, depends_on_host }
+}
+
+/// What went wrong, and whether another host might have finished the turn.
+fn cause(error: &wasmtime::Error) -> (String, bool) {
+    let of = |failure: &Failure| (failure.to_string(), failure.depends_on_host());
+    match (error.downcast_ref::<Failure>(), error.downcast_ref::<wasmtime::Trap>()) {
+        (Some(failure), _) => of(failure),
+        (None, Some(wasmtime::Trap::StackOverflow)) => of(&Failure::RealStackOverflow),
+        (None, Some(trap)) => {
+            (format!("the app trapped: {}", trap.to_string().trim_start_matches("wasm trap: ")), false)
+        }
+        // Whatever is not known to be the app's doing may be this host's, such as a lack of memory.
+        (None, None) => (format!("the host could not finish the turn: {}", error.root_cause()), true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    /// No app can bring these about, so `tests/containment.rs` does not cover them.
+    #[test]
+    fn an_app_is_not_blamed_for_what_its_host_lacks() {
+        let no_memory = io::Error::from_raw_os_error(libc::ENOMEM);
+        for (error, reason) in [
+            (wasmtime::Error::from(wasmtime::Trap::StackOverflow), "this host's stack ran out"),
+            (no_memory.into(), "the host could not finish the turn"),
+        ] {
+            let trap = explain(&error, None);
+            assert!(trap.depends_on_host && trap.why.starts_with(reason), "{trap:?}");
+        }
+    }
 }

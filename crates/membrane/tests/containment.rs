@@ -34,6 +34,7 @@ fn each_way_to_fail_has_its_reason() {
             let trap = statite_protocol::App::record(&mut wasm, &input(0), &mut Vec::new(), &mut emitted)
                 .unwrap_err();
             assert!(trap.why.contains(reason), "{engine}, {on_input}: {trap}");
+            assert_eq!(trap.depends_on_host, reason.starts_with("ran for"), "{engine}: {trap}");
             assert_eq!(emitted, [], "a failed turn emits nothing");
             assert!(record(&mut wasm, &input(0)).unwrap_err().why.contains("an earlier turn failed"));
         }
@@ -145,8 +146,8 @@ fn replay_goes_on_until_the_copy_is_discarded() {
     let ticks = DiscardedAfter(Cell::new(100));
     let mut wasm = Wasm::new(&Program::load(&app, Engine::Pulley).unwrap(), Box::new(ticks)).unwrap();
     replay(&mut wasm, &start(), &[]).unwrap();
-    let why = replay(&mut wasm, &input(0), &[]).unwrap_err().to_string();
-    assert!(why.contains("discarded this copy"), "{why}");
+    let trap = replay(&mut wasm, &input(0), &[]).unwrap_err();
+    assert!(trap.why.contains("discarded this copy") && trap.depends_on_host, "{trap:?}");
 }
 
 #[test]

@@ -36,6 +36,11 @@ fn twice(work: &str) -> Bundle {
     recursive("", &format!("{work} {RECURSE} {work}"))
 }
 
+/// An optimiser computes what `work` needs before the loop, and keeps it in the frame. The loop runs once.
+fn in_a_loop(before: &str, work: &str) -> Bundle {
+    recursive("", &format!("{before} (loop {work} {RECURSE} (br_if 0 (i32.eqz (global.get $address))))"))
+}
+
 /// Finds the deepest call that one engine allows, and requires the same of all, with and without a cut.
 fn overflows_at_one_depth(app: &Bundle) {
     let run = |engine, cutting: bool, depth: u64| {
@@ -83,8 +88,21 @@ fn with_addresses_that_only_a_cut_or_a_bounds_check_computes() {
 #[test]
 fn with_results_that_are_moved_out_of_a_loop() {
     let sum = |n| format!("(global.set $vector (i64x2.add (local.get $vector) (v128.const i64x2 {n} 1)))");
-    let body = format!("(loop {} {RECURSE} (br_if 0 (i32.eqz (global.get $address))))", repeat(400, sum));
-    overflows_at_one_depth(&recursive("", &body));
+    overflows_at_one_depth(&in_a_loop("", &repeat(400, sum)));
+}
+
+/// Each of these is one instruction, from which a cut and the interpreter derive several values. No larger
+/// real frame for its counted size is known.
+#[test]
+fn with_writes_whose_marks_are_moved_out_of_a_loop() {
+    let store = |n| format!("(i32.store8 offset={} (local.get $address) (local.get $depth))", 40_000 + 9 * n);
+    overflows_at_one_depth(&in_a_loop("", &repeat(400, store)));
+
+    let set = |n| format!("(local.set {} (i32.add (local.get $address) (i32.const {n})))", 3 + n);
+    let locals = format!("(local {}) {}", "i32 ".repeat(15), repeat(15, set));
+    let copy =
+        |n| format!("(memory.copy (local.get {}) (local.get 3) (local.get {}))", 3 + n % 15, 3 + n / 15);
+    overflows_at_one_depth(&in_a_loop(&locals, &repeat(225, copy)));
 }
 
 #[test]
