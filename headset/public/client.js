@@ -103,6 +103,8 @@ export class Session {
                 return this.handlers.serving?.();
             case "acknowledged":
                 return this.onAcknowledged(message.through);
+            case "failed":
+                return this.handlers.inputFailed?.(message.input, message.message);
             case "congested":
                 return this.handlers.congested?.(message.congested);
             case "refused":

@@ -29,6 +29,8 @@ export interface Handlers {
   moved?(host: number, term: number): void;
   /** Inputs up to this one will never be lost. */
   acknowledged?(through: number): void;
+  /** The app failed on this input, and the session carried on without it. Its acknowledgement follows. */
+  inputFailed?(input: number, message: string): void;
   output?(number: number, payload: Uint8Array): void;
   congested?(congested: boolean): void;
   refused?(refusal: Refusal): void;
@@ -54,6 +56,7 @@ type Control =
   | ({ type: "refused" } & Refusal)
   | { type: "moved"; host: number; term: number }
   | { type: "acknowledged"; through: number }
+  | { type: "failed"; input: number; message: string }
   | { type: "congested"; congested: boolean }
   | { type: "error"; code: string; message: string }
   | { type: "reopened" | "alive" };
@@ -162,6 +165,8 @@ export class Session {
         return this.handlers.serving?.();
       case "acknowledged":
         return this.onAcknowledged(message.through);
+      case "failed":
+        return this.handlers.inputFailed?.(message.input, message.message);
       case "congested":
         return this.handlers.congested?.(message.congested);
       case "refused":

@@ -65,14 +65,16 @@ class Headset {
       moved: (host, term) => this.onMoved(host, term),
       serving: () => setStatus("good", "Live"),
       acknowledged: (through) => (this.counts.saved = through),
+      inputFailed: (input, message) => log(`Input ${input} failed: ${message}`),
       output: (number, payload) => {
         this.counts.outputs = number;
         const output = parse(payload);
         if (output) this.onOutput(output);
       },
       congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
-      refused: ({ message, saved_through, can_reopen }) => {
-        const outlook = can_reopen ? "It will reopen by itself." : "It cannot reopen for this client.";
+      refused: ({ reason, message, saved_through, can_reopen }) => {
+        const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
+        const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
         const detail = `Refused: ${message}. Inputs are saved through number ${saved_through}. ${outlook}`;
         setStatus(can_reopen ? "waiting" : "bad", "Refused", detail);
         log(`Refused: ${message}`);

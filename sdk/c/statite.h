@@ -43,7 +43,7 @@ STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
 
 /* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
 STATITE_CALL(payload) size_t statite_payload(void *into, size_t capacity);
-/* Ends the session. Clients are given the message as the reason. */
+/* Fails the turn, with the message as the reason. */
 STATITE_CALL(abort) __attribute__((noreturn)) void statite_abort(const char *message, size_t len);
 
 /* output: sends to one client, or to all that have joined. Returns 0, or why not. */

@@ -38,6 +38,8 @@ pub enum HostError {
     NotInSky { id: u32, count: u32 },
     #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
     Lock { path: PathBuf, cause: io::Error },
+    #[error("{} holds sessions in format {found}, which this build cannot read; drain this host with the build that wrote them, and then empty the directory", path.display())]
+    Version { path: PathBuf, found: u8 },
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot serve metrics at {address}: {cause}")]
@@ -105,6 +107,9 @@ impl Host {
             statite_store::Settings { shares_scrap: config.share_scrap, ..Default::default() },
             forward_to(mailbox.clone()),
         )?;
+        if let Some(found) = stored.iter().find_map(statite_protocol::Stored::foreign_version) {
+            return Err(HostError::Version { path: log_directory, found });
+        }
         tracing::info!(host = %id, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
 
         let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));

@@ -108,8 +108,7 @@ pub trait App {
     /// Runs a recorded turn with nothing bound. A tape that is not used up exactly is an error.
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap>;
 
-    /// Uses up an event on which the app failed elsewhere, without running the app: a timer is cleared, and an
-    /// effect counts as answered.
+    /// Uses up an event without running the app: a timer is cleared, and an effect counts as answered.
     fn discard(&mut self, _event: &Event) {}
 
     fn policy(&self) -> Policy {

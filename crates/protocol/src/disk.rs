@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, Position, SessionId};
+use crate::{Index, Position, SessionId, wire};
 
 /// One entry of a session's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +45,15 @@ pub struct Ticket(pub u64);
 pub enum Stored {
     Member { session: SessionId, papers: Bytes, log: StoredLog, bases: Vec<Position> },
     Retired { session: SessionId, tombstone: Bytes },
+}
+
+impl Stored {
+    /// The version of the format that it was written in, if this build cannot read that. A host must not start then,
+    /// or it would take the session for one that its disk has lost.
+    pub fn foreign_version(&self) -> Option<u8> {
+        let (Self::Member { papers: record, .. } | Self::Retired { tombstone: record, .. }) = self;
+        record.first().copied().filter(|&version| version != wire::VERSION)
+    }
 }
 
 /// The outline of a log without a hole.

@@ -279,6 +279,9 @@ impl<A: App> Machine<A> {
                     self.app.discard(&failure.event);
                     self.use_up(&failure.event, outcome);
                 }
+                &Note::Answered(effect) => {
+                    self.app.discard(&Event::Answer { effect, status: 0, body: Bytes::new() })
+                }
                 Note::Attempted { failure, host } => {
                     self.bookmark.forget_attempt(&failure.event);
                     let attempts = &mut self.bookmark.attempts;

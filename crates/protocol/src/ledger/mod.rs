@@ -128,7 +128,7 @@ impl Ledger {
             Note::Resumed => (self.suspension, self.failed_at) = Default::default(),
             Note::Disputed(dispute) => self.dispute = Dispute::clone(dispute),
             Note::Vouched(term) => (self.vouched, self.dispute) = (*term, Dispute::default()),
-            Note::Answered => self.answered(),
+            Note::Answered(_) => self.answered(),
             Note::Closure(closure) => self.closure = self.closure.max(*closure),
         }
     }

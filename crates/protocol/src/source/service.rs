@@ -216,7 +216,9 @@ impl Service {
     /// every connected client has its outputs.
     fn wind_down(&mut self, committed: &Ledger, visitors: &Visitors) {
         while let Some(event) = self.connections.pop() {
-            self.notes.extend(matches!(event, Event::Answer { .. }).then_some(Note::Answered));
+            if let Event::Answer { effect, .. } = event {
+                self.notes.push(Note::Answered(effect));
+            }
         }
         let lacks_outputs =
             visitors.iter().any(|(&client, it)| it.hello.lacks_outputs(&committed.clients, client));
