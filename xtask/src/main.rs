@@ -2,6 +2,7 @@
 
 mod apps;
 mod arm64;
+mod mutants;
 mod stamp;
 
 use std::{path::Path, process::Command};
@@ -21,6 +22,8 @@ enum Task {
     TestApps,
     /// Build for ARM64, and move a session to such hosts, under qemu-user, and back
     Arm64,
+    /// Change the protocol's safety code in one place at a time, and see whether its tests notice
+    Mutants(mutants::Options),
 }
 
 fn main() -> Result<()> {
@@ -28,6 +31,7 @@ fn main() -> Result<()> {
         Task::Apps { names } => apps::build(&names),
         Task::TestApps => apps::test(),
         Task::Arm64 => arm64::test(),
+        Task::Mutants(options) => mutants::run(options),
     }
 }
 
