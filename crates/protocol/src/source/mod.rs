@@ -38,7 +38,7 @@ use crate::{
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
 /// If clients have a backlog, it has shown by this long after they are first served.
 const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
-/// While a session lacks a steady source or its standby, a base with this long to go does not set out.
+/// While a session lacks a steady source or its standby, transfers that are due later than this are postponed.
 const CAN_WAIT: Duration = Duration::from_secs(4);
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
@@ -370,7 +370,13 @@ impl Source {
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
             let mut donors: Vec<_> = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
             let seed_within = self.placement.seed_within(ctx.now, follower.host());
-            if is_short_handed && seed_within > CAN_WAIT && duty == Duty::Witness {
+            let can_wait = match duty {
+                Duty::Witness => is_short_handed,
+                // It would have to replay all of the backlog that is run while its base is on the way.
+                Duty::Successor { standby: false, .. } => catching_up,
+                Duty::Successor { .. } | Duty::Standby => false,
+            };
+            if can_wait && seed_within > CAN_WAIT {
                 donors.clear();
             }
             let brief = Brief {

@@ -1,8 +1,9 @@
 //! Moves the crew across the sky, one ordinary membership change at a time.
 //!
 //! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
-//! consensus. A planned swap waits until the learner has its base. One that replaces a lost voter
-//! waits only for the log, so it takes a few round trips, unless that would leave fewer than two bases.
+//! consensus. A planned swap waits until the learner has its base, and its copy has caught up. One
+//! that replaces a lost voter waits only for the log, so it takes a few round trips, unless that would
+//! leave fewer than two bases.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -236,9 +237,12 @@ fn swap(
             () if bases_without(voter) < SAFE_BASES => None,
             () if follower.is_lost(now) => Some((1, voter)),
             () if wanted(voter) || !seeded.has_base() => None,
-            () if !follower.is_hot(now) => Some((2, voter)),
+            () if !follower.has_base() => Some((2, voter)),
+            // A base may be many seconds old when it arrives, and a slow host may never make that up.
+            () if !follower.is_hot(now) => seeded.has_caught_up_once().then_some((2, voter)),
+            () if !seeded.is_hot(now) => None,
             () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
-            () => (seeded.is_hot(now) || placement.standby() != Some(learner.host())).then_some((4, voter)),
+            () => Some((4, voter)),
         };
         let voters = roster.iter().filter(|(voter, _)| crew.voters.contains(voter));
         Some((learner, voters.filter_map(priority).min()?.1))

@@ -98,6 +98,11 @@ impl Follower {
             && self.report.as_ref().is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
     }
 
+    /// Whether its copy has replayed the log that was waiting when the copy was built.
+    pub fn has_caught_up_once(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.lag.is_some())
+    }
+
     pub fn has_base(&self) -> bool {
         self.report.as_ref().is_some_and(|report| report.base.is_some())
     }

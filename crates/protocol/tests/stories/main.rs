@@ -7,4 +7,5 @@ mod crew;
 mod effects;
 mod fence;
 mod recovery;
+mod slow_hosts;
 mod stage;

@@ -91,6 +91,10 @@ pub struct Host {
     pub disk_stalled: bool,
     pub copy_stalled: bool,
     pub courier_stalled: bool,
+    /// What a turn costs here. A restart forgets it.
+    pub turn_cost: Duration,
+    /// How many milliseconds a base takes to get here once it has been cut.
+    pub transfer: u64,
     pub inbox: VecDeque<Input>,
     pub copy: Option<Machine<Tally>>,
     pub copy_id: CopyId,
@@ -98,6 +102,10 @@ pub struct Host {
     pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
     /// The donor of the base being fetched, and whether a copy is to be built from it.
     pub fetch: Option<(HostId, bool)>,
+    /// What that donor cut, and when it will arrive.
+    pub in_transit: Option<(Option<Base>, u64)>,
+    /// Reports on orders that have been carried out, and when the copy will have had the time for them.
+    pub reports: VecDeque<(Duration, Input)>,
 }
 
 impl Host {
@@ -119,7 +127,7 @@ impl Host {
     }
 
     /// One step of the disk's and the copy's own threads.
-    pub fn work(&mut self, session: SessionId) {
+    pub fn work(&mut self, session: SessionId, now: Duration) {
         if !self.disk_stalled {
             for (ticket, writes) in self.unsynced.drain(..) {
                 writes.into_iter().for_each(|(_, write)| self.disk.apply(write));
@@ -130,12 +138,18 @@ impl Host {
             && let Some(copy) = &mut self.copy
             && let Some(order) = self.orders.pop_front()
         {
-            let usage = Usage::default();
-            let report = match order {
-                Order::Run(batch) => CopyReport::Ran { ran: copy.run(batch), usage },
+            let usage = |turns| Usage { busy: self.turn_cost * turns, ..Usage::default() };
+            let (busy, report) = match order {
+                Order::Run(batch) => {
+                    let ran = copy.run(batch);
+                    let usage = usage(ran.outcome.turns);
+                    (usage.busy, CopyReport::Ran { ran, usage })
+                }
                 Order::Replay { entries, .. } => {
                     let outcomes = entries.iter().map(|entry| copy.replay(entry).expect("no copy diverges"));
-                    CopyReport::Replayed { outcomes: outcomes.collect(), usage }
+                    let outcomes: Vec<_> = outcomes.collect();
+                    let usage = usage(outcomes.iter().map(|outcome| outcome.turns).sum());
+                    (usage.busy, CopyReport::Replayed { outcomes, usage })
                 }
                 Order::Leap { .. } => unreachable!("the stage only replays"),
                 Order::SaveBase if self.courier_stalled => continue,
@@ -144,7 +158,11 @@ impl Host {
                     continue;
                 }
             };
-            self.inbox.push_back(Input::Copy { session, copy: self.copy_id, report });
+            let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
+            self.reports.push_back((begins + busy, Input::Copy { session, copy: self.copy_id, report }));
+        }
+        while let Some((_, report)) = self.reports.pop_front_if(|(ends, _)| *ends <= now) {
+            self.inbox.push_back(report);
         }
     }
 }

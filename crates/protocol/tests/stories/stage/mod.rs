@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raft::eraftpb::MessageType;
 use statite_protocol::wire::*;
 use statite_protocol::*;
 use statite_sky::{Advice, Move, Situation};
@@ -43,7 +44,12 @@ pub struct Stage {
     /// What the sky advises: the hosts of the crew, and which of them should be the source.
     pub wanted: Vec<usize>,
     pub wanted_source: Option<usize>,
+    /// How far off the sky puts the next fence, and the deadline of every base.
+    pub notice_period: Duration,
+    pub out_of_range: Vec<usize>,
     pub client_away: bool,
+    /// The client stays in touch and offers nothing, so the log stops growing.
+    pub client_idle: bool,
     /// A host that does not hear the client, and one that the client does not hear.
     pub deaf: Option<usize>,
     pub mute: Option<usize>,
@@ -56,6 +62,8 @@ pub struct Stage {
     pub worst_wait: u64,
     /// When, by whom and in which term.
     pub emissions: Vec<(u64, usize, Term)>,
+    /// For each emission, its host and the end of the lease that it claimed.
+    pub leases: Vec<(usize, u64)>,
     pub notices: Vec<(usize, Notice)>,
     pub calls: Vec<(usize, Seq)>,
     pub applied: Vec<Bytes>,
@@ -93,7 +101,10 @@ impl Stage {
             },
             wanted: vec![0, 1, 2],
             wanted_source: None,
+            notice_period: Duration::ZERO,
+            out_of_range: Vec::new(),
             client_away: false,
+            client_idle: false,
             deaf: None,
             mute: None,
             payload: "input",
@@ -102,6 +113,7 @@ impl Stage {
             refusals: Vec::new(),
             worst_wait: 0,
             emissions: Vec::new(),
+            leases: Vec::new(),
             notices: Vec::new(),
             calls: Vec::new(),
             applied: Vec::new(),
@@ -251,7 +263,7 @@ impl Stage {
             let host = &mut self.hosts[number];
             let mut actions = Vec::new();
             if !host.frozen {
-                host.work(session);
+                host.work(session, now.since(Time::ZERO));
             }
             if let Some(node) = host.node.as_mut().filter(|_| !host.frozen) {
                 host.inbox.drain(..).for_each(|input| node.handle(now, input));
@@ -262,11 +274,23 @@ impl Stage {
         }
     }
 
-    fn step_client(&mut self) {
+    /// Has the client offer one input now.
+    pub fn offer(&mut self) {
         let payload = Bytes::from(format!("{} {}", self.payload, self.now));
-        if self.now.is_multiple_of(2) && self.client.offer(payload.clone()).is_ok() {
+        if self.client.offer(payload.clone()).is_ok() {
             self.history = self.history.chain(&payload);
             self.expected.push_back((self.now, self.history));
+        }
+    }
+
+    /// How many inputs are waiting for their outputs.
+    pub fn backlog(&self) -> usize {
+        self.expected.len()
+    }
+
+    fn step_client(&mut self) {
+        if self.now.is_multiple_of(2) && !self.client_idle {
+            self.offer();
         }
         while let Some(event) = self.client.next_event() {
             match event {
@@ -288,13 +312,17 @@ impl Stage {
     }
 
     fn step_courier(&mut self, number: usize) {
+        let host = &self.hosts[number];
+        let Some((donor, builds)) = host.fetch.filter(|_| !host.courier_stalled) else { return };
+        let cut = self.hosts[donor.0 as usize].cut();
         let (host, session) = (&mut self.hosts[number], self.charter.id());
-        let Some((donor, builds)) = host.fetch.take_if(|_| !host.courier_stalled) else { return };
-        let base = self.hosts[donor.0 as usize].cut();
+        host.in_transit.get_or_insert((cut, self.now + host.transfer));
+        let Some((base, _)) = host.in_transit.take_if(|(_, arrives)| *arrives <= self.now) else { return };
+        host.fetch = None;
         if let Some(base) = base.clone().filter(|_| builds) {
-            self.hosts[number].restore(session, base);
+            host.restore(session, base);
         }
-        self.hosts[number].store(session, base);
+        host.store(session, base);
     }
 
     fn act(&mut self, from: usize, action: Action) {
@@ -307,7 +335,7 @@ impl Stage {
                 Fate::Hold => self.held.push(Packet::Peer(from, to.0 as usize, message)),
                 Fate::Lose => {}
             },
-            Action::Reply { message, .. } => {
+            Action::Reply { message, not_after, .. } => {
                 if let HostMessage::Emit(Emit { term, .. }) = message {
                     let is_sole =
                         |&(_, host, last): &(_, _, Term)| term > last || (term == last && host == from);
@@ -316,6 +344,7 @@ impl Stage {
                         "host {from} emitted in old term {term}"
                     );
                     self.emissions.push((self.now, from, term));
+                    self.leases.push((from, not_after.since(Time::ZERO).as_millis() as u64));
                 }
                 if !self.client_away {
                     self.in_flight.push_back((self.now + HOP, Packet::Down(from, message)));
@@ -341,7 +370,7 @@ impl Stage {
                 host.fetch = Some((donor, host.fetch.is_some_and(|(_, builds)| builds)))
             }
             Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
-            Action::Forget { .. } => (host.fetch, host.disk.bases) = Default::default(),
+            Action::Forget { .. } => (host.fetch, host.in_transit, host.disk.bases) = Default::default(),
             Action::Call { session, term, call, .. } => {
                 let answer = self.call_sink(from, call);
                 self.hosts[from].inbox.push_back(Input::Service { session, term, answer });
@@ -378,14 +407,16 @@ impl Stage {
         let usable = |host: &HostId| *host != situation.source && !situation.avoid.contains(host);
         let crew: Vec<_> =
             self.wanted.iter().map(|&host| HostId(host as u32)).filter(usable).take(2).collect();
-        let successor = self.wanted_source.map(|host| HostId(host as u32)).filter(usable);
+        let successor =
+            situation.pinned.or(self.wanted_source.map(|host| HostId(host as u32))).filter(usable);
+        let in_range = (0..6).filter(|host| !self.out_of_range.contains(host));
         Advice {
             donors: Vec::new(),
-            next: successor.map(|to| Move { to, after: Duration::ZERO, latest: Duration::from_secs(60) }),
+            next: successor.map(|to| Move { to, after: self.notice_period, latest: Duration::from_secs(60) }),
             standby: crew.first().copied(),
             upcoming: Vec::new(),
-            seed_within: crew.iter().map(|&host| (host, Duration::ZERO)).collect(),
-            in_range: (0..6).map(|host| (HostId(host), Duration::from_secs(100))).collect(),
+            seed_within: crew.iter().map(|&host| (host, self.notice_period)).collect(),
+            in_range: in_range.map(|host| (HostId(host as u32), Duration::from_secs(100))).collect(),
             crew,
         }
     }
@@ -393,4 +424,8 @@ impl Stage {
 
 pub fn is_fence(body: &PeerBody) -> bool {
     matches!(body, PeerBody::Member { message: MemberMessage::Fence(_), .. })
+}
+
+pub fn is_raft(body: &PeerBody, kind: MessageType) -> bool {
+    matches!(body, PeerBody::Member { message: MemberMessage::Raft(message), .. } if message.kind == kind as u8)
 }

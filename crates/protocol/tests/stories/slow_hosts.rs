@@ -1,0 +1,172 @@
+//! Hosts that are slow, and copies that are far behind. The simulator found each of these once in
+//! tens of thousands of seeds, and journal/simulation.md says which seed became which story.
+//!
+//! The client offers 500 inputs a second, so a host on which a turn takes 2 ms can just not keep up.
+
+use std::time::Duration;
+
+use statite_protocol::wire::Duty;
+use statite_protocol::{HostId, Notice, Shunned};
+
+use crate::stage::Stage;
+
+fn set_turn_micros<const N: usize>(stage: &mut Stage, costs: [u64; N]) {
+    for (host, cost) in stage.hosts.iter_mut().zip(costs) {
+        host.turn_cost = Duration::from_micros(cost);
+    }
+}
+
+fn has_base(stage: &mut Stage, host: usize) -> bool {
+    stage.status(host).is_some_and(|status| status.base.is_some())
+}
+
+fn has_caught_up_once(stage: &mut Stage, host: usize) -> bool {
+    stage.status(host).is_some_and(|status| status.lag.is_some())
+}
+
+fn too_slow(stage: &Stage, host: u32) -> bool {
+    let verdict = Notice::PassedOver { host: HostId(host), why: Shunned::TooSlow };
+    stage.notices.iter().any(|(_, notice)| *notice == verdict)
+}
+
+/// Hosts 0, 1 and 2 lose power, and come back to a backlog of inputs.
+fn power_cut(stage: &mut Stage, milliseconds: u64) {
+    (0..3).for_each(|host| stage.kill(host));
+    stage.run(milliseconds);
+    (0..3).for_each(|host| stage.start(host));
+}
+
+/// The newcomer has a base and replays steadily, but will never catch up, nor cut a newer base. With
+/// such voters in place of the hot ones, the next power cut is followed by many seconds of replay.
+#[test]
+fn a_hot_voter_is_not_given_up_for_a_learner_that_cannot_catch_up() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [0, 0, 0, 3000]);
+    stage.hosts[3].transfer = 300;
+    (stage.wanted, stage.out_of_range) = (vec![0, 3, 1], vec![2]);
+    stage.run_until("host 3 has made up for its base's age", |stage| has_caught_up_once(stage, 3));
+    stage.run_until("host 3 is passed over", |stage| too_slow(stage, 3));
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]));
+}
+
+/// The base took three seconds to come, so its host has three seconds of turns to replay. The voter
+/// that it is to replace is behind too, but by far less.
+#[test]
+fn a_voter_that_is_behind_is_not_given_up_for_a_learner_that_has_only_an_old_base() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [0, 0, 0, 1250]);
+    stage.hosts[3].transfer = 3000;
+    stage.wanted = vec![0, 1, 3];
+    stage.run(2900);
+    stage.hosts[2].copy_stalled = true;
+    stage.run_until("host 3 has a base", |stage| has_base(stage, 3));
+    stage.run(1000);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]));
+    stage.run_until("host 3 votes", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    assert!(has_caught_up_once(&mut stage, 3));
+}
+
+/// Both followers are a little behind, and the sky offers two hosts that are much further behind. A crew
+/// that took each newcomer as soon as it had a base would have nobody left to take over.
+#[test]
+fn a_crew_that_moves_on_to_slow_hosts_keeps_a_copy_that_can_take_over() {
+    let mut stage = Stage::serving();
+    (1..5).for_each(|host| (stage.hosts[host].transfer, stage.hosts[host].copy_stalled) = (300, true));
+    stage.wanted = vec![0, 3, 4];
+    stage.run_until("both have bases", |stage| has_base(stage, 3) && has_base(stage, 4));
+    stage.run(500);
+
+    stage.kill(0);
+    (1..3).for_each(|host| stage.hosts[host].copy_stalled = false);
+    stage.expect_service();
+    assert_eq!(stage.refusals, []);
+}
+
+/// A base that is cut before the backlog is run leaves the whole backlog for its host to replay.
+#[test]
+fn a_successor_with_time_to_spare_is_not_seeded_until_the_backlog_has_been_run() {
+    let mut stage = Stage::serving();
+    power_cut(&mut stage, 4000);
+    set_turn_micros(&mut stage, [800; 3]);
+    stage.run_until("the backlog is being served", |stage| stage.backlog() < 1900);
+    let source = stage.source().unwrap();
+    (stage.wanted, stage.wanted_source) = (vec![source, (source + 1) % 3, 3], Some(3));
+    (stage.notice_period, stage.out_of_range) = (Duration::from_secs(20), vec![3]);
+    stage.run_until("host 3 is the successor", |stage| {
+        stage.noticed(3, |notice| matches!(notice, Notice::Duty(Duty::Successor { .. })))
+    });
+    assert!(stage.backlog() > 1000);
+    stage.run_until("host 3 is being seeded", |stage| {
+        stage.noticed(3, |notice| matches!(notice, Notice::Seeding { .. }))
+    });
+    assert!(stage.backlog() < 100, "{} inputs were still to be run", stage.backlog());
+}
+
+/// No new input can be served within two seconds of the election, and yet the session is serving.
+#[test]
+fn a_client_whose_backlog_is_being_served_is_not_refused() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [800; 3]);
+    (0..4000).for_each(|_| stage.offer());
+    stage.run(100);
+    stage.kill(0);
+    stage.expect_service();
+    assert!(stage.worst_wait > 3000);
+    assert_eq!(stage.refusals, []);
+}
+
+/// The source replays its log as fast as it can. That rate is no measure of what the session needs.
+#[test]
+fn no_host_is_judged_by_the_rate_at_which_the_source_replays() {
+    let mut stage = Stage::serving();
+    (0..3).for_each(|host| stage.hosts[host].courier_stalled = true);
+    stage.run(22_000);
+    stage.client_idle = true;
+    power_cut(&mut stage, 0);
+    set_turn_micros(&mut stage, [1000; 3]);
+    stage.run_until("there is a source", |stage| stage.source().is_some());
+    let source = stage.source().unwrap();
+    (0..3).filter(|&host| host != source).for_each(|host| stage.hosts[host].turn_cost *= 2);
+    stage.run_until("the source has caught up", |stage| has_caught_up_once(stage, source));
+    assert!((0..3).all(|host| !too_slow(&stage, host)));
+}
+
+/// A host is passed over for 20 s for being slow. That is too long if no other is in range.
+#[test]
+fn a_slow_host_serves_when_no_other_is_in_range() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [0, 2200]);
+    stage.wanted = vec![0, 1, 2, 3];
+    stage.run_until("host 1 has retired", |stage| stage.hosts[1].disk.is_retired());
+    assert!(too_slow(&stage, 1));
+    (stage.wanted, stage.wanted_source, stage.out_of_range) = (vec![1, 2], Some(1), vec![0, 2, 3, 4, 5]);
+    stage.run(500);
+    stage.expect_service();
+    assert_eq!(stage.refusals, []);
+}
+
+/// The source has set. The sky turns to a host that has just come back empty, while another in range
+/// is most of the way through its transfer.
+#[test]
+fn a_source_that_has_set_keeps_every_learner_in_range() {
+    let mut stage = Stage::serving();
+    (stage.hosts[3].transfer, stage.hosts[4].courier_stalled) = (4000, true);
+    (stage.wanted, stage.out_of_range) = (vec![0, 1, 3], vec![0, 1, 2]);
+    stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch.is_some());
+    let learner = stage.status(0).unwrap().crew.learners[0];
+    stage.wanted = vec![0, 1, 4];
+    stage.run(3500);
+    assert!(stage.status(0).unwrap().crew.contains(learner));
+}
+
+/// Slowness is excused while the source works off a backlog, but not for as long as any backlog lasts.
+#[test]
+fn a_copy_that_never_reaches_the_end_of_the_log_is_passed_over_even_during_a_backlog() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [500, 500, 500, 20_000]);
+    stage.hosts[3].transfer = 500;
+    (0..12_000).for_each(|_| stage.offer());
+    stage.wanted = vec![0, 3, 1];
+    stage.run_until("host 3 is passed over", |stage| too_slow(stage, 3));
+    assert!(stage.backlog() > 500);
+}
