@@ -6,6 +6,7 @@
 mod crew;
 mod effects;
 mod fence;
+mod lease;
 mod recovery;
 mod slow_hosts;
 mod stage;
