@@ -17,10 +17,10 @@ const numbered = (sessions) => sessions.map((session, number) => ({ ...session, 
 const sessionsInScene = ({ sessions, live }) => numbered(sessions).filter(({ site }) => site === live.scene.site);
 
 function showSessions(view) {
-  const cells = ({ name, number, source, successor, crew, refused }) => [
+  const cells = ({ name, number, source, successor, crew, refused, halt }) => [
     html("td", {}, html("i", { class: "dot", style: `background: ${sessionInk(number)}` }), name),
-    html("td", { class: "source", "data-tone": refused || view.live.down.includes(source) ? "bad" : null },
-      refused ? "refused" : hostName(source)),
+    html("td", { class: "source", title: halt && `Waits for ${halt[1]}`, "data-tone": halt || refused || view.live.down.includes(source) ? "bad" : null },
+      halt ? halt[0] : refused ? "refused" : hostName(source)),
     hostName(successor),
     html("td", { class: "quiet" }, crew.length > 0 ? [...new Set(crew)].map(hostName).join(" ") : "–"),
   ];

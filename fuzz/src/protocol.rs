@@ -89,6 +89,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         bundle: [0; 32],
         args: "b".into(),
         founders,
+        ancestors: Vec::new(),
     };
     let session = charter.id();
     let requests = [

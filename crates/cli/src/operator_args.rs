@@ -31,6 +31,13 @@ impl OperatorArgs {
         Operator::new(&cluster, credential, None).into_diagnostic()
     }
 
+    /// Says something before acting. With `--json` it is left to the result.
+    pub fn say(&self, text: &str) {
+        if !self.json {
+            output::print(text);
+        }
+    }
+
     /// Prints whichever of the two was asked for.
     pub fn print(&self, json: serde_json::Value, text: &str) {
         output::print(&if self.json { format!("{json:#}") } else { output::align(text) });

@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use statite_membrane::Image;
 use statite_protocol::{Position, SessionId};
-use statite_store::{BaseReader, Bases, Preamble};
+use statite_store::{BaseReader, BaseWriter, Bases, CHUNK, Preamble};
 
 const _: () = assert!(statite_store::PAGE == statite_membrane::PAGE);
 
@@ -22,6 +22,15 @@ impl Base {
     /// Writes the base to disk, and waits until it is durable.
     pub fn save(&self, session: SessionId, bases: &Bases) -> io::Result<()> {
         bases.save(&self.preamble(session), self.image.memory())
+    }
+
+    /// Writes the bytes that its file would have.
+    pub fn write(&self, session: SessionId, output: impl io::Write) -> io::Result<()> {
+        let mut writer = BaseWriter::begin(output, &self.preamble(session))?;
+        for (number, chunk) in self.image.memory().chunks(CHUNK).enumerate() {
+            writer.chunk(number, chunk)?;
+        }
+        writer.finish().map(drop)
     }
 
     /// Reads a base from disk and verifies it.

@@ -15,6 +15,7 @@ use crate::feed::Feed;
 use crate::mail::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::Spawner;
+use crate::upload::Uploads;
 
 pub(crate) struct Context {
     pub id: HostId,
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub log: Log,
     pub bases: Bases,
     pub bundles: Bundles,
+    pub uploads: Uploads,
     pub courier: Courier,
     pub donors: Arc<Donors>,
     pub feed: Feed,

@@ -129,6 +129,7 @@ impl Host {
             log,
             bases,
             bundles,
+            uploads: Default::default(),
             courier,
             donors,
             feed: Feed::new(),

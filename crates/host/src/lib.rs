@@ -28,6 +28,7 @@ mod monitor;
 mod planner;
 mod service;
 mod threads;
+mod upload;
 mod usher;
 
 pub use config::HostConfig;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use statite_net::{Peer, Waker};
-use statite_protocol::Input;
+use statite_protocol::{Charter, Input};
 
 use crate::live::Arrival;
 use crate::monitor::Vitals;
@@ -19,6 +19,11 @@ pub(crate) enum Mail {
     Answer {
         to: Peer,
         reply: Bytes,
+    },
+    /// A restored session's first base is on disk, and the operator waits for it to be founded.
+    Uploaded {
+        by: Peer,
+        charter: Box<Charter>,
     },
     Examine(Sender<Vitals>),
     /// Hand every session on, then stop.

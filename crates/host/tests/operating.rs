@@ -73,9 +73,11 @@ fn a_saved_base_and_log_replay_alike_on_every_engine() {
     let archive = Archive::at(&fleet.directory.path().join("saved"));
     technician.work_until("a base and some log after it are saved", |_| {
         let session = fleet.operator.survey().unwrap().find("job").unwrap();
+        let _ = fs::remove_dir_all(fleet.directory.path().join("saved"));
         let saved = archive.save(&mut fleet.operator, &session);
-        saved
-            .is_ok_and(|saved| saved.base != Position::GENESIS && saved.through.beyond(saved.base.index) > 20)
+        saved.is_ok_and(|saved| {
+            saved.base != Position::GENESIS && saved.through.index.beyond(saved.base.index) > 20
+        })
     });
 
     let runs = Engine::ALL.map(|engine| archive.replay(engine).unwrap());
@@ -94,6 +96,7 @@ fn a_replay_names_the_turn_that_was_tampered_with() {
     let archive = Archive::at(&directory);
     eventually("a long enough log is saved", || {
         let session = fleet.operator.survey().unwrap().find("job").unwrap();
+        let _ = fs::remove_dir_all(&directory);
         archive.save(&mut fleet.operator, &session).ok()?;
         (archive.replay(Engine::Cranelift).unwrap().turns > 150).then_some(())
     });

@@ -39,5 +39,5 @@ pub use image::{Image, ImageError, PAGE, page_hash};
 pub use load::{Program, Reason, Rejection, Summary, check};
 pub use manifest::{Capabilities, Capability, Limits, Manifest, ManifestError};
 pub use slice::{Slices, give_way, prefer, time_run_by};
-pub use tape::Reading;
+pub use tape::{Reading, readings};
 pub use wasm::Wasm;

@@ -33,6 +33,27 @@ impl Reading<'_> {
     }
 }
 
+/// The items of a tape, as far as it is well formed.
+pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
+    fn take<const N: usize>(tape: &mut &[u8]) -> Option<[u8; N]> {
+        tape.split_off(..N)?.try_into().ok()
+    }
+    let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
+    std::iter::from_fn(move || {
+        let [tag] = take(&mut tape)?;
+        let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {
+            Kind::Clock => Reading::Clock,
+            Kind::WallClock => Reading::WallClock,
+            Kind::Probe => Reading::Probe,
+            Kind::Random => {
+                let length = u32::from_le_bytes(take(&mut tape)?) as usize;
+                return tape.split_off(..length).map(Reading::Random);
+            }
+        };
+        Some(reading(u64::from_le_bytes(take(&mut tape)?)))
+    })
+}
+
 fn append_number(tape: &mut Vec<u8>, kind: Kind, value: u64) {
     tape.push(kind as u8);
     tape.extend_from_slice(&value.to_le_bytes());

@@ -116,6 +116,16 @@ impl Wasm {
         self.turn(event, self.time_limit(event), &mut Vec::new())
     }
 
+    /// Makes an event that was [discarded](App::discard) pending again, so that its turn can be run.
+    pub fn undo_discard(&mut self, event: &Event) {
+        let state = &mut self.store.get_mut().data_mut().state;
+        match *event {
+            Event::Timer { id } => _ = state.timers.set(id, state.clock),
+            Event::Answer { effect, .. } => state.effects_answered = effect.0.saturating_sub(1),
+            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } => {}
+        }
+    }
+
     /// Starts a cut, which costs this thread microseconds. Any number may be under way at once.
     pub fn begin_cut(&mut self) -> Cut {
         self.switch_to(Variant::Marking);

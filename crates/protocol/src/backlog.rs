@@ -19,8 +19,10 @@ const SLACK: usize = 256 << 10;
 #[serde(from = "Portable", into = "Portable")]
 pub struct Backlog {
     settled: Seq,
-    /// Chained over the items that were settled, and not those that were only discarded.
+    /// Chained over the items that were settled, and not those that were only discarded or inherited.
     digest: Digest,
+    /// Items up to this one came from another session's stream, so the receiver does not count them here.
+    inherited: Seq,
     buffer: Vec<u8>,
     /// Where in `buffer` the first item starts, and where each ends.
     start: usize,
@@ -32,6 +34,7 @@ pub struct Backlog {
 struct Portable {
     settled: Seq,
     digest: Digest,
+    inherited: Seq,
     items: Vec<Bytes>,
 }
 
@@ -69,8 +72,18 @@ impl Backlog {
     ///
     /// A count below what the receiver has itself settled since is old news, and passes.
     pub(crate) fn accounts_for(&self, count: Seq, digest: Option<Digest>) -> bool {
-        let ours = || self.items().take(count.beyond(self.settled) as usize).fold(self.digest, Digest::chain);
-        count < self.settled || (count <= self.last() && digest.is_none_or(|theirs| theirs == ours()))
+        let is_ours = |theirs| theirs == self.digest_through(count);
+        count < self.settled || (count <= self.last() && digest.is_none_or(is_ours))
+    }
+
+    fn digest_through(&self, number: Seq) -> Digest {
+        let items = self.items().take(number.beyond(self.settled) as usize);
+        items.skip(self.inherited.beyond(self.settled) as usize).fold(self.digest, Digest::chain)
+    }
+
+    /// An empty stream whose next items will be this one's unsettled ones, and whose digest starts after those.
+    pub(crate) fn emptied_for_restore(&self) -> Self {
+        Self { settled: self.settled, inherited: self.last(), ..Self::default() }
     }
 
     pub(crate) fn push(&mut self, item: &[u8]) {
@@ -79,8 +92,7 @@ impl Backlog {
     }
 
     pub(crate) fn settle(&mut self, through: Seq) {
-        self.digest =
-            self.items().take(through.beyond(self.settled) as usize).fold(self.digest, Digest::chain);
+        self.digest = self.digest_through(through);
         self.discard(through);
     }
 
@@ -89,7 +101,6 @@ impl Backlog {
             && let Some(end) = self.ends.pop_front()
         {
             self.settled = self.settled.next();
-
             self.start = end;
         }
         // Moving the rest down only when it is the smaller part keeps the cost constant per byte.
@@ -104,13 +115,14 @@ impl Backlog {
 
 impl PartialEq for Backlog {
     fn eq(&self, other: &Self) -> bool {
-        (self.settled, self.digest) == (other.settled, other.digest) && self.items().eq(other.items())
+        (self.settled, self.digest, self.inherited) == (other.settled, other.digest, other.inherited)
+            && self.items().eq(other.items())
     }
 }
 
 impl From<Portable> for Backlog {
-    fn from(Portable { settled, digest, items }: Portable) -> Self {
-        let mut backlog = Self { settled, digest, ..Self::default() };
+    fn from(Portable { settled, digest, inherited, items }: Portable) -> Self {
+        let mut backlog = Self { settled, digest, inherited, ..Self::default() };
         items.iter().for_each(|item| backlog.push(item));
         backlog
     }
@@ -119,6 +131,6 @@ impl From<Portable> for Backlog {
 impl From<Backlog> for Portable {
     fn from(backlog: Backlog) -> Self {
         let items = backlog.items().map(Bytes::copy_from_slice).collect();
-        Self { settled: backlog.settled, digest: backlog.digest, items }
+        Self { settled: backlog.settled, digest: backlog.digest, inherited: backlog.inherited, items }
     }
 }

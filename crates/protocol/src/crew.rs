@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
-use crate::{MemberId, Position, SessionId, Term, wire};
+use crate::{Ancestor, MemberId, Position, SessionId, Term, wire};
 
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Charter {
     pub args: Bytes,
     /// The first crew. The first of them is the first source.
     pub founders: [MemberId; 3],
+    /// The sessions through which its state was saved and restored, oldest first. Empty if it began afresh.
+    pub ancestors: Vec<Ancestor>,
 }
 
 impl Charter {

@@ -81,6 +81,7 @@ impl World {
             return Promise::Progress.broken("three hosts would not take a new session".into());
         };
         Ok(Charter {
+            ancestors: Vec::new(),
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],

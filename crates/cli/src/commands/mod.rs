@@ -14,7 +14,7 @@ mod replay;
 mod report;
 mod run;
 mod scenario;
-mod session;
+pub mod session;
 mod sim;
 mod status;
 mod terminal;

@@ -4,13 +4,17 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
-use serde_json::json;
-use statite_host::archive::{Archive, Replayed};
-use statite_membrane::Engine;
+use serde_json::{Value, json};
+use statite_host::archive::{Archive, FailedTurn, Replayed};
+use statite_membrane::{Engine, Reading, readings};
+use statite_protocol::Event;
 
-use crate::output::print;
+use crate::output::{list, print, printable};
 
-/// Rerun a saved session on any engine, and name the first turn that differs
+/// Of a payload or a run of random bytes. `--json` gives all of them.
+const BYTES_SHOWN: usize = 64;
+
+/// Rerun a saved session on any engine. Shows each turn that failed, and names the first that differs
 #[derive(clap::Args)]
 #[command(
     after_help = "Nothing is bound during a replay, so it causes no effect. Exits with 1 if a turn differs.
@@ -35,13 +39,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut status = ExitCode::SUCCESS;
     for engine in args.engine {
         let replayed = Archive::at(&args.saved).replay(engine).into_diagnostic()?;
-        let Replayed { from, through, turns, state, divergence } = replayed;
+        let Replayed { from, through, turns, state, divergence, failed_turns } = replayed;
+        if !args.json {
+            failed_turns.iter().for_each(|turn| _ = print(&failure_text(engine, turn)));
+        }
         let agreed = format!("{engine}: {turns} turns agree with the log, from {from} to {through}");
         print(&match (&divergence, args.json) {
             (None, false) => format!("{agreed}; the state's digest is then {state}"),
             (Some(first), false) => format!("{agreed}\nThe first to differ is in entry {}: {}", first.position, first.why),
             (_, true) => json!({
                 "engine": engine, "from": from, "through": through, "turns": turns, "state": state.to_string(),
+                "failed_turns": failed_turns.iter().map(failure_json).collect::<Value>(),
                 "differs": divergence.as_ref().map(|first| json!({ "entry": first.position, "how": first.why })),
             })
             .to_string(),
@@ -51,4 +59,64 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     Ok(status)
+}
+
+fn failure_text(engine: Engine, turn: &FailedTurn) -> String {
+    let FailedTurn { entry, failure, here, .. } = turn;
+    let mut text = format!("Entry {entry}: the app failed on {}\n", failure.event);
+    if let Some(payload) = payload(&failure.event) {
+        let shown = &payload[..payload.len().min(BYTES_SHOWN)];
+        text += &format!("  payload: \"{}\"{}\n", shown.escape_ascii(), ellipsis(payload, BYTES_SHOWN));
+    }
+    text += &format!("  host calls: {}\n", list(host_calls(turn, BYTES_SHOWN)));
+    text += &format!("  on the source: {}\n", printable(&failure.why));
+    text += &match here {
+        Some(why) if *why == failure.why => format!("  under {engine}: the same\n"),
+        Some(why) => format!("  under {engine}: {}\n", printable(why)),
+        None => format!("  under {engine}: it finished\n"),
+    };
+    text + match (turn.discarded, turn.suspends) {
+        (_, true) => "  The turn was discarded, and the session suspended",
+        (true, false) => "  The turn was discarded, and the session carried on from the state before it",
+        (false, false) => "  The turn was left for another host to try",
+    }
+}
+
+fn failure_json(turn: &FailedTurn) -> Value {
+    let FailedTurn { entry, failure, discarded, suspends, here } = turn;
+    json!({
+        "entry": entry, "event": failure.event.to_string(), "payload_hex": payload(&failure.event).map(hex),
+        "host_calls": host_calls(turn, usize::MAX), "why": failure.why, "here": here,
+        "discarded": discarded, "suspended": suspends,
+    })
+}
+
+fn payload(event: &Event) -> Option<&[u8]> {
+    match event {
+        Event::Start { args: bytes }
+        | Event::Input { payload: bytes, .. }
+        | Event::Answer { body: bytes, .. } => Some(bytes),
+        Event::Joined { .. } | Event::Timer { .. } => None,
+    }
+}
+
+/// What each call returned, in order.
+fn host_calls(turn: &FailedTurn, most_bytes: usize) -> Vec<String> {
+    let describe = |reading| match reading {
+        Reading::Clock(value) => format!("clock {value}"),
+        Reading::WallClock(value) => format!("wall clock {value}"),
+        Reading::Probe(value) => format!("probe {value}"),
+        Reading::Random(bytes) => {
+            format!("random {}{}", hex(&bytes[..bytes.len().min(most_bytes)]), ellipsis(bytes, most_bytes))
+        }
+    };
+    readings(&turn.failure.tape).map(describe).collect()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn ellipsis(bytes: &[u8], shown: usize) -> &'static str {
+    if bytes.len() > shown { "..." } else { "" }
 }

@@ -6,18 +6,19 @@ use std::time::Instant;
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_client::operator::OperatorError;
+use statite_client::operator::{OperatorError, Sighting};
 use statite_protocol::HostId;
-use statite_protocol::wire::{HostStatus, Role};
+use statite_protocol::wire::{HostStatus, Role, State};
 use statite_sky::{Sky, SkyTime};
 
+use super::session::{condition, describe};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{list, mib};
 
-/// Show every host, and whether every session has a source
+/// Show every host, and whether every session is serving
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if an open session has no source.
+#[command(after_help = "Exits with 1 if an open session is not serving.
 
 Examples:
   statite status
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
     let mut open = survey.sessions();
     open.retain(|session| session.is_open());
-    let unserved: Vec<_> = open.iter().filter(|session| session.source().is_none()).collect();
+    let unserved: Vec<_> = open.iter().filter(|session| session.state() != Some(&State::Serving)).collect();
 
     let mut text = String::from("HOST\tSTATE\tSOURCE OF\tFOLLOWS\tMEMORY\tIN RANGE OF\n");
     let shown: Vec<_> = rows.iter().filter(|row| args.all || !row.is_idle()).collect();
@@ -65,13 +66,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if shown.len() < rows.len() {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
-    text += &format!("\n{} of {} open sessions have a source", open.len() - unserved.len(), open.len());
-    if !unserved.is_empty() {
-        text += &format!("; without one: {}", list(unserved.iter().map(|session| &session.status().name)));
-    }
+    text += &format!("\n{} of {} open sessions are serving", open.len() - unserved.len(), open.len());
+    text += &describe::waiting(&open);
 
-    let without_source: Vec<_> = unserved.iter().map(|session| session.id().to_string()).collect();
-    let json = json!({ "hosts": rows, "open_sessions": open.len(), "without_source": without_source });
+    let sourceless = open.iter().filter(|session| session.source().is_none());
+    let without_source: Vec<_> = sourceless.map(|session| session.id().to_string()).collect();
+    let halt = |it: &&Sighting| {
+        let (id, waits_for) = (it.id().to_string(), condition::waits_for(it));
+        json!({ "id": id, "name": it.status().name, "state": it.state_name(), "waits_for": waits_for })
+    };
+    let json = json!({
+        "hosts": rows, "open_sessions": open.len(), "without_source": without_source,
+        "not_serving": unserved.iter().map(halt).collect::<Vec<_>>(),
+    });
     args.operator.print(json, &text);
     Ok(exit::verdict(unserved.is_empty()))
 }

@@ -1,10 +1,10 @@
 //! Folds a lab's events into what the page shows. It keeps only the latest of each kind.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
 use statite_check::{AFTERMATH, Handover, Spread, Violation};
-use statite_client::operator::{Happening, Record, handovers};
+use statite_client::operator::{Happening, Record, Sighting, handovers};
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::scenario::Scenario;
 use statite_protocol::{HostId, MemberId, Notice, Position, SessionId, SiteId, Term};
@@ -12,6 +12,7 @@ use statite_sky::Sky;
 
 use super::cost;
 use super::view::{Fault, Heading, Moment, Pause, SessionView, Story, View};
+use crate::commands::session::condition::waits_for;
 use crate::story;
 
 /// Enough for the last few handovers of a session.
@@ -106,8 +107,21 @@ impl Chronicle {
         }
     }
 
-    pub fn has_strangers(&self) -> bool {
-        self.sessions.values().any(|session| session.view.site.is_none() && !session.ended)
+    /// The hosts that may hold an open session.
+    pub fn crews(&self) -> Vec<HostId> {
+        let open = self.sessions.values().filter(|session| !session.ended);
+        open.flat_map(|session| session.view.crew.iter().copied())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect()
+    }
+
+    pub fn note_state(&mut self, seen: &Sighting) {
+        if let Some(session) = self.sessions.get_mut(&seen.id()) {
+            // Hosts that are asked at slightly different instants may show no source in mid-move.
+            let waiting = waits_for(seen).filter(|_| seen.state().is_some());
+            session.view.halt = waiting.map(|what| (seen.state_name(), what));
+        }
     }
 
     pub fn introduce(&mut self, id: SessionId, name: &str, site: SiteId) {

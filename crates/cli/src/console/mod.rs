@@ -28,7 +28,7 @@ use self::server::Server;
 const USUAL_PORT: u16 = 7200;
 /// How many seconds, handovers and faults a live console remembers.
 const KEPT: usize = 1200;
-const NAMES_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct ConsoleArgs {
@@ -63,8 +63,8 @@ impl Console {
         format!("http://{}/", self.address)
     }
 
-    /// Serves until the process ends. With an `operator`, it also learns the names of sessions that
-    /// the lab did not create.
+    /// Serves until the process ends. With an `operator`, it also learns each session's state, and the
+    /// names of those that the lab did not create.
     pub fn serve(self, name: &str, lab: &Lab, operator: Option<Operator>) -> Result<()> {
         let lab = lab.handle();
         let chronicle = Arc::new(Mutex::new(Chronicle::new(name, &lab.scenario, &lab.sky, KEPT)));
@@ -72,7 +72,7 @@ impl Console {
         thread::spawn(move || events.iter().for_each(|event| following.lock().note(event)));
         if let Some(operator) = operator {
             let chronicle = chronicle.clone();
-            thread::spawn(move || learn_names(operator, &chronicle));
+            thread::spawn(move || ask_hosts(operator, &chronicle));
         }
         let server = Server::new(self.listener, lab, chronicle)?;
         thread::spawn(move || server.run());
@@ -80,13 +80,12 @@ impl Console {
     }
 }
 
-fn learn_names(mut operator: Operator, chronicle: &Mutex<Chronicle>) {
+fn ask_hosts(mut operator: Operator, chronicle: &Mutex<Chronicle>) {
     loop {
-        thread::sleep(NAMES_EVERY);
-        if !chronicle.lock().has_strangers() {
-            continue;
-        }
-        for session in operator.survey().map(|survey| survey.sessions()).unwrap_or_default() {
+        thread::sleep(ASK_EVERY);
+        let crews = chronicle.lock().crews();
+        for session in operator.survey_of(&crews).sessions() {
+            chronicle.lock().note_state(&session);
             if let Some(site) = operator.cluster().sky.site_named(&session.status().site) {
                 chronicle.lock().introduce(session.id(), &session.status().name, site);
             }

@@ -62,6 +62,8 @@ pub struct SessionView {
     pub successor: Option<HostId>,
     pub crew: Vec<HostId>,
     pub refused: bool,
+    /// Its state and what it waits for, if hosts say that it is not serving.
+    pub halt: Option<(&'static str, String)>,
 }
 
 #[derive(Clone, Serialize)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_net::Lane;
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Entry, Index, Position, SessionId};
+use statite_protocol::{Charter, Entry, Index, Position, SessionId};
 
 use super::{Cursor, Page, Topic};
 
@@ -39,6 +39,14 @@ pub enum Call {
         session: SessionId,
         from: Index,
     },
+    /// The next part of a restored session's first base. Answered with `Done`.
+    PutBase {
+        session: SessionId,
+        offset: u64,
+        part: Bytes,
+    },
+    /// Makes that base durable, and then does as [`Request::Found`].
+    FoundFromBase(Charter),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,11 @@ impl NewSession {
         let (args, needs) = <_>::default();
         Self { name: name.into(), site, bundle, args, needs, salt: rand::random() }
     }
+
+    fn charter(&self, site: SiteName, founders: [MemberId; 3]) -> Charter {
+        let (name, args, bundle) = (self.name.clone(), self.args.clone(), blake3::hash(&self.bundle).into());
+        Charter { name, site, bundle, args, founders, ancestors: Vec::new() }
+    }
 }
 
 impl Operator {
@@ -53,13 +58,24 @@ impl Operator {
 
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     pub fn create(&mut self, new: &NewSession) -> Result<Charter, OperatorError> {
+        let charter = self.choose_founders(new, |_, _| Ok(()))?;
+        self.found(charter, |charter| Call::Node(Request::Found(charter)))
+    }
+
+    /// Returns a charter whose founders have reserved their identities, and have been `prepare`d.
+    pub(super) fn choose_founders(
+        &mut self,
+        new: &NewSession,
+        prepare: impl Fn(&mut Self, &mut Charter) -> Result<(), (HostId, OperatorError)>,
+    ) -> Result<Charter, OperatorError> {
         let site = self.cluster.sky.stable_name(new.site);
         let site = site.ok_or_else(|| OperatorError::NoCrew(new.site.0.to_string()))?;
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
         for _ in 0..MAX_CREWS {
             let Some(hosts) = self.lightest_crew(new, &avoid) else { break };
-            match self.reserve(new, hosts) {
-                Ok(founders) => return self.found(new, site, founders),
+            let reserved = self.reserve(new, hosts).map(|founders| new.charter(site, founders));
+            match reserved.and_then(|mut charter| prepare(self, &mut charter).map(|()| charter)) {
+                Ok(charter) => return Ok(charter),
                 Err((host, failure)) => {
                     avoid.push(host);
                     error = failure;
@@ -109,16 +125,13 @@ impl Operator {
 
     /// Two founders are a majority: the session then exists, and replaces the third by itself.
     /// With fewer, no other crew is tried, since an answer may merely have been lost.
-    fn found(
+    pub(super) fn found(
         &mut self,
-        new: &NewSession,
-        site: SiteName,
-        founders: [MemberId; 3],
+        charter: Charter,
+        call: fn(Charter) -> Call,
     ) -> Result<Charter, OperatorError> {
-        let bundle = blake3::hash(&new.bundle).into();
-        let charter = Charter { name: new.name.clone(), site, bundle, args: new.args.clone(), founders };
-        let hosts = founders.map(MemberId::host);
-        let replies = self.call_each(&hosts, &Call::Node(Request::Found(charter.clone())));
+        let hosts = charter.founders.map(MemberId::host);
+        let replies = self.call_each(&hosts, &call(charter.clone()));
         let second_failure =
             hosts.into_iter().zip(replies).filter_map(|(h, reply)| done(h, reply).err()).nth(1);
         second_failure.map_or(Ok(charter), Err)
@@ -131,7 +144,7 @@ fn burden(status: &HostStatus) -> u64 {
         Role::Source { .. } => true,
         Role::Follower(_) => {
             let first = held.crew.voters.first().map(|founder| founder.host());
-            held.log_end == Position::GENESIS && first == Some(status.host)
+            held.log_end <= Position::RESTORED && first == Some(status.host)
         }
         Role::Remnant => false,
     };

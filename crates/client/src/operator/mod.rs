@@ -5,6 +5,7 @@ mod create;
 mod exchange;
 mod feed;
 mod history;
+mod restore;
 mod survey;
 
 use std::net::SocketAddr;
@@ -18,6 +19,7 @@ pub use self::calls::*;
 pub use self::create::NewSession;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
+pub use self::restore::{Fate, WriteBase};
 pub use self::survey::{NameError, Sighting, Survey};
 use crate::Cluster;
 
@@ -43,6 +45,8 @@ pub enum OperatorError {
     NoSource(SessionId),
     #[error("the sky offers no three hosts for a session at site {0} now; try again when a host has risen")]
     NoCrew(String),
+    #[error("cannot make a base of the saved state: {0}")]
+    UnwritableBase(std::io::Error),
 }
 
 pub struct Operator {
@@ -108,9 +112,11 @@ impl Operator {
         self.tell_source(session, &Request::Move { session, to })
     }
 
-    /// Ends a session for good. Returns the source that agreed to it.
-    pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
-        self.tell_source(session, &Request::Close { session, force: false })
+    /// Deletes a session from every host that was seen to hold it, with no source's help.
+    pub fn discard(&mut self, session: &Sighting) -> Result<(), OperatorError> {
+        let hosts: Vec<_> = session.holders.iter().map(|(host, _)| *host).collect();
+        let replies = self.call_each(&hosts, &Call::Node(Request::Discard(session.id())));
+        hosts.into_iter().zip(replies).try_for_each(|(host, reply)| done(host, reply))
     }
 
     /// Makes a host hand its sessions on and decline new ones, or stop doing so.

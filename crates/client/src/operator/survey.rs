@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use statite_protocol::wire::{HostStatus, Role, SessionStatus};
+use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
 use statite_protocol::{HostId, SessionId};
 
 use super::{Operator, OperatorError};
@@ -42,6 +42,26 @@ impl Operator {
         let telling = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
         Err(telling.unwrap_or(OperatorError::NoHostAnswers))
     }
+
+    pub fn survey_of(&mut self, hosts: &[HostId]) -> Survey {
+        Survey { hosts: hosts.iter().copied().zip(self.status_of(hosts)).collect() }
+    }
+
+    /// Asks only those that held the session before, which spares waiting for hosts that are silent.
+    pub fn look_again(&mut self, session: &Sighting) -> Option<Sighting> {
+        let ids: Vec<_> = session.holders.iter().map(|(host, _)| *host).collect();
+        self.survey_of(&ids).get(session.id())
+    }
+
+    /// A newer look at a session. Every host is asked only if those that held it show no source.
+    pub fn follow(&mut self, session: &Sighting) -> Option<Sighting> {
+        let nearby = self.look_again(session).filter(|it| it.source().is_some());
+        nearby.or_else(|| self.survey().ok()?.get(session.id()))
+    }
+
+    pub fn session_on(&mut self, host: HostId, session: SessionId) -> Option<SessionStatus> {
+        self.status_of(&[host]).pop()?.ok()?.sessions.into_iter().find(|held| held.session == session)
+    }
 }
 
 impl Survey {
@@ -58,6 +78,10 @@ impl Survey {
             }
         }
         by_session.into_values().map(Sighting::new).collect()
+    }
+
+    pub fn get(&self, session: SessionId) -> Option<Sighting> {
+        self.sessions().into_iter().find(|sighting| sighting.id() == session)
     }
 
     /// Finds a session by its name or by the start of its id. A name that has been used again
@@ -100,6 +124,39 @@ impl Sighting {
 
     pub fn source(&self) -> Option<HostId> {
         leads(self.status()).then_some(self.holders[0].0)
+    }
+
+    /// `None` while there is no source, or the source has not loaded the session. A follower's word may be
+    /// old, so it counts only for the state that is final.
+    pub fn state(&self) -> Option<&State> {
+        let states = || self.holders.iter().filter_map(|(_, held)| held.state.as_ref());
+        let any = |wanted: fn(&State) -> bool| states().find(|state| wanted(state));
+        any(|state| *state == State::Closed).or_else(|| match self.source() {
+            Some(_) => self.status().state.as_ref(),
+            // The best informed may be a member that has yet to find out that no election can succeed.
+            None => any(|state| matches!(state, State::Lost | State::Recovering { .. }))
+                .filter(|_| self.holders.iter().filter(|(_, held)| held.role != Role::Remnant).count() < 2),
+        })
+    }
+
+    pub fn state_name(&self) -> &'static str {
+        self.state().map_or(if self.source().is_some() { "loading" } else { "sourceless" }, State::name)
+    }
+
+    /// Whether it can emit anything new without an operator's word.
+    pub fn may_run(&self) -> bool {
+        let is_stopped = |state: Option<&State>| {
+            matches!(state, Some(State::Suspended { .. } | State::Disputed(_) | State::Lost | State::Closed))
+        };
+        // A crew that old disks brought back has the later term, and the real one may be serving beside it.
+        let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
+        self.is_open()
+            && (!is_stopped(self.state()) || sources.any(|(_, held)| !is_stopped(held.state.as_ref())))
+    }
+
+    /// The session in which its state began. Sessions with the same one are copies of one app's run.
+    pub fn origin(&self) -> SessionId {
+        self.status().restored_from.first().copied().unwrap_or(self.id())
     }
 
     pub fn is_open(&self) -> bool {

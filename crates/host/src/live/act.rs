@@ -109,7 +109,7 @@ impl Live {
         self.greet_at = Some(Instant::now());
         let blueprint = Blueprint { session, copy, bundle, seed, peers };
         self.copies.insert(session, LiveCopy::start(&self.context, blueprint));
-        self.callers.entry(session).or_insert_with(|| Caller::new(&self.context, session, bundle));
+        self.callers.entry(session).or_insert_with(|| Caller::new(&self.context, session, charter));
     }
 
     fn drop_copy(&mut self, session: SessionId) {

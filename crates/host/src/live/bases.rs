@@ -151,6 +151,11 @@ impl Shelf {
         })
     }
 
+    /// Takes charge of a base that an operator uploaded.
+    pub fn adopt(&mut self, session: SessionId, base: Position) {
+        self.update(session, |held| held.known.insert(base));
+    }
+
     pub fn drop_base(&mut self, session: SessionId, base: Position) {
         self.update(session, |held| (held.known.remove(&base), held.unwanted.insert(base)));
     }

@@ -149,6 +149,7 @@ impl Live {
                 self.node.set_disk_failing(self.is_disk_unfit());
             }
             Mail::Answer { to, reply } => self.answer(to, reply),
+            Mail::Uploaded { by, charter } => self.found_from_base(now, by, *charter),
             Mail::Examine(reply) => {
                 let (disk_failing, connections) = (self.is_disk_unfit(), self.endpoint.connections());
                 let status = self.status();

@@ -7,7 +7,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use statite_protocol::Notice;
-use statite_protocol::wire::{Duty, Role};
+use statite_protocol::wire::{Duty, Role, State};
 
 use super::Vitals;
 
@@ -64,6 +64,7 @@ impl Metrics {
             Notice::Diverged { .. } => trouble("diverged"),
             Notice::CopyFailed(_) => trouble("copy_failed"),
             Notice::PassedOver { .. } => trouble("passed_over"),
+            Notice::TurnFailed { .. } => trouble("turn_failed"),
             Notice::Sealed => trouble("sealed"),
             _ => {}
         }
@@ -115,11 +116,22 @@ fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
     }
     registry.register("sessions", "Sessions that this host is part of", by_role);
 
+    // Followers are left out, so that a sum over hosts counts a session with a source once.
+    let own = || sessions.iter().filter(|session| !matches!(session.role, Role::Follower(_)));
+    let by_state = Labelled::<Gauge>::default();
+    for name in State::NAMES {
+        let count = own().filter(|session| session.state.as_ref().map(State::name) == Some(name)).count();
+        by_state.get_or_create(&[("state", name)]).set(count as i64);
+    }
+    registry.register("session_states", "Sessions that this host leads, or holds after a restart", by_state);
+    let effects: u64 = own().map(|session| session.unanswered_effects).sum();
+
     let copies = sessions.iter().filter(|session| session.lag.is_some());
     let state_bytes: u64 = copies.map(|session| session.needs.state_bytes).sum();
     let lag = sessions.iter().filter_map(|session| session.lag).max().unwrap_or_default();
     for (name, help, value) in [
         ("state_bytes", "Memory in live copies", state_bytes as f64),
+        ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
         ("connections", "Connections to hosts, clients and operators", vitals.connections as f64),
         ("draining", "Whether the host is handing its sessions on", f64::from(vitals.status.draining)),

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::Deserialize;
 use statite_protocol::{
-    Call, Digest, Effect, MAX_PAYLOAD, Seq, ServiceAnswer, ServicePosition, SessionId, Term,
+    Ancestor, Call, Digest, Effect, EffectKey, MAX_PAYLOAD, Seq, ServiceAnswer, ServicePosition, SessionId,
+    Term, inherited_effects,
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -17,6 +18,9 @@ use super::gate::Gate;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// An effect that another session made is sent under this term, the largest that any JSON reader holds
+/// exactly. Nobody knows how far that session's own terms rose after it was saved.
+const INHERITED_TERM: Term = Term((1 << 53) - 1);
 
 /// These say that the request was not handled, so it is made again and the app never sees them.
 const TRY_AGAIN: [StatusCode; 5] = [
@@ -43,6 +47,7 @@ pub(super) enum Unanswered {
 /// One session's connection to the service that its manifest grants.
 pub(super) struct Service {
     session: SessionId,
+    ancestors: Vec<Ancestor>,
     address: String,
     agent: Agent,
     gate: Gate,
@@ -68,7 +73,11 @@ impl Service {
         }
         let gate = Gate::closed();
         let agent = Agent::with_parts(config.build(), gate.connector(), DefaultResolver::default());
-        Self { session, address: address.to_owned(), agent, gate }
+        Self { session, ancestors: Vec::new(), address: address.to_owned(), agent, gate }
+    }
+
+    pub fn restored_from(self, ancestors: &[Ancestor]) -> Self {
+        Self { ancestors: ancestors.to_vec(), ..self }
     }
 
     pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
@@ -87,9 +96,11 @@ impl Service {
         let Some(target) = self.target(&effect.path) else {
             return Ok((StatusCode::FORBIDDEN, "the path leads outside the granted service".into()));
         };
+        let EffectKey { session, number } = EffectKey::of(number, self.session, &self.ancestors);
+        let term = if session == self.session { term } else { INHERITED_TERM };
         let response = (self.agent.post(target))
-            .header("Idempotency-Key", format!("{}/{number}", self.session))
-            .header("Statite-Session", self.session.to_string())
+            .header("Idempotency-Key", format!("{session}/{number}"))
+            .header("Statite-Session", session.to_string())
             .header("Statite-Effect", number.0)
             .header("Statite-Term", term.0)
             .content_type("application/octet-stream")
@@ -130,6 +141,8 @@ impl Service {
         let Stated { effects, digest, term } =
             serde_json::from_slice(&body).map_err(|error| Unanswered::Position(error.to_string()))?;
         let digest = u64::from_str_radix(&digest, 16).map_err(|_| Unanswered::Position(digest))?;
+        // The service counts this session's own effects, and the ledger counts all of the app's.
+        let effects = Seq(effects.0.saturating_add(inherited_effects(&self.ancestors).0));
         Ok(Some(ServicePosition { effects, digest: Digest(digest), term }))
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use statite_protocol::{Call, Input, ServiceAnswer, SessionId, Term};
+use statite_protocol::{Ancestor, Call, Charter, Input, ServiceAnswer, SessionId, Term};
 
 use self::http::Service;
 use crate::context::Context;
@@ -23,6 +23,7 @@ struct Line {
     context: Arc<Context>,
     session: SessionId,
     bundle: [u8; 32],
+    ancestors: Vec<Ancestor>,
     /// Holds `None` if the manifest grants no service.
     service: OnceLock<Option<Service>>,
     /// Only the first of a run of failures is logged.
@@ -30,11 +31,12 @@ struct Line {
 }
 
 impl Caller {
-    pub fn new(context: &Arc<Context>, session: SessionId, bundle: [u8; 32]) -> Self {
+    pub fn new(context: &Arc<Context>, session: SessionId, charter: &Charter) -> Self {
         let line = Line {
             context: context.clone(),
             session,
-            bundle,
+            bundle: charter.bundle,
+            ancestors: charter.ancestors.clone(),
             service: OnceLock::new(),
             failing: false.into(),
         };
@@ -77,6 +79,7 @@ impl Line {
         let bundle =
             self.context.stored_bundle(&self.bundle).ok_or("the app's bundle is not on this host")?;
         let address = bundle.manifest().capabilities.service.as_deref();
-        Ok(self.service.get_or_init(|| address.map(|address| Service::new(self.session, address))).as_ref())
+        let connect = |address| Service::new(self.session, address).restored_from(&self.ancestors);
+        Ok(self.service.get_or_init(|| address.map(connect)).as_ref())
     }
 }

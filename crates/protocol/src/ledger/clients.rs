@@ -66,6 +66,12 @@ impl Clients {
         self.get(client).map(|account| account.inputs).or_else(departed).unwrap_or_default()
     }
 
+    /// The last input of every client that the session has had.
+    pub(crate) fn last_inputs(&self) -> impl Iterator<Item = (ClientId, Seq)> {
+        let departed = self.departed.iter().map(|(&client, departed)| (client, departed.inputs));
+        self.iter().map(|(client, account)| (client, account.inputs)).chain(departed)
+    }
+
     /// What is held of this client's unconfirmed outputs.
     pub(crate) fn unconfirmed(&self, client: ClientId) -> usize {
         self.get(client).map_or(0, |account| self.outputs(account).weight())

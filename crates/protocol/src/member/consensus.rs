@@ -114,6 +114,11 @@ impl Consensus {
         Term(self.raft.term)
     }
 
+    /// Whether the session has had no source before this term's.
+    pub fn is_first_term(&self) -> bool {
+        self.term() <= self.charter.start().term.next()
+    }
+
     pub fn leader(&self) -> Option<MemberId> {
         (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id))
     }

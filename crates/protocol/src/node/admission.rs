@@ -52,15 +52,18 @@ impl Node {
         let (me, needs) = charter.founders.iter().find_map(reserved).ok_or(
             "this host holds no reservation for any of the founders: it lapsed, or the host restarted; reserve again",
         )?;
-        let first = charter.founders[0] == me;
+        let (first, start) = (charter.founders[0] == me, charter.start());
         let welcome = Welcome {
             member: me,
             charter: Arc::new(charter),
             crew,
-            start: Position::GENESIS,
+            start,
             continues_from: Default::default(),
         };
         let seat = self.take_seat(now, session, welcome, needs);
+        if start == Position::RESTORED {
+            seat.member.bases = Bases::found(vec![start]);
+        }
         if first {
             seat.found(false);
         }

@@ -57,6 +57,12 @@ impl Offers {
         Some(member)
     }
 
+    /// Keeps a reservation for founding open a while longer, if it is still held.
+    pub fn extend(&mut self, now: Time, member: MemberId) -> bool {
+        let offer = self.0.get_mut(&member).filter(|offer| offer.purpose == Purpose::Founding);
+        offer.map(|offer| offer.until = now + offer.purpose.life()).is_some()
+    }
+
     pub fn purpose(&self, member: MemberId) -> Option<(Purpose, Needs)> {
         self.0.get(&member).map(|offer| (offer.purpose, offer.needs))
     }

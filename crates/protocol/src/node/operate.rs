@@ -1,10 +1,12 @@
 //! What an operator can ask of a host.
 
+use std::time::Duration;
+
 use super::Node;
 use super::offers::Purpose;
 use crate::source::Source;
-use crate::wire::{HostStatus, Request, Response};
-use crate::{SessionId, Time};
+use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
+use crate::{Charter, Ending, Progress, SessionId, Time};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -34,6 +36,13 @@ impl Node {
                 self.set_disk_failing(self.disk_failing);
                 Ok(())
             }
+            Request::Renew(member) if self.offers.extend(now, member) => Ok(()),
+            Request::Renew(_) => Err("the reservation lapsed, or the host restarted".into()),
+            Request::Inspect(session) => return Response::Trace(self.trace(session)),
+            Request::Discard(session) => {
+                self.discard(now, session);
+                Ok(())
+            }
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }
@@ -50,6 +59,34 @@ impl Node {
             seat.source.as_mut()
         });
         source.ok_or_else(|| format!("this host is not the source of session {session}"))
+    }
+
+    fn trace(&self, session: SessionId) -> Trace {
+        if let Some(member) = self.seats.get(&session).map(|seat| &seat.member) {
+            let charter = Charter::clone(&member.consensus.charter).into();
+            Trace::Held {
+                charter,
+                progress: member.ledger().map(Progress::of),
+                confirmed: member.is_confirmed(),
+            }
+        } else if let Some(remnant) = self.remnants.get(&session) {
+            Trace::Held {
+                charter: Charter::clone(&remnant.papers.charter).into(),
+                progress: None,
+                confirmed: false,
+            }
+        } else {
+            self.tombstones.get(&session).map_or(Trace::Nothing, |it| Trace::Retired(it.clone().into()))
+        }
+    }
+
+    fn discard(&mut self, now: Time, session: SessionId) {
+        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.log().newest_crew());
+        if let Some(crew) = seated.or(self.remnants.get(&session).map(|remnant| remnant.inquest.crew())) {
+            let tombstone = Tombstone { crew: crew.clone(), ending: Some(Ending::Closed), progress: None };
+            self.retire(now, session, tombstone);
+            self.host.at(now, session).sync_within(Duration::ZERO);
+        }
     }
 
     fn status(&mut self, now: Time) -> HostStatus {

@@ -89,6 +89,7 @@ impl Remnant {
             name: charter.name.clone(),
             site: charter.site,
             bundle: charter.bundle,
+            restored_from: charter.ancestors.iter().map(|ancestor| ancestor.session).collect(),
             role: Role::Remnant,
             term: self.log.end().term,
             crew: self.inquest.crew().clone(),

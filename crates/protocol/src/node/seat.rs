@@ -358,6 +358,7 @@ impl Seat {
             name: consensus.charter.name.clone(),
             site: consensus.charter.site,
             bundle: consensus.charter.bundle,
+            restored_from: consensus.charter.ancestors.iter().map(|ancestor| ancestor.session).collect(),
             role: self.source.as_ref().map_or(Role::Follower(self.duty), |source| source.role(ctx.now)),
             term: self.term(),
             crew: consensus.crew().clone(),

@@ -8,7 +8,7 @@ use super::roster::{Follower, Roster};
 use super::service::Service;
 use crate::context::Context;
 use crate::member::Member;
-use crate::{HostId, MemberId, MoveCause, Notice, Term, Time};
+use crate::{HostId, MemberId, MoveCause, Notice, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
@@ -139,7 +139,7 @@ impl Handover {
         let serving_since = service.and_then(Service::serving_since);
         // The founders all start from nothing. Were the first source to give way to whichever is done
         // first, every new session would end up on the fastest host.
-        let is_starting = member.consensus.term() == Term(1);
+        let is_starting = member.consensus.is_first_term();
         let is_cold = serving_since.is_none()
             && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
         if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {

@@ -31,8 +31,8 @@ use crate::wire::{
     Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone,
 };
 use crate::{
-    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned,
-    Term, Time, Usage,
+    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Progress, Ran,
+    ServiceAnswer, Shunned, Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -78,7 +78,7 @@ impl Source {
         let term = member.consensus.term();
         ctx.notice(Notice::TookOver { term, fenced_from });
         // The first term begins with an election too, while the other founders may still be starting.
-        let after_loss = fenced_from.is_none() && term > Term(1);
+        let after_loss = fenced_from.is_none() && !member.consensus.is_first_term();
         Self {
             term,
             since: ctx.now,
@@ -197,7 +197,7 @@ impl Source {
             && self.roster.is_self_sufficient(member)
             && !self.placement.may_invite(enquiry.member.host())
         {
-            let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None });
+            let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None, progress: None });
             ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
         }
     }
@@ -346,7 +346,7 @@ impl Source {
         let is_hot = |host| hot_followers.contains(&host);
         let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
-        let waiting = if is_short_handed && self.term > Term(1) {
+        let waiting = if is_short_handed && !member.consensus.is_first_term() {
             rebuild::waiting(
                 ctx.now,
                 ctx.now.since(self.since),
@@ -409,6 +409,10 @@ impl Source {
             ctx.now
         });
         let crew = member.consensus.crew();
-        (ctx.now >= ended_at + LINGER).then(|| Tombstone { crew: crew.clone(), ending: Some(Ending::Closed) })
+        // A recovered log that nobody confirmed may show less than was acknowledged.
+        let progress = || member.ledger().filter(|_| member.is_confirmed()).map(Progress::totals);
+        let tombstone =
+            || Tombstone { crew: crew.clone(), ending: Some(Ending::Closed), progress: progress() };
+        (ctx.now >= ended_at + LINGER).then(tombstone)
     }
 }

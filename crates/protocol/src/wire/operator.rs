@@ -5,15 +5,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
-use super::Duty;
-use crate::{Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Position, SessionId, Term};
+use super::{Duty, Tombstone};
+use crate::{Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Position, Progress, SessionId, Term};
 
 /// Every request may be repeated safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// The first half of creating a session: get an identity from each of three hosts.
     Reserve(Needs),
-    /// The second half: give each of them the charter that names those identities.
+    /// The second half: give each of them the charter that names those identities. If it has ancestors,
+    /// the base at its start must be on the host's disk already.
     Found(Charter),
     Status,
     /// To the source: move to this host, or with `None` to any other.
@@ -34,6 +35,13 @@ pub enum Request {
     },
     /// Hand every session on and decline new ones, or stop doing so.
     Drain(bool),
+    /// Keep a reservation open while a restored session's base is uploaded.
+    Renew(MemberId),
+    /// Answered with `Trace`.
+    Inspect(SessionId),
+    /// Close a session that has no source to log it: delete what this host holds, and leave a
+    /// tombstone that ends the session on any host that asks after it.
+    Discard(SessionId),
 }
 
 /// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.
@@ -53,6 +61,21 @@ pub enum Response {
     Status(HostStatus),
     Done,
     Refused(String),
+    Trace(Trace),
+}
+
+/// What a host has of one session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trace {
+    Held {
+        charter: Box<Charter>,
+        /// What is committed, if the host has a live copy.
+        progress: Option<Progress>,
+        /// If not, the log was recovered from disks and may show less than was acknowledged.
+        confirmed: bool,
+    },
+    Retired(Box<Tombstone>),
+    Nothing,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +91,8 @@ pub struct SessionStatus {
     pub name: String,
     pub site: SiteName,
     pub bundle: [u8; 32],
+    /// The charter's ancestors.
+    pub restored_from: Vec<SessionId>,
     pub role: Role,
     pub term: Term,
     pub crew: Crew,
@@ -120,6 +145,24 @@ pub enum State {
         unconfirmed: bool,
     },
     Closed,
+}
+
+impl State {
+    pub const NAMES: [&str; 8] =
+        ["serving", "suspended", "disputed", "unconfirmed", "recovering", "lost", "closing", "closed"];
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Serving => "serving",
+            Self::Suspended { .. } => "suspended",
+            Self::Disputed(_) => "disputed",
+            Self::Unconfirmed { .. } => "unconfirmed",
+            Self::Recovering { .. } => "recovering",
+            Self::Lost => "lost",
+            Self::Closing { .. } => "closing",
+            Self::Closed => "closed",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

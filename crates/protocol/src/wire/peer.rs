@@ -8,7 +8,7 @@ use statite_sky::HostId;
 
 use super::Inputs;
 use crate::{
-    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Position, SessionId, Term, Time,
+    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Position, Progress, SessionId, Term, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -206,4 +206,6 @@ pub struct Tombstone {
     /// The crew that released it.
     pub crew: Crew,
     pub ending: Option<Ending>,
+    /// How far the session had got, if it was closed through a log that is known to be whole.
+    pub progress: Option<Progress>,
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
 use statite_client::Operator;
-use statite_client::operator::{Call, NewSession, Reply};
+use statite_client::operator::{Call, NewSession, Reply, Survey};
 use statite_protocol::{HostId, MemberId};
 
 use super::within;
@@ -42,11 +42,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let sky = operator.cluster().sky.clone();
     let (site, _) = choose_site(&sky, args.site.as_deref())?;
     let survey = operator.survey().into_diagnostic()?;
-    if let Some(taken) =
-        survey.sessions().iter().find(|held| held.is_open() && held.status().name == args.name)
-    {
-        bail!("session {} is called `{}` already; close it, or choose another name", taken.id(), args.name);
-    }
+    ensure_name_is_free(&survey, &args.name)?;
     let bundle = match blake3::Hash::from_hex(&args.app) {
         Ok(hash) => deployed(operator, survey.answering().map(|status| status.host), hash)?,
         Err(_) => movable_bundle(Path::new(&args.app))?.bytes().clone(),
@@ -63,6 +59,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         &text,
     );
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn ensure_name_is_free(survey: &Survey, name: &str) -> Result<()> {
+    match survey.sessions().iter().find(|held| held.is_open() && held.status().name == name) {
+        Some(taken) => {
+            bail!("session {} is called `{name}` already; close it, or choose another name", taken.id())
+        }
+        None => Ok(()),
+    }
 }
 
 fn deployed(

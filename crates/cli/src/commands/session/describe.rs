@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use statite_client::operator::Sighting;
-use statite_protocol::wire::{Duty, Reason, Role, SessionStatus};
+use statite_protocol::wire::{Duty, Role, SessionStatus};
 use statite_protocol::{HostId, SiteName};
 use statite_sky::Sky;
 
+use super::condition::{advice, waits_for};
 use crate::output::{mib, millis, or_dash, printable, span};
 
 pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
@@ -17,7 +18,7 @@ pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
             format!("{:?}", session.id()),
             printable(&status.name),
             site_name(sky, status.site),
-            state(session).into(),
+            session.state_name().into(),
             or_dash(session.source()),
             or_dash(successor),
             or_dash(fence.map(span)),
@@ -28,19 +29,36 @@ pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
         columns.join("\t") + "\n"
     };
     let head = "ID\tNAME\tSITE\tSTATE\tSOURCE\tSUCCESSOR\tMOVES IN\tSTANDBY\tCLIENTS\tMEMORY\n";
-    head.to_owned() + &sessions.iter().map(row).collect::<String>()
+    head.to_owned() + &sessions.iter().map(row).collect::<String>() + &waiting(sessions)
+}
+
+/// A line for each session that waits for something.
+pub fn waiting(sessions: &[Sighting]) -> String {
+    let line = |session: &Sighting| {
+        let (name, state) = (printable(&session.status().name), session.state_name());
+        Some(format!("\n{name} is {state}, and waits for {}", waits_for(session)?))
+    };
+    sessions.iter().filter_map(line).collect()
 }
 
 pub fn details(sky: &Sky, session: &Sighting) -> String {
     let status = session.status();
     let mut text = format!("Session\t{} ({})\n", printable(&status.name), session.id());
     text += &format!("App\t{}\n", blake3::Hash::from(status.bundle));
+    if let Some(original) = status.restored_from.last() {
+        text += &format!("Restored from\t{original}\n");
+    }
     text += &format!("Site\t{}\n", site_name(sky, status.site));
-    text += &format!(
-        "State\t{}, in term {}\n",
-        ending(session).as_deref().unwrap_or(state(session)),
-        status.term
-    );
+    text += &format!("State\t{}, in term {}\n", session.state_name(), status.term);
+    if let Some(waiting) = waits_for(session) {
+        text += &format!("Waits for\t{waiting}\n");
+    }
+    if let Some(advice) = advice(session) {
+        text += &format!("To go on\t{advice}\n");
+    }
+    if status.unanswered_effects > 0 {
+        text += &format!("Effects\t{} unanswered\n", status.unanswered_effects);
+    }
     text += &format!("Clients\t{}\n", status.clients);
     text += &format!(
         "Needs\t{} and {:.2} cores for each copy\n",
@@ -76,9 +94,11 @@ pub fn json(sky: &Sky, session: &Sighting) -> Value {
         "name": status.name,
         "app": blake3::Hash::from(status.bundle).to_string(),
         "site": status.site,
-    "site_known": sky.site_named(&status.site).is_some(),
-        "state": state(session),
-        "ending": ending(session),
+        "site_known": sky.site_named(&status.site).is_some(),
+        "restored_from": status.restored_from.last().map(ToString::to_string),
+        "state": session.state_name(),
+        "waits_for": waits_for(session),
+        "unanswered_effects": status.unanswered_effects,
         "term": status.term,
         "source": session.source(),
         "successor": successor,
@@ -97,18 +117,6 @@ fn plan(status: &SessionStatus) -> (Option<HostId>, Option<HostId>, Option<Durat
         Role::Source { successor, standby, fence_after } => (successor, standby, fence_after),
         _ => (None, None, None),
     }
-}
-
-fn state(session: &Sighting) -> &'static str {
-    match session.source() {
-        _ if !session.is_open() => "ended",
-        Some(_) => "serving",
-        None => "sourceless",
-    }
-}
-
-fn ending(session: &Sighting) -> Option<String> {
-    (!session.is_open()).then(|| printable(&Reason::Ended(statite_protocol::Ending::Closed).to_string()))
 }
 
 fn role(role: Role) -> &'static str {

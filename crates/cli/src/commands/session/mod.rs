@@ -1,9 +1,13 @@
-//! `statite session`: start, inspect, move, save and end sessions.
+//! `statite session`: start, inspect, move, save, restore and end sessions.
 
+mod close;
+pub mod condition;
 mod create;
-mod describe;
+pub mod describe;
+mod restore;
+mod resume;
+mod save;
 
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,8 +16,7 @@ use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
 use statite_client::Operator;
 use statite_client::operator::{Reader, Sighting, Topic, handovers};
-use statite_host::archive::{Archive, Saved};
-use statite_protocol::HostId;
+use statite_protocol::{HostId, Position};
 
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
@@ -21,9 +24,8 @@ use crate::output;
 use crate::story;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const CLOSING_TIME: Duration = Duration::from_secs(10);
 
-/// Create, inspect, move, save and close sessions
+/// Create, inspect, move, save, restore, resume and close sessions
 #[derive(clap::Args)]
 #[command(after_help = "A session is given by its name or by the start of its id.
 
@@ -75,20 +77,10 @@ Examples:
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
         wait: Duration,
     },
-    /// Copy a session's newest base and the log after it, for `statite replay`
-    #[command(after_help = "Examples:
-  statite session save turbine-7 --out saved && statite replay saved --engine pulley")]
-    Save {
-        session: String,
-        #[arg(long, value_name = "DIRECTORY")]
-        out: PathBuf,
-    },
-    /// End a session for good. Its clients are told, and its state is deleted
-    #[command(after_help = "Examples:
-  statite session save turbine-7 --out last && statite session close turbine-7")]
-    Close {
-        session: String,
-    },
+    Save(save::Args),
+    Restore(restore::Args),
+    Resume(resume::Args),
+    Close(close::Args),
 }
 
 pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
@@ -98,8 +90,10 @@ pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
         Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
-        Action::Save { session, out: directory } => save(operator, &out, &session, &directory),
-        Action::Close { session } => close(operator, &out, &session),
+        Action::Save(args) => save::run(args, operator, &out),
+        Action::Restore(args) => restore::run(args, operator, &out),
+        Action::Resume(args) => resume::run(args, operator, &out),
+        Action::Close(args) => close::run(args, operator, &out),
     }
 }
 
@@ -115,7 +109,10 @@ fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -
     let survey = operator.survey().into_diagnostic()?;
     let session = survey.find(name).into_diagnostic()?;
     let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
-    let handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
+    let mut handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
+    // A restored session is founded one term later than others.
+    handovers
+        .retain(|it| session.status().restored_from.is_empty() || it.term > Position::RESTORED.term.next());
     let latest = &handovers[handovers.len().saturating_sub(count)..];
 
     let sky = &operator.cluster().sky;
@@ -154,35 +151,6 @@ fn hand_over(
     };
     out.print(json!({ "id": id.to_string(), "from": from, "to": arrived }), &text);
     Ok(exit::verdict(arrived.is_some()))
-}
-
-fn save(operator: &mut Operator, out: &OperatorArgs, name: &str, directory: &Path) -> Result<ExitCode> {
-    let session = find(operator, name)?;
-    let Saved { host, base, through } = Archive::at(directory).save(operator, &session).into_diagnostic()?;
-    let text = format!("Saved the base at {base} and the log through entry {through}, from {host}");
-    out.print(
-        json!({ "id": session.id().to_string(), "host": host, "base": base, "through": through }),
-        &text,
-    );
-    Ok(ExitCode::SUCCESS)
-}
-
-fn close(operator: &mut Operator, out: &OperatorArgs, name: &str) -> Result<ExitCode> {
-    let session = find(operator, name)?;
-    let id = session.id();
-    if session.is_open() {
-        operator.close(id).into_diagnostic()?;
-    }
-    // A source that is lost between agreeing and committing forgets, so only the log's word counts.
-    let closed = within(CLOSING_TIME, || {
-        let still_open =
-            operator.survey().ok()?.sessions().iter().any(|held| held.id() == id && held.is_open());
-        (!still_open).then_some(())
-    });
-    let text =
-        format!("{name} {}", if closed.is_some() { "is closed" } else { "is not closed yet; try again" });
-    out.print(json!({ "id": id.to_string(), "closed": closed.is_some() }), &text);
-    Ok(exit::verdict(closed.is_some()))
 }
 
 fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {

@@ -93,6 +93,7 @@ impl Stage {
             now: 0,
             hosts: (0..6).map(|_| Host::default()).collect(),
             charter: Charter {
+                ancestors: Vec::new(),
                 name: "story".into(),
                 site: "farm".parse().unwrap(),
                 bundle: [0; 32],

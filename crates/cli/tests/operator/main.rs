@@ -1,116 +1,22 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
+mod endings;
+mod fleet;
+mod probe;
+mod recovery;
+mod restore;
+mod service;
+
+use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
-use std::process::{self, Child, Command, Stdio};
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use statite_client::{Cluster, Options, Session};
-use tempfile::TempDir;
 
-const HOSTS: u32 = 4;
-
-struct Fleet {
-    hosts: Vec<Process>,
-    directory: TempDir,
-}
-
-/// Ends with the test, however that ends.
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-impl Fleet {
-    /// Every host is in range for a day.
-    fn start() -> Self {
-        let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
-        let passes: String =
-            (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
-        fs::write(fleet.path("sky.toml"), format!("[sky]\nsites = ['farm']\npasses = [{passes}]")).unwrap();
-        let [low, high, ..] = process::id().to_le_bytes();
-        let ip = |host| format!("127.{}.{low}.{}", high | 0x80, host + 1);
-        let addresses: Vec<_> = (0..HOSTS).map(|host| format!("{}:7400", ip(host))).collect();
-        fleet.text(&format!("keys new . --sky sky.toml --hosts {}", addresses.join(",")));
-
-        for host in 0..HOSTS {
-            let config = example_config()
-                .replace("id = 0", &format!("id = {host}"))
-                .replace("host-0", &format!("host-{host}"))
-                .replace("/var/lib/statite", &format!("data-{host}"))
-                .replace("0.0.0.0", &ip(host))
-                .replace("127.0.0.1", &ip(host));
-            fs::write(fleet.path(&format!("host-{host}.toml")), config).unwrap();
-            let log = fs::File::create(fleet.path(&format!("host-{host}.log"))).unwrap();
-            let command = &mut fleet.command(&format!("host host-{host}.toml --log-format json"));
-            fleet.hosts.push(Process(command.stderr(log).spawn().unwrap()));
-        }
-        eventually("every host is up", || fleet.output("status").1.contains("4 of 4 hosts answer"));
-        fleet
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.directory.path().join(name)
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_statite"));
-        command.args(line.split(' ')).current_dir(self.directory.path());
-        for name in ["STATITE_CLUSTER", "STATITE_CREDENTIAL", "STATITE_KEY", "STATITE_LOG"] {
-            command.env_remove(name);
-        }
-        command
-    }
-
-    fn output(&self, line: &str) -> (Option<i32>, String) {
-        let output = self.command(line).output().unwrap();
-        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-    }
-
-    #[track_caller]
-    fn text(&self, line: &str) -> String {
-        let (code, text) = self.output(line);
-        assert_eq!(code, Some(0), "statite {line}: {text}");
-        text
-    }
-
-    #[track_caller]
-    fn json(&self, line: &str) -> Value {
-        serde_json::from_str(&self.text(&format!("{line} --json"))).unwrap()
-    }
-}
-
-impl Drop for Fleet {
-    fn drop(&mut self) {
-        for host in (0..HOSTS).filter(|_| thread::panicking()) {
-            eprintln!("{}", fs::read_to_string(self.path(&format!("host-{host}.log"))).unwrap_or_default());
-        }
-    }
-}
-
-fn repository() -> &'static Path {
-    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
-}
-
-fn example_config() -> String {
-    fs::read_to_string(repository().join("docs/examples/host.toml")).unwrap()
-}
-
-#[track_caller]
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let give_up = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < give_up, "gave up waiting until {what}");
-        thread::sleep(Duration::from_millis(50));
-    }
-}
+use self::fleet::{Fleet, HOSTS, Process, eventually, repository};
 
 #[test]
 fn an_operator_runs_a_session_from_deploying_to_closing() {

@@ -1,0 +1,131 @@
+//! `statite session close`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result};
+use serde_json::json;
+use statite_client::Operator;
+use statite_client::operator::{Call, Fate, Sighting};
+use statite_protocol::HostId;
+use statite_protocol::wire::{Request, State};
+
+use super::condition::{numbers, waits_for};
+use super::{find, within};
+use crate::exit;
+use crate::operator_args::OperatorArgs;
+use crate::output::{count, list};
+
+/// How long a forced close waits for a source to log it, before each host is told by itself.
+const SOURCE_TIME: Duration = Duration::from_secs(3);
+
+/// End a session for good. What it owes is delivered, its clients are told, and its state is deleted
+#[derive(clap::Args)]
+#[command(
+    after_help = "It stops running turns at once. It is closed when the outside service has answered every effect,
+and every connected client has its outputs. Exits with 1 if it is not closed when the wait is over.
+
+Examples:
+  statite session save turbine-7 --out last && statite session close turbine-7
+  statite session close turbine-7 --force"
+)]
+pub struct Args {
+    session: String,
+    /// Discard whatever is still owed. This works without a source too
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for it to close
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    wait: Duration,
+}
+
+pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let session = find(operator, &args.session)?;
+    if args.force && session.is_open() {
+        return force(&args, session, operator, out);
+    }
+    let (name, id) = (&args.session, session.id().to_string());
+    let open = through_source(operator, session, false, args.wait).err();
+    let text = match &open {
+        None => format!("{name} is closed"),
+        Some(session) => {
+            let next = match session.state() {
+                Some(State::Closing { .. }) => "It will close by itself then",
+                _ => "It has not begun to close, so try again",
+            };
+            let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
+            format!(
+                "{name} is not closed: it waits for {waiting}.\n{next}; or --force discards what it owes."
+            )
+        }
+    };
+    let state = open.as_ref().map_or("closed", Sighting::state_name);
+    let waiting = open.as_ref().and_then(waits_for);
+    out.print(json!({ "id": id, "closed": open.is_none(), "state": state, "waits_for": waiting }), &text);
+    Ok(exit::verdict(open.is_none()))
+}
+
+fn force(args: &Args, session: Sighting, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
+    out.say(&format!("Discarding the state of {name}, with {discarded}"));
+    let mut unreached = Vec::new();
+    if let Err(session) = through_source(operator, session, true, args.wait.min(SOURCE_TIME)) {
+        operator.discard(&session).into_diagnostic()?;
+        let crew = session.status().crew.hosts();
+        let statuses = operator.status_of(&crew);
+        unreached.extend(crew.into_iter().zip(statuses).filter(|(_, it)| it.is_err()).map(|(host, _)| host));
+    }
+    let json = json!({ "id": id, "closed": true, "state": "closed", "discarded": discarded, "unreached": unreached });
+    out.print(json, &format!("{name} is closed{}", caveat(&unreached)));
+    Ok(ExitCode::SUCCESS)
+}
+
+fn owed(session: &Sighting) -> String {
+    let effects = count(session.status().unanswered_effects, "unanswered effect");
+    match session.state().filter(|_| session.source().is_some()) {
+        Some(State::Closing { clients, .. }) if clients.is_empty() => effects,
+        Some(State::Closing { clients, .. }) => {
+            format!("{effects} and the last outputs for {}", numbers(clients))
+        }
+        Some(_) => format!("{effects} and any outputs that clients have not taken"),
+        None => "any unanswered effects and untaken outputs, which no host can count now".into(),
+    }
+}
+
+fn caveat(unreached: &[HostId]) -> String {
+    match unreached {
+        [] => String::new(),
+        _ => format!(
+            " on the hosts that answer. {} did not, and may still hold it, or even serve it if a majority of \
+             its crew is running out of reach. A host that restarts deletes it once it hears from the others",
+            list(unreached)
+        ),
+    }
+}
+
+/// Returns the session as last seen, if it is not closed in time. A source that is lost between agreeing and
+/// committing forgets, so each new one is told again and only the log's word counts.
+fn through_source(
+    operator: &mut Operator,
+    mut session: Sighting,
+    force: bool,
+    wait: Duration,
+) -> Result<(), Sighting> {
+    let id = session.id();
+    let closed = within(wait, || {
+        if let Some(source) = session.source().filter(|_| session.is_open()) {
+            // The next look shows what came of it.
+            let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
+        }
+        match operator.follow(&session) {
+            Some(newer) => session = newer,
+            // Silence is no proof. The hosts must have left tombstones.
+            None => {
+                let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none())?;
+                return matches!(operator.fate(&survey, id), Fate::Stopped(_)).then_some(());
+            }
+        }
+        (!session.is_open()).then_some(())
+    });
+    closed.ok_or(session)
+}

@@ -1,0 +1,101 @@
+//! What a session that is not serving waits for, and what an operator can do about it.
+
+use statite_client::operator::Sighting;
+use statite_protocol::wire::State;
+use statite_protocol::{ClientId, Dispute};
+
+use crate::output::{count, list, printable};
+
+/// `None` if it waits for nothing.
+pub fn waits_for(session: &Sighting) -> Option<String> {
+    Some(match session.state() {
+        Some(State::Serving | State::Closed) => return None,
+        Some(State::Suspended { position, event, why }) => {
+            format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
+        }
+        Some(State::Disputed(dispute)) => {
+            format!(
+                "an operator, because its recovered log is contradicted: {}",
+                objections(dispute).join("; ")
+            )
+        }
+        Some(State::Unconfirmed { awaits_service: true, .. }) => {
+            "the outside service to say how many effects it has applied".into()
+        }
+        Some(State::Unconfirmed { clients, .. }) if clients.is_empty() => {
+            "any client to connect, and confirm its recovered log".into()
+        }
+        Some(State::Unconfirmed { clients, .. }) => {
+            format!("a client that remembers it ({}) to confirm its recovered log", numbers(clients))
+        }
+        Some(State::Recovering { silent }) if silent.is_empty() => {
+            "its hosts to recover it from their disks".into()
+        }
+        Some(State::Recovering { silent }) => {
+            format!("{} to answer, since a recovery needs every host of its crew", list(silent))
+        }
+        Some(State::Lost) => {
+            "an operator, because too few of its disks are left to be sure of its log".into()
+        }
+        Some(State::Closing { clients, unconfirmed }) => {
+            let effects = session.status().unanswered_effects;
+            let owed = [
+                unconfirmed.then(|| "its recovered log to be confirmed".into()),
+                (effects > 0).then(|| format!("the outside service to answer {}", count(effects, "effect"))),
+                (!clients.is_empty()).then(|| format!("{} to take the last outputs", numbers(clients))),
+            ];
+            let owed: Vec<String> = owed.into_iter().flatten().collect();
+            if owed.is_empty() { "its last entry to be committed".into() } else { owed.join(", and ") }
+        }
+        None if session.source().is_some() => "its source to load its state".into(),
+        None => "a majority of its crew to elect a source".into(),
+    })
+}
+
+pub fn advice(session: &Sighting) -> Option<&'static str> {
+    Some(match session.state()? {
+        State::Serving | State::Closed => return None,
+        State::Suspended { .. } => {
+            "`session save` and `replay` show the failing turn, and `session resume` carries on"
+        }
+        State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
+            "`session resume` says what carrying on would risk"
+        }
+        State::Disputed(_) | State::Lost => {
+            "`session save`, `session close --force` and `session restore` start anew"
+        }
+        State::Recovering { .. } => {
+            "if a host is gone for good, start one in its place with an empty disk; or `session save`, \
+             `session close --force` and `session restore` start anew"
+        }
+        State::Closing { .. } => "`session close --force` discards what is owed",
+    })
+}
+
+/// One line for each party that has seen something which the recovered log does not hold.
+pub fn objections(dispute: &Dispute) -> Vec<String> {
+    let clients = dispute.clients.iter().map(|(client, it)| {
+        let differ = it.inputs_acknowledged <= it.inputs_held && it.outputs_seen <= it.outputs_held;
+        format!(
+            "client {} had {} acknowledged and saw {}, and the log holds {} and {}{}",
+            client.0,
+            count(it.inputs_acknowledged.0, "input"),
+            count(it.outputs_seen.0, "output"),
+            it.inputs_held,
+            it.outputs_held,
+            if differ { ", with other bytes" } else { "" }
+        )
+    });
+    let service = dispute.service.map(|(applied, held)| {
+        let bytes = if applied <= held { ", with other bytes" } else { "" };
+        format!(
+            "the outside service has applied {}, and the log holds {held}{bytes}",
+            count(applied.0, "effect")
+        )
+    });
+    clients.chain(service).collect()
+}
+
+pub fn numbers(clients: &[ClientId]) -> String {
+    format!("client{} {}", if clients.len() == 1 { "" } else { "s" }, list(clients.iter().map(|it| it.0)))
+}

@@ -1,0 +1,191 @@
+//! `statite session restore`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result, bail, ensure};
+use serde::Serialize;
+use serde_json::json;
+use statite_client::Operator;
+use statite_client::operator::{Fate, Sighting, Survey};
+use statite_host::archive::{Archive, SavedState};
+use statite_membrane::Engine;
+use statite_protocol::{Charter, ClientId, MemberId, Position, Progress, Seq, SessionId};
+
+use super::create::ensure_name_is_free;
+use super::save::UNCONFIRMED;
+use super::within;
+use crate::cluster_files::choose_site;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
+use crate::output::{count, list, printable};
+
+const HOSTS_NAMED: usize = 8;
+
+/// Start a new session with the state of a saved one
+#[derive(clap::Args)]
+#[command(
+    after_help = "The original must be closed or suspended. The new session has a new id, so its clients need new
+tokens, and they join afresh. Exits with 1 if it is not on a majority of its hosts when the wait is over.
+
+Examples:
+  statite session save turbine-7 --out saved && statite session close turbine-7
+  statite session restore turbine-7 --from saved"
+)]
+pub struct Args {
+    /// What operators will call the new session
+    name: String,
+    /// A directory written by `statite session save`
+    #[arg(long, value_name = "DIRECTORY")]
+    from: PathBuf,
+    /// One of the cluster file's sites [default: the original's]
+    #[arg(long)]
+    site: Option<String>,
+    /// Restore although the original cannot be reached. If it ever runs again, both sessions will
+    /// serve clients and call the outside service, so first make sure that its hosts' disks never return
+    #[arg(long)]
+    original_will_never_run: bool,
+    /// The engine that replays the save here
+    #[arg(long, default_value = "cranelift")]
+    engine: Engine,
+    /// How long to wait for its first commit
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    wait: Duration,
+}
+
+pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    // Replaying takes time, and the hosts' word should be as fresh as it can be.
+    let state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
+    let (original, sky) = (&state.saved.charter, operator.cluster().sky.clone());
+    let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
+    let survey = operator.survey().into_diagnostic()?;
+    let reached = ensure_original_is_stopped(operator, &survey, original, args.original_will_never_run)?;
+    let origin = original.ancestors.first().map_or(original.id(), |first| first.session);
+    ensure_no_other_copy_runs(&survey, original.id(), origin)?;
+    ensure_name_is_free(&survey, &args.name)?;
+
+    let charter = state.restore(operator, &args.name, site).into_diagnostic()?;
+    let (id, crew) = (charter.id(), charter.founders.map(MemberId::host));
+    // Only a founder that has the base on disk takes part in a commit.
+    let has_committed =
+        || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);
+    let durable = within(args.wait, has_committed).is_some();
+
+    let saved = Progress::of(&state.ledger);
+    let missing = reached.map(|reached| Missing::between(&saved, &reached));
+    let mut text = match durable {
+        true => format!("Restored {} as {id}, on {}\n", args.name, list(crew)),
+        false => format!(
+            "{} ({id}) has not started yet; keep the save, and see `statite session show`\n",
+            args.name
+        ),
+    };
+    text += &explain(&state, &saved, missing.as_ref());
+    let json = json!({
+        "id": id.to_string(), "name": args.name, "site": site_name, "crew": crew, "durable": durable,
+        "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
+        "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
+        "unanswered_effects": state.ledger.unanswered_effects(), "after_the_save": missing,
+    });
+    out.print(json, &text);
+    Ok(exit::verdict(durable))
+}
+
+/// Returns how far the original got, if that is known.
+fn ensure_original_is_stopped(
+    operator: &mut Operator,
+    survey: &Survey,
+    original: &Charter,
+    on_the_operators_word: bool,
+) -> Result<Option<Progress>> {
+    let id = original.id();
+    let doubt = match operator.fate(survey, id) {
+        Fate::Stopped(progress) => return Ok(progress),
+        Fate::Alive(session) => bail!("the original, {}", still_runs(&session)),
+        Fate::Unknown { .. } if on_the_operators_word => return Ok(None),
+        Fate::Unknown { silent } if silent.is_empty() => {
+            "no host here has it or saw it closed, so it may be in another cluster, or on disks that are not attached".into()
+        }
+        Fate::Unknown { silent } => {
+            let more = if silent.len() > HOSTS_NAMED { " and more" } else { "" };
+            format!("it may be on hosts that do not answer ({}{more})", list(silent.iter().take(HOSTS_NAMED)))
+        }
+    };
+    bail!(
+        "the original, {id}, could still run: {doubt}. Two sessions would then act on the same state. Reach it \
+         and close it; or make sure that it can never start again, and give --original-will-never-run"
+    )
+}
+
+/// Restores can leave several sessions with one `origin`, and only one of them may run.
+pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: SessionId) -> Result<()> {
+    for other in survey.sessions().iter().filter(|it| it.origin() == origin && it.id() != session) {
+        ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));
+    }
+    Ok(())
+}
+
+fn still_runs(session: &Sighting) -> String {
+    let (name, id, state) = (printable(&session.status().name), session.id(), session.state_name());
+    let force = if session.source().is_some() { "" } else { " --force" };
+    format!(
+        "{name} ({id}), is {state} and can still emit. Save it, and close it with `statite session close{force} \
+         {id}` first"
+    )
+}
+
+/// What the original committed after it was saved.
+#[derive(Serialize)]
+struct Missing {
+    inputs: u64,
+    effects: u64,
+    /// Each client's first and last such input, where the original still tells clients apart.
+    clients: BTreeMap<ClientId, (Seq, Seq)>,
+}
+
+impl Missing {
+    fn between(saved: &Progress, reached: &Progress) -> Self {
+        let saved_inputs: BTreeMap<_, _> = saved.clients.iter().copied().collect();
+        let range = |&(client, last): &(ClientId, Seq)| {
+            let first = saved_inputs.get(&client).copied().unwrap_or_default().next();
+            (first <= last).then_some((client, (first, last)))
+        };
+        Self {
+            inputs: reached.inputs.saturating_sub(saved.inputs),
+            effects: reached.effects.beyond(saved.effects),
+            clients: reached.clients.iter().filter_map(range).collect(),
+        }
+    }
+}
+
+fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>) -> String {
+    let mut lines = vec![match missing {
+        None => "What the original acknowledged after the save cannot be known.".into(),
+        Some(Missing { inputs: 0, effects: 0, .. }) => {
+            "The original acknowledged nothing after the save.".into()
+        }
+        Some(Missing { inputs, effects, .. }) => format!(
+            "After the save, the original acknowledged {} and made {}. This session lacks them.",
+            count(*inputs, "input"),
+            count(*effects, "effect")
+        ),
+    }];
+    for (client, (first, last)) in missing.iter().flat_map(|missing| &missing.clients) {
+        lines.push(format!("  client {}: inputs {first} to {last}", client.0));
+    }
+    lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
+    if let unanswered @ 1.. = state.ledger.unanswered_effects() {
+        lines.push(format!(
+            "It sends {} again, under the original's keys.",
+            count(unanswered, "unanswered effect")
+        ));
+    }
+    lines.push(format!(
+        "It has taken {} from {}; --json lists each one's last. Clients need new tokens, and join afresh.",
+        count(saved.inputs, "input"),
+        count(saved.clients.len() as u64, "client")
+    ));
+    lines.join("\n")
+}

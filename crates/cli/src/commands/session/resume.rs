@@ -1,0 +1,190 @@
+//! `statite session resume`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result, bail, ensure};
+use serde_json::json;
+use statite_client::Operator;
+use statite_client::operator::{Call, OperatorError, Sighting};
+use statite_protocol::wire::{Request, Resume, State, Trace};
+use statite_protocol::{ClientId, Dispute};
+
+use super::condition::{advice, numbers, objections, waits_for};
+use super::restore::ensure_no_other_copy_runs;
+use super::within;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
+use crate::output::list;
+
+/// Let a suspended session carry on
+#[derive(clap::Args)]
+#[command(
+    after_help = "After a failure of the app, the session carries on from its state before the failing turn.
+After a recovery that is contradicted or unconfirmed, carrying on may lose acknowledged inputs. Without
+flags, the command then only says what is at risk and which flags accept that, and exits with 1.
+
+Examples:
+  statite session resume turbine-7
+  statite session resume turbine-7 --accept-loss --bar 3"
+)]
+pub struct Args {
+    session: String,
+    /// Accept that the recovered log may lack inputs that were acknowledged
+    #[arg(long)]
+    accept_loss: bool,
+    /// Refuse these clients for good. Each that has contradicted the recovered log must be named
+    #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
+    bar: Vec<u32>,
+    /// Do not ask the outside service how far it has got. New effects may then reuse keys that it has seen
+    #[arg(long, requires = "accept_loss")]
+    without_service: bool,
+    /// How long to wait for it to serve
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    wait: Duration,
+}
+
+pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let survey = operator.survey().into_diagnostic()?;
+    let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
+    let bar = args.bar.iter().copied().map(ClientId).collect();
+    let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
+    // A source that has just taken over may have yet to learn why the session stopped.
+    within(args.wait, || {
+        if session.state().is_none() {
+            session = operator.follow(&session)?;
+        }
+        session.state().map(drop)
+    });
+
+    let (mut risks, mut needs) = (Vec::new(), None);
+    if awaits_confirmation(&session) {
+        ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
+        risks = risks_of(operator, &session, &resume);
+        out.say(&format!(
+            "{name} was recovered from disks. Carrying on risks this:\n  {}",
+            risks.join("\n  ")
+        ));
+        needs = missing_flags(&session, &resume)?;
+    } else if let Some(State::Suspended { .. }) = session.state() {
+        ensure!(
+            resume.bar.is_empty(),
+            "clients can be barred only after a recovery, and {name} is not in one"
+        );
+        ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
+    } else if session.state() != Some(&State::Serving) {
+        bail!("{name} cannot be resumed: {}", describe(&session));
+    }
+    if needs.is_none() {
+        session = ask_until_changed(operator, session, &resume, args.wait)?;
+    }
+
+    let is_running = !awaits_confirmation(&session)
+        && matches!(session.state(), Some(State::Serving | State::Closing { .. } | State::Closed));
+    let text = match &needs {
+        Some(flags) => {
+            format!("Nothing was changed. To accept this, run `statite session resume {name} {flags}`")
+        }
+        None if is_running => format!("{name} is {}", session.state_name()),
+        None => format!("{name} is not serving: {}", describe(&session)),
+    };
+    let json = json!({
+        "id": session.id().to_string(), "resumed": is_running, "state": session.state_name(),
+        "waits_for": waits_for(&session), "risks": risks, "needs": needs,
+    });
+    out.print(json, &text);
+    Ok(exit::verdict(is_running))
+}
+
+fn awaits_confirmation(session: &Sighting) -> bool {
+    matches!(
+        session.state(),
+        Some(State::Disputed(_) | State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. })
+    )
+}
+
+fn describe(session: &Sighting) -> String {
+    let waiting = waits_for(session).map(|what| format!(", and waits for {what}")).unwrap_or_default();
+    let advice = advice(session).map(|advice| format!("; {advice}")).unwrap_or_default();
+    format!("it is {}{waiting}{advice}", session.state_name())
+}
+
+fn risks_of(operator: &mut Operator, session: &Sighting, resume: &Resume) -> Vec<String> {
+    let mut risks = Vec::new();
+    if let Some(State::Disputed(dispute)) = session.state() {
+        risks.extend(
+            objections(dispute).iter().map(|it| format!("If this is true, the difference is lost: {it}.")),
+        );
+    }
+    let held = match session.source().map(|source| operator.inspect(source, session.id())) {
+        Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {
+            let each = progress.clients.iter().map(|(client, last)| format!("{last} of client {}", client.0));
+            format!(", whose last inputs are {}", list(each))
+        }
+        _ => String::new(),
+    };
+    risks.push(format!(
+        "Its disks may be old. Whatever was acknowledged beyond its log{held}, is lost, and a client that saw more \
+         is refused when it returns."
+    ));
+    if !resume.bar.is_empty() {
+        risks.push(format!("It will refuse {} for good.", numbers(&resume.bar)));
+    }
+    if resume.without_service {
+        risks.push(
+            "New effects may reuse keys that the outside service has seen, and it will not apply those."
+                .into(),
+        );
+    }
+    risks
+}
+
+/// All the flags that resuming takes, if any of them was not given.
+fn missing_flags(session: &Sighting, given: &Resume) -> Result<Option<String>> {
+    let mut objectors = Vec::new();
+    match session.state() {
+        Some(State::Disputed(Dispute { service: Some(_), .. })) => {
+            bail!("carrying on would reuse keys that the outside service has seen: {}", describe(session))
+        }
+        Some(State::Disputed(dispute)) => objectors.extend(dispute.clients.keys().copied()),
+        _ => {}
+    }
+    let mut flags = String::from("--accept-loss");
+    objectors.iter().for_each(|client| flags += &format!(" --bar {}", client.0));
+    if let Some(State::Unconfirmed { awaits_service: true, .. }) = session.state() {
+        flags += " --without-service";
+    }
+    let is_accepted = given.accept_loss && objectors.iter().all(|client| given.bar.contains(client));
+    Ok((!is_accepted).then_some(flags))
+}
+
+/// The request dies with the source that took it, so it is repeated. But the operator's word covers only the
+/// halt that was seen, and must not lift one that follows it.
+fn ask_until_changed(
+    operator: &mut Operator,
+    mut session: Sighting,
+    resume: &Resume,
+    wait: Duration,
+) -> Result<Sighting> {
+    let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
+    let is_same_halt = |now: &Sighting| match was_unconfirmed {
+        true => awaits_confirmation(now),
+        false => now.state() == first.as_ref() && first != Some(State::Serving),
+    };
+    let (mut agreed_in, mut refusal) = (None, None);
+    let changed = within(wait, || {
+        let (term, request) =
+            (session.status().term, Request::Resume { session: session.id(), resume: resume.clone() });
+        if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {
+            let outcome = operator.call(source, &Call::Node(request));
+            agreed_in = outcome.is_ok().then_some(term);
+            refusal = outcome.err().filter(|error| matches!(error, OperatorError::Refused { .. }));
+        }
+        session = operator.follow(&session)?;
+        (session.source().is_some() && session.state().is_some() && !is_same_halt(&session)).then_some(())
+    });
+    match refusal.filter(|_| changed.is_none()) {
+        Some(refusal) => Err(refusal).into_diagnostic(),
+        None => Ok(session),
+    }
+}

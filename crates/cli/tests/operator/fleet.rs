@@ -1,0 +1,185 @@
+//! Hosts that run as processes with no emulation, and the commands that an operator gives them.
+
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{self, Child, Command};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const HOSTS: u32 = 4;
+
+pub struct Fleet {
+    pub hosts: Vec<Process>,
+    directory: TempDir,
+}
+
+/// Ends with the test, however that ends.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl Fleet {
+    /// Every host is in range for a day.
+    pub fn start() -> Self {
+        let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
+        let passes: String =
+            (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
+        fs::write(fleet.path("sky.toml"), format!("[sky]\nsites = ['farm']\npasses = [{passes}]")).unwrap();
+        let [low, high, ..] = process::id().to_le_bytes();
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        let first = STARTED.fetch_add(HOSTS, Ordering::Relaxed) + 1;
+        let ip = |host| format!("127.{}.{low}.{}", high | 0x80, first + host);
+        let addresses: Vec<_> = (0..HOSTS).map(|host| format!("{}:7400", ip(host))).collect();
+        fleet.text(&format!("keys new . --sky sky.toml --hosts {}", addresses.join(",")));
+
+        for host in 0..HOSTS {
+            let config = example_config()
+                .replace("id = 0", &format!("id = {host}"))
+                .replace("host-0", &format!("host-{host}"))
+                .replace("/var/lib/statite", &format!("data-{host}"))
+                .replace("0.0.0.0", &ip(host))
+                .replace("127.0.0.1", &ip(host));
+            fs::write(fleet.path(&format!("host-{host}.toml")), config).unwrap();
+            fleet.hosts.push(fleet.spawn(host));
+        }
+        eventually("every host is up", || fleet.output("status").1.contains("4 of 4 hosts answer"));
+        fleet
+    }
+
+    fn spawn(&self, host: u32) -> Process {
+        let log = fs::File::options().create(true).append(true).open(self.path(&format!("host-{host}.log")));
+        let command = &mut self.command(&format!("host host-{host}.toml --log-format json"));
+        Process(command.stderr(log.unwrap()).spawn().unwrap())
+    }
+
+    pub fn kill(&mut self, host: u32) {
+        let Process(child) = &mut self.hosts[host as usize];
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+
+    /// Kills a host and empties its disk.
+    pub fn wipe(&mut self, host: u32) {
+        self.kill(host);
+        fs::remove_dir_all(self.path(&format!("data-{host}"))).unwrap();
+    }
+
+    pub fn restart(&mut self, host: u32) {
+        self.kill(host);
+        self.hosts[host as usize] = self.spawn(host);
+    }
+
+    /// Kills every host before any starts again.
+    pub fn cut_power(&mut self) {
+        (0..HOSTS).for_each(|host| self.kill(host));
+        (0..HOSTS).for_each(|host| self.restart(host));
+    }
+
+    /// What `session show` says, or null if it fails.
+    pub fn show(&self, session: &str) -> Value {
+        serde_json::from_str(&self.output(&format!("session show {session} --json")).1).unwrap_or_default()
+    }
+
+    /// Waits until `session show` reports a state, and returns what the session waits for.
+    #[track_caller]
+    pub fn await_state(&self, session: &str, state: &str) -> String {
+        let mut shown = Value::Null;
+        eventually(&format!("{session} is {state}"), || {
+            shown = self.show(session);
+            shown["state"] == state
+        });
+        shown["waits_for"].as_str().unwrap_or_default().into()
+    }
+
+    pub fn metrics(&self, host: u32) -> String {
+        let config: toml::Table =
+            fs::read_to_string(self.path(&format!("host-{host}.toml"))).unwrap().parse().unwrap();
+        let mut stream = TcpStream::connect(config["bind"]["metrics"].as_str().unwrap()).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        io::read_to_string(stream).unwrap()
+    }
+
+    /// The hosts that hold a session with a base, once there are three and one is its source, which is first.
+    pub fn crew(&self, session: &str) -> [u32; 3] {
+        let mut crew = Vec::new();
+        eventually("the crew is whole", || {
+            let shown = self.show(session);
+            let holders = shown["holders"].as_array().map_or(&[][..], Vec::as_slice);
+            crew = holders.iter().map(|it| it["host"].as_u64().unwrap() as u32).collect();
+            let is_ready = |it: &Value| it["role"] != "remnant" && !it["base"].is_null();
+            crew.len() == 3 && holders.iter().all(is_ready) && !shown["source"].is_null()
+        });
+        crew.try_into().unwrap()
+    }
+
+    /// Runs a command that must exit with `status`, and returns what it said, on one line.
+    #[track_caller]
+    pub fn failure(&self, status: i32, line: &str) -> String {
+        let (code, text) = self.output(line);
+        assert_eq!(code, Some(status), "statite {line}: {text}");
+        text.split_whitespace().filter(|word| !["│", "|"].contains(word)).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_statite"));
+        command.args(line.split(' ')).current_dir(self.directory.path());
+        for name in ["STATITE_CLUSTER", "STATITE_CREDENTIAL", "STATITE_KEY", "STATITE_LOG"] {
+            command.env_remove(name);
+        }
+        command
+    }
+
+    pub fn output(&self, line: &str) -> (Option<i32>, String) {
+        let output = self.command(line).output().unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    #[track_caller]
+    pub fn text(&self, line: &str) -> String {
+        let (code, text) = self.output(line);
+        assert_eq!(code, Some(0), "statite {line}: {text}");
+        text
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.text(&format!("{line} --json"))).unwrap()
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for host in (0..HOSTS).filter(|_| thread::panicking()) {
+            eprintln!("{}", fs::read_to_string(self.path(&format!("host-{host}.log"))).unwrap_or_default());
+        }
+    }
+}
+
+pub fn repository() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+fn example_config() -> String {
+    fs::read_to_string(repository().join("docs/examples/host.toml")).unwrap()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < give_up, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}

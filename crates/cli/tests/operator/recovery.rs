@@ -1,0 +1,86 @@
+//! A recovery that cannot finish by itself, and the operator's ways out of it.
+
+use serde_json::json;
+use statite_client::{Options, Seq, Start};
+
+use crate::fleet::{Fleet, eventually};
+use crate::service::Service;
+
+#[test]
+fn a_recovery_that_nobody_can_confirm_says_so_and_goes_on_when_the_risk_is_accepted() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    fleet.client(&id, 0).ask("...");
+    fleet.cut_power();
+    let replacement = fleet.client(&id, 1);
+    assert!(fleet.await_state("job", "unconfirmed").contains("(client 0)"));
+    fleet.json("session save job --out saved");
+    assert!(fleet.failure(2, "session restore copy --from saved").contains("is unconfirmed"));
+
+    let said = fleet.failure(1, "session resume job");
+    assert!(said.contains("3 of client 0") && said.ends_with("resume job --accept-loss`"), "{said}");
+    fleet.await_state("job", "unconfirmed");
+
+    // Accepting the clients' loss does not waive the service's word.
+    service.fail_with(Some(500));
+    fleet.failure(1, "session resume job --accept-loss --wait 1s");
+    eventually("it waits for the service", || fleet.await_state("job", "unconfirmed").contains("service"));
+    let said = fleet.text("session resume job --accept-loss --without-service");
+    assert!(said.contains("reuse keys") && said.trim_end().ends_with("job is serving"), "{said}");
+    assert_eq!(replacement.ask(".").count, 4);
+}
+
+#[test]
+fn a_client_that_contradicts_a_recovery_must_be_barred_by_name() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    fleet.client(&id, 0).ask("...");
+    fleet.cut_power();
+    fleet.await_state("job", "unconfirmed");
+    let claiming = |inputs| {
+        let start = Start::At { acknowledged: Seq(inputs), outputs: Seq(inputs), digest: None };
+        Options { start, ..Options::default() }
+    };
+    let liar = fleet.client_with(&id, 5, claiming(9));
+    let waiting = fleet.await_state("job", "disputed");
+    assert!(waiting.contains("client 5 had 9 inputs acknowledged"), "{waiting}");
+    let honest = fleet.client_with(&id, 0, claiming(3));
+
+    for flags in ["", " --accept-loss", " --accept-loss --bar 6"] {
+        let said = fleet.failure(1, &format!("session resume job{flags}"));
+        assert!(said.contains("the log holds 0") && said.ends_with("--accept-loss --bar 5`"), "{said}");
+    }
+    assert_eq!(fleet.json("session resume job --accept-loss --bar 5")["state"], "serving");
+    assert_eq!(honest.ask(".").count, 4);
+    eventually("the other is refused for good", || liar.0.refusal().is_some_and(|it| !it.can_reopen()));
+}
+
+#[test]
+fn a_session_whose_hosts_are_gone_is_saved_closed_by_force_and_not_brought_back_by_their_disks() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    let client = fleet.client(&id, 0);
+    client.ask("...");
+    let [first, second, survivor] = fleet.crew("job");
+    eventually("the survivor has every input", || {
+        let shown = fleet.show("job");
+        let ends: Vec<_> = shown["holders"].as_array().unwrap().iter().map(|it| &it["log_end"]).collect();
+        ends.iter().all(|end| *end == ends[0])
+    });
+    [first, second].into_iter().for_each(|host| fleet.kill(host));
+    assert_eq!(fleet.json("session save job --out saved")["confirmed"], false);
+    fleet.restart(survivor);
+    assert!(fleet.await_state("job", "recovering").contains(&format!("h{first}")));
+
+    assert!(fleet.failure(1, "session close job --wait 0s").contains("has not begun to close"));
+    let mut gone = [first, second];
+    gone.sort();
+    assert_eq!(fleet.json("session close job --force --wait 0s")["unreached"], json!(gone));
+    assert!(fleet.failure(2, "session restore job --from saved").contains("could still run"));
+
+    gone.into_iter().for_each(|host| fleet.restart(host));
+    eventually("no host holds it", || fleet.output("status").1.contains("4 of 4 hosts answer\n0 of 0 open"));
+    eventually("its client is told", || client.0.refusal().is_some_and(|it| !it.can_reopen()));
+    let restored = fleet.json("session restore job --from saved");
+    assert_eq!(fleet.client(restored["id"].as_str().unwrap(), 0).ask("?").count, 3);
+}

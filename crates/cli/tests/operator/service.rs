@@ -1,0 +1,102 @@
+//! An outside service that holds sessions to every rule of docs/operating.md, and can be made to fail.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
+use serde_json::json;
+use statite_protocol::Digest;
+use tiny_http::{Header, Request, Response, Server};
+
+pub struct Service {
+    pub address: String,
+    server: Arc<Server>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    failure: Option<u16>,
+    sessions: HashMap<String, Account>,
+    violations: Vec<String>,
+}
+
+#[derive(Default)]
+struct Account {
+    term: u64,
+    bodies: Vec<Vec<u8>>,
+}
+
+impl Service {
+    pub fn start() -> Self {
+        let (server, state) =
+            (Arc::new(Server::http("127.0.0.1:0").unwrap()), Arc::<Mutex<State>>::default());
+        let service = Self { address: format!("http://{}", server.server_addr()), server, state };
+        let (server, state) = (service.server.clone(), service.state.clone());
+        thread::spawn(move || {
+            for mut request in server.incoming_requests() {
+                let (status, body) = state.lock().answer(&mut request);
+                let mut response = Response::from_string(body).with_status_code(status);
+                if status == 409 {
+                    response.add_header(Header::from_bytes("Statite-Stale-Term", "1").unwrap());
+                }
+                let _ = request.respond(response);
+            }
+        });
+        service
+    }
+
+    /// Answers every request with this status and does nothing, or with `None` works again.
+    pub fn fail_with(&self, status: Option<u16>) {
+        self.state.lock().failure = status;
+    }
+
+    /// The counts that the probe sent under this session's keys, from number 1 on.
+    #[track_caller]
+    pub fn applied(&self, session: &str) -> Vec<u64> {
+        let state = self.state.lock();
+        assert_eq!(state.violations, [""; 0]);
+        let bodies = state.sessions.get(session).into_iter().flat_map(|account| &account.bodies);
+        bodies.map(|body| u64::from_le_bytes(body[..].try_into().unwrap())).collect()
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.server.unblock();
+    }
+}
+
+impl State {
+    fn answer(&mut self, request: &mut Request) -> (u16, String) {
+        let mut body = Vec::new();
+        if let Some(status) = request.as_reader().read_to_end(&mut body).map_or(Some(503), |_| self.failure) {
+            return (status, String::new());
+        }
+        let header =
+            |name| request.headers().iter().find(|it| it.field.equiv(name)).map(|it| it.value.as_str());
+        let (session, term) =
+            (header("Statite-Session").unwrap(), header("Statite-Term").unwrap().parse().unwrap());
+        let account = self.sessions.entry(session.into()).or_default();
+        account.term = account.term.max(term);
+        let Some(number) = header("Statite-Effect").map(|number| number.parse::<usize>().unwrap()) else {
+            let digest = account.bodies.iter().fold(Digest::default(), |digest, body| digest.chain(body));
+            let position = json!({ "effects": account.bodies.len(), "digest": digest.to_string(), "term": account.term });
+            return (200, position.to_string());
+        };
+        if term < account.term {
+            return (409, String::new());
+        }
+        let key = format!("{session}/{number}");
+        if number == account.bodies.len() + 1 {
+            account.bodies.push(body.clone());
+        }
+        if header("Idempotency-Key") != Some(&key)
+            || account.bodies.get(number.wrapping_sub(1)) != Some(&body)
+        {
+            self.violations.push(format!("{key} follows a gap, or has another key or body"));
+        }
+        (200, key)
+    }
+}

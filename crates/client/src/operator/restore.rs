@@ -1,0 +1,139 @@
+//! Founding a session from a base, and finding out whether its original could still emit.
+
+use std::io::{self, BufWriter, Write};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_protocol::wire::{Request, Response, Trace};
+use statite_protocol::{Ancestor, Charter, HostId, MemberId, Progress, SessionId};
+
+use super::{Call, NewSession, Operator, OperatorError, Reply, Sighting, Survey, done};
+
+/// One part for each round trip, which keeps an upload from crowding live traffic out.
+const PART_BYTES: usize = 1 << 20;
+/// Well within the life of a reservation.
+const RENEW_AFTER: Duration = Duration::from_secs(5);
+
+/// Writes the first base of the session with the given id.
+pub type WriteBase<'a> = &'a dyn Fn(SessionId, &mut dyn Write) -> io::Result<()>;
+
+/// What has become of a session, as far as the hosts that answer can tell.
+#[derive(Debug)]
+pub enum Fate {
+    /// It runs no turn unless an operator resumes it, and cannot once it is closed.
+    Stopped(Option<Progress>),
+    /// It is running, or will be again by itself.
+    Alive(Sighting),
+    /// These hosts may hold it, and do not answer. Without any, no host has heard of it.
+    Unknown { silent: Vec<HostId> },
+}
+
+impl Operator {
+    /// Like [`create`](Self::create). The base is on the disks of two founders or more when this succeeds.
+    pub fn restore(
+        &mut self,
+        new: &NewSession,
+        ancestors: &[Ancestor],
+        write_base: WriteBase,
+    ) -> Result<Charter, OperatorError> {
+        let charter = self.choose_founders(new, |operator, charter| {
+            charter.ancestors = ancestors.to_vec();
+            operator.upload_base(charter, write_base)
+        })?;
+        self.found(charter, Call::FoundFromBase)
+    }
+
+    fn upload_base(
+        &mut self,
+        charter: &Charter,
+        write_base: WriteBase,
+    ) -> Result<(), (HostId, OperatorError)> {
+        let (session, founders, renewed) = (charter.id(), charter.founders, Instant::now());
+        let mut upload = Upload { operator: self, session, founders, offset: 0, renewed, failure: None };
+        let mut output = BufWriter::with_capacity(PART_BYTES, &mut upload);
+        let written = write_base(session, &mut output).and_then(|()| output.flush());
+        // Dropping it would send what is left in it, even after a failure.
+        drop(output.into_parts());
+        let unwritable = |cause| (founders[0].host(), OperatorError::UnwritableBase(cause));
+        written.map_err(|cause| upload.failure.unwrap_or_else(|| unwritable(cause)))
+    }
+
+    pub fn inspect(&mut self, host: HostId, session: SessionId) -> Result<Trace, OperatorError> {
+        match self.call(host, &Call::Node(Request::Inspect(session)))? {
+            Reply::Node(Response::Trace(trace)) => Ok(trace),
+            _ => Err(OperatorError::Garbled(host)),
+        }
+    }
+
+    pub fn fate(&mut self, survey: &Survey, session: SessionId) -> Fate {
+        let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
+        let replies = self.call_each(&hosts, &Call::Node(Request::Inspect(session)));
+        let trace = |(&host, reply)| match reply {
+            Ok(Reply::Node(Response::Trace(trace))) => Some((host, trace)),
+            _ => None,
+        };
+        let traces: Vec<_> = hosts.iter().zip(replies).filter_map(trace).collect();
+        let tombstones = || {
+            traces
+                .iter()
+                .filter_map(|(_, trace)| if let Trace::Retired(it) = trace { Some(it) } else { None })
+        };
+        // Only a close that was committed leaves its progress behind.
+        if let Some(progress) = tombstones().find_map(|tombstone| tombstone.progress.clone()) {
+            return Fate::Stopped(Some(progress));
+        }
+        let sighting = survey.get(session);
+        if let Some(sighting) = sighting.clone().filter(Sighting::may_run) {
+            return Fate::Alive(sighting);
+        }
+        let best_informed = sighting.as_ref().map(|it| it.holders[0].0);
+        if let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
+            traces.iter().find(|(host, _)| Some(*host) == best_informed)
+        {
+            return Fate::Stopped(Some(progress.clone()));
+        }
+
+        // Any other word may come from old disks, while the session lives on hosts that they know nothing of.
+        let mut silent = self.cluster.file.book.host_ids();
+        silent.retain(|host| traces.iter().all(|(other, _)| other != host));
+        let is_known = sighting.is_some() || tombstones().any(|tombstone| tombstone.ending.is_some());
+        if is_known && silent.is_empty() { Fate::Stopped(None) } else { Fate::Unknown { silent } }
+    }
+}
+
+/// Sends each part to all three founders.
+struct Upload<'a> {
+    operator: &'a mut Operator,
+    session: SessionId,
+    founders: [MemberId; 3],
+    offset: u64,
+    renewed: Instant,
+    failure: Option<(HostId, OperatorError)>,
+}
+
+impl Upload<'_> {
+    fn tell_founders(&mut self, call: impl Fn(MemberId) -> Call) -> io::Result<()> {
+        let replies = self.operator.call_all(self.founders.map(|member| (member.host(), call(member))));
+        let mut outcomes = self.founders.map(MemberId::host).into_iter().zip(replies);
+        self.failure = outcomes.find_map(|(host, reply)| Some((host, done(host, reply).err()?)));
+        self.failure.as_ref().map_or(Ok(()), |(_, error)| Err(io::Error::other(error.to_string())))
+    }
+}
+
+impl Write for Upload<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.renewed.elapsed() > RENEW_AFTER {
+            self.renewed = Instant::now();
+            self.tell_founders(|member| Call::Node(Request::Renew(member)))?;
+        }
+        let (session, offset) = (self.session, self.offset);
+        let part = Bytes::copy_from_slice(&bytes[..bytes.len().min(PART_BYTES)]);
+        self.tell_founders(|_| Call::PutBase { session, offset, part: part.clone() })?;
+        self.offset += part.len() as u64;
+        Ok(part.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! A session saved to a directory: making a save, replaying it, and restoring a session from it.
+//!
+//! `docs/formats.md` describes the files. They hold all that the app has in memory, so only their
+//! owner may read them.
+
+mod replay;
+mod restore;
+mod save;
+
+use std::fs::{self, File};
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use statite_client::operator::OperatorError;
+use statite_protocol::{Charter, Divergence, HostId, Position, wire};
+
+pub use self::replay::{FailedTurn, Replayed};
+pub use self::restore::SavedState;
+
+const BUNDLE: &str = "app.bundle";
+const BASE: &str = "state.base";
+const LOG: &str = "turns.log";
+/// Written last, so a directory that has it holds a whole save.
+const SUMMARY: &str = "session.summary";
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("{} is not empty, and a save never replaces anything; choose a new directory", .0.display())]
+    Occupied(PathBuf),
+    #[error("{} is damaged ({problem}); save the session again", path.display())]
+    Damaged { path: PathBuf, problem: String },
+    #[error("the app cannot be run here: {0}")]
+    App(String),
+    #[error("the save cannot be restored, because its replay {0}")]
+    Diverged(Divergence),
+    #[error(transparent)]
+    Host(#[from] OperatorError),
+    #[error("the session's log changed on host {} while it was being copied; try again", .0.0)]
+    Changed(HostId),
+    #[error("no host that answers holds a base and the log after it; try again when more of them do")]
+    NoHolder,
+}
+
+/// What was saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    pub charter: Charter,
+    /// Where the log came from.
+    pub host: HostId,
+    pub base: Position,
+    pub through: Position,
+    /// A source had committed all of it, and had acknowledged nothing more when the save began.
+    /// Otherwise it may be old, and its last entries may never have been committed.
+    pub confirmed: bool,
+}
+
+pub struct Archive {
+    directory: PathBuf,
+}
+
+impl Archive {
+    pub fn at(directory: &Path) -> Self {
+        Self { directory: directory.to_owned() }
+    }
+
+    pub fn summary(&self) -> Result<Saved, ArchiveError> {
+        let bytes = self.read(SUMMARY)?;
+        let (hash, summary) =
+            bytes.split_first_chunk().ok_or_else(|| self.damaged(SUMMARY, "it is short"))?;
+        if blake3::hash(summary) != *hash {
+            return Err(self.damaged(SUMMARY, "it does not match its hash"));
+        }
+        wire::decode(summary).map_err(|problem| self.damaged(SUMMARY, problem))
+    }
+
+    fn read(&self, name: &str) -> Result<Vec<u8>, ArchiveError> {
+        fs::read(self.directory.join(name)).map_err(self.failed(name))
+    }
+
+    fn open(&self, name: &str) -> Result<BufReader<File>, ArchiveError> {
+        File::open(self.directory.join(name)).map(BufReader::new).map_err(self.failed(name))
+    }
+
+    fn failed(&self, name: &str) -> impl FnOnce(io::Error) -> ArchiveError + use<> {
+        let path = self.directory.join(name);
+        |cause| ArchiveError::File { path, cause }
+    }
+
+    fn damaged(&self, name: &str, problem: impl ToString) -> ArchiveError {
+        ArchiveError::Damaged { path: self.directory.join(name), problem: problem.to_string() }
+    }
+}

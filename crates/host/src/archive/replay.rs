@@ -1,0 +1,150 @@
+//! Running a saved session again, with nothing bound.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+
+use statite_courier::Base;
+use statite_membrane::{Bundle, Engine, Program, SystemBindings, Wasm};
+use statite_protocol::{
+    Bookmark, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Suspension, wire,
+};
+use statite_store::BaseReader;
+
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved};
+use crate::copy::restore;
+
+/// How far a saved session ran.
+#[derive(Clone, Debug)]
+pub struct Replayed {
+    pub from: Position,
+    /// The last entry that agreed with the log.
+    pub through: Position,
+    pub turns: u64,
+    /// Chained over the final state's pages. It is the same on every engine.
+    pub state: Digest,
+    pub divergence: Option<Divergence>,
+    pub failed_turns: Vec<FailedTurn>,
+}
+
+/// A turn that did not finish on the source, and what it did when it was run again.
+#[derive(Clone, Debug)]
+pub struct FailedTurn {
+    pub entry: Position,
+    pub failure: Failure,
+    /// If not, the fault may have been the host's, and the event was left for another to try.
+    pub discarded: bool,
+    pub suspends: bool,
+    /// Why it failed here. `None` if it finished.
+    pub here: Option<String>,
+}
+
+/// A copy that has been brought as far as a save goes.
+pub(super) struct Run {
+    pub machine: Machine<Wasm>,
+    pub turns: u64,
+    pub divergence: Option<Divergence>,
+}
+
+impl Archive {
+    /// Replays up to the log's end, or up to the first turn that differs from it.
+    pub fn replay(&self, engine: Engine) -> Result<Replayed, ArchiveError> {
+        let saved = self.summary()?;
+        let mut failed_turns = Vec::new();
+        let Run { machine, turns, divergence } = self.run(&saved, engine, |app, mut turn| {
+            turn.here = run_again(app, &turn)?;
+            failed_turns.push(turn);
+            Ok(())
+        })?;
+        let through = machine.bookmark.position;
+        let image = machine.app.into_image().map_err(app_error)?;
+        let state = Digest::default().chain(image.header()).chain(image.memory());
+        Ok(Replayed { from: saved.base, through, turns, state, divergence, failed_turns })
+    }
+
+    /// `on_failure` is given each turn that failed, with the app as it was before that turn.
+    pub(super) fn run(
+        &self,
+        saved: &Saved,
+        engine: Engine,
+        mut on_failure: impl FnMut(&Wasm, FailedTurn) -> Result<(), ArchiveError>,
+    ) -> Result<Run, ArchiveError> {
+        let mut machine = self.load(saved, engine)?;
+        // A suspended session goes on moving, so its base may be newer than the failure. No turn has run since.
+        if let Some(Suspension { position, failure }) = machine.bookmark.ledger.suspension.clone() {
+            let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here: None };
+            on_failure(&machine.app, turn)?;
+        }
+        let (mut log, mut turns) = (self.open(LOG)?, 0);
+        while let Some(entries) = self.next_part(&mut log)? {
+            for entry in &entries {
+                let outcome = match machine.replay(entry) {
+                    Ok(outcome) => outcome,
+                    Err(divergence) => return Ok(Run { machine, turns, divergence: Some(divergence) }),
+                };
+                turns += u64::from(outcome.turns);
+                failed_turn(&outcome).map_or(Ok(()), |turn| on_failure(&machine.app, turn))?;
+            }
+        }
+        let reached = machine.bookmark.position;
+        if reached != saved.through {
+            return Err(self.damaged(LOG, format!("it ends at {reached}, not at {}", saved.through)));
+        }
+        Ok(Run { machine, turns, divergence: None })
+    }
+
+    fn load(&self, saved: &Saved, engine: Engine) -> Result<Machine<Wasm>, ArchiveError> {
+        let bundle =
+            Bundle::decode(self.read(BUNDLE)?.into()).map_err(|problem| self.damaged(BUNDLE, problem))?;
+        if bundle.hash() != saved.charter.bundle {
+            return Err(self.damaged(BUNDLE, "it is not the app that the session ran"));
+        }
+        let program = Program::load(&bundle, engine).map_err(app_error)?;
+        // Replay binds nothing, so these are never used.
+        let bindings = Box::new(SystemBindings::default());
+        if saved.base == Position::GENESIS {
+            return Ok(Machine::new(Wasm::new(&program, bindings).map_err(app_error)?, Bookmark::default()));
+        }
+        let base = BaseReader::begin(self.open(BASE)?).and_then(Base::read);
+        let base = base.map_err(|problem| self.damaged(BASE, problem))?;
+        restore(&program, base, bindings).map_err(|problem| self.damaged(BASE, problem))
+    }
+
+    fn next_part(&self, log: &mut BufReader<File>) -> Result<Option<Vec<Entry>>, ArchiveError> {
+        if log.fill_buf().map_err(self.failed(LOG))?.is_empty() {
+            return Ok(None);
+        }
+        let (mut length, mut part) = ([0; 8], Vec::new());
+        log.read_exact(&mut length).map_err(|problem| self.damaged(LOG, problem))?;
+        log.take(u64::from_le_bytes(length)).read_to_end(&mut part).map_err(self.failed(LOG))?;
+        wire::decode(&part).map(Some).map_err(|problem| self.damaged(LOG, problem))
+    }
+}
+
+fn failed_turn(outcome: &Outcome) -> Option<FailedTurn> {
+    let (failure, discarded, suspends) = match outcome.unfinished_turn()? {
+        Note::Failed { failure, suspends } => (failure, true, *suspends),
+        Note::Attempted { failure, .. } => (failure, false, false),
+        _ => return None,
+    };
+    Some(FailedTurn {
+        entry: outcome.position,
+        failure: Failure::clone(failure),
+        discarded,
+        suspends,
+        here: None,
+    })
+}
+
+/// A failed turn spoils the instance that runs it, so it gets one of its own.
+fn run_again(app: &Wasm, turn: &FailedTurn) -> Result<Option<String>, ArchiveError> {
+    let (image, bindings) = (app.image().map_err(app_error)?, Box::new(SystemBindings::default()));
+    let mut copy = Wasm::restore(app.program(), image, bindings).map_err(app_error)?;
+    if turn.discarded {
+        copy.undo_discard(&turn.failure.event);
+    }
+    Ok(copy.replay_failed(&turn.failure.event, &turn.failure.tape).err().map(|trap| trap.why))
+}
+
+pub(super) fn app_error(error: impl ToString) -> ArchiveError {
+    ArchiveError::App(error.to_string())
+}

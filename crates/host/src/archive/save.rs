@@ -1,0 +1,211 @@
+//! Copying a session from its hosts' disks. No host needs a live copy or a vote for that.
+
+use std::cmp::Reverse;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_client::Operator;
+use statite_client::operator::{Call, OperatorError, Reply, Sighting};
+use statite_protocol::wire::{self, SessionStatus, Trace};
+use statite_protocol::{Entry, HostId, Index, Position, SessionId};
+use statite_store::BaseReader;
+
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved};
+
+/// Bases are replaced and crews move while a save is made, and each attempt starts from a fresh look.
+const ATTEMPTS: usize = 4;
+/// A source that has not committed its log's end after this long has lost its majority.
+const COMMIT_TIME: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Where each part of a save comes from.
+#[derive(Clone, Copy)]
+struct Plan {
+    session: SessionId,
+    base_host: HostId,
+    base: Position,
+    log_host: HostId,
+    log_start: Index,
+    through: Position,
+    confirmed: bool,
+}
+
+impl Archive {
+    /// Saves into a directory that is new or empty. It is durable when this succeeds, and empty if not.
+    pub fn save(&self, operator: &mut Operator, session: &Sighting) -> Result<Saved, ArchiveError> {
+        self.prepare_directory()?;
+        let (mut session, mut outcome) = (session.clone(), Err(ArchiveError::NoHolder));
+        for _ in 0..ATTEMPTS {
+            let (through, confirmed) = newest_end(operator, &session);
+            session = operator.look_again(&session).unwrap_or(session);
+            for plan in plans(&session, through, confirmed) {
+                outcome = self.copy(operator, plan).inspect_err(|_| self.remove_files());
+                if matches!(outcome, Ok(_) | Err(ArchiveError::File { .. })) {
+                    return outcome;
+                }
+            }
+            thread::sleep(POLL_INTERVAL);
+            session = operator.survey()?.get(session.id()).ok_or(ArchiveError::NoHolder)?;
+        }
+        outcome
+    }
+
+    fn prepare_directory(&self) -> Result<(), ArchiveError> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.directory).map_err(self.failed(""))?;
+        if fs::read_dir(&self.directory).map_err(self.failed(""))?.next().is_some() {
+            return Err(ArchiveError::Occupied(self.directory.clone()));
+        }
+        fs::set_permissions(&self.directory, Permissions::from_mode(0o700)).map_err(self.failed(""))
+    }
+
+    fn remove_files(&self) {
+        for name in [SUMMARY, BUNDLE, BASE, LOG] {
+            let _ = fs::remove_file(self.directory.join(name));
+        }
+    }
+
+    fn copy(&self, operator: &mut Operator, plan: Plan) -> Result<Saved, ArchiveError> {
+        let Plan { session, base, log_host: host, through, confirmed, .. } = plan;
+        let Trace::Held { charter, .. } = operator.inspect(host, session)? else {
+            return Err(ArchiveError::Changed(host));
+        };
+        self.copy_bundle(operator, plan, charter.bundle)?;
+        self.copy_base(operator, plan)?;
+        self.copy_log(operator, plan)?;
+
+        let saved = Saved { charter: *charter, host, base, through, confirmed };
+        let summary = wire::encode(&saved);
+        self.write(SUMMARY, &[blake3::hash(&summary).as_bytes(), &summary[..]].concat())?;
+        for name in [BUNDLE, BASE, LOG, SUMMARY, "."] {
+            self.open(name)?.get_ref().sync_all().map_err(self.failed(name))?;
+        }
+        // A parent that cannot be read cannot be synced, which is no reason to discard the save.
+        let _ = File::open(self.directory.join("..")).and_then(|parent| parent.sync_all());
+        Ok(saved)
+    }
+
+    /// A member that has never built a copy may lack the bundle.
+    fn copy_bundle(&self, operator: &mut Operator, plan: Plan, hash: [u8; 32]) -> Result<(), ArchiveError> {
+        let mut fetch = |host| fetch_bytes(operator, host, &Call::GetBundle(hash));
+        self.write(BUNDLE, &fetch(plan.base_host).or_else(|_| fetch(plan.log_host))?)
+    }
+
+    /// An empty file stands for a fresh instance.
+    fn copy_base(&self, operator: &mut Operator, plan: Plan) -> Result<(), ArchiveError> {
+        let (Plan { session, base, .. }, mut file, mut offset) = (plan, self.create(BASE)?, 0);
+        if base == Position::GENESIS {
+            return Ok(());
+        }
+        while let part = fetch_bytes(operator, plan.base_host, &Call::ReadBase { session, base, offset })?
+            && !part.is_empty()
+        {
+            file.write_all(&part).map_err(self.failed(BASE))?;
+            offset += part.len() as u64;
+        }
+        let verified = BaseReader::begin(self.open(BASE)?).and_then(|reader| reader.finish(None));
+        verified.map(drop).map_err(|problem| self.damaged(BASE, problem))
+    }
+
+    /// A position names a whole history. So if the log has the base's position and ends at the
+    /// planned one, all that lies between is right.
+    fn copy_log(&self, operator: &mut Operator, plan: Plan) -> Result<(), ArchiveError> {
+        let (mut file, mut last) = (self.create(LOG)?, plan.base);
+        let is_foreign = plan.base_host != plan.log_host && plan.base.index > plan.log_start;
+        if is_foreign && fetch_entries(operator, plan, plan.base.index)?[0].position != plan.base {
+            return Err(ArchiveError::Changed(plan.log_host));
+        }
+        while last.index < plan.through.index {
+            let mut entries = fetch_entries(operator, plan, last.index.next())?;
+            entries.retain(|entry| entry.position.index <= plan.through.index);
+            last = entries.last().expect("the first is the one asked for").position;
+            let part = wire::encode(&entries);
+            let length = (part.len() as u64).to_le_bytes();
+            file.write_all(&length).and_then(|()| file.write_all(&part)).map_err(self.failed(LOG))?;
+        }
+        if last == plan.through { Ok(()) } else { Err(ArchiveError::Changed(plan.log_host)) }
+    }
+
+    fn create(&self, name: &str) -> Result<File, ArchiveError> {
+        let path = self.directory.join(name);
+        File::options().write(true).create_new(true).mode(0o600).open(path).map_err(self.failed(name))
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), ArchiveError> {
+        self.create(name)?.write_all(bytes).map_err(self.failed(name))
+    }
+}
+
+/// The end of the most advanced log, and whether a source has committed it. Anything short of that
+/// end could lack an acknowledged input, since news of a commit comes later than the entry.
+fn newest_end(operator: &mut Operator, session: &Sighting) -> (Position, bool) {
+    let Some(source) = session.source() else {
+        let ends = session.holders.iter().map(|(_, held)| held.log_end);
+        return (ends.max().expect("a sighting has a holder"), false);
+    };
+    let (first, give_up) = (session.status(), Instant::now() + COMMIT_TIME);
+    let mut latest = Some(first.clone());
+    while let Some(status) = latest.filter(|status| status.term == first.term && Instant::now() < give_up) {
+        if status.committed >= first.log_end.index {
+            return (first.log_end, true);
+        }
+        thread::sleep(POLL_INTERVAL);
+        latest = operator.session_on(source, session.id());
+    }
+    // After a handover, the next source can tell.
+    let next = operator.look_again(session).filter(|next| next.source().is_some());
+    match next.filter(|next| next.status().term > first.term) {
+        Some(next) => newest_end(operator, &next),
+        None => (first.log_end, false),
+    }
+}
+
+/// The ways to get a base and the log from there to `through`, best first. They spare the source.
+fn plans(sighting: &Sighting, through: Position, confirmed: bool) -> Vec<Plan> {
+    let has_log = |held: &SessionStatus| {
+        // One term has one author, and a later term has all that was committed.
+        let (same_term, later_term) = (held.log_end.term == through.term, held.log_end.term > through.term);
+        held.log_end.index >= through.index && (same_term || (later_term && confirmed))
+    };
+    let (session, mut plans) = (sighting.id(), Vec::new());
+    for &(log_host, ref log) in sighting.holders.iter().filter(|(_, held)| has_log(held)) {
+        for (base_host, base) in sighting.holders.iter().filter_map(|(host, held)| Some((*host, held.base?)))
+        {
+            let is_own = base_host == log_host;
+            // A host reports only a base that its own log holds and has committed.
+            let through = if is_own && base.index > through.index { base } else { through };
+            if (log.log_start..=through.index).contains(&base.index) {
+                let log_start = log.log_start;
+                plans.push(Plan { session, base_host, base, log_host, log_start, through, confirmed });
+            }
+        }
+    }
+    let source = sighting.source();
+    plans.sort_by_key(|it| (it.base_host != it.log_host, Some(it.base_host) == source, Reverse(it.base)));
+    plans
+}
+
+fn fetch_bytes(operator: &mut Operator, host: HostId, call: &Call) -> Result<Bytes, OperatorError> {
+    match operator.call(host, call)? {
+        Reply::Bytes(bytes) => Ok(bytes),
+        _ => Err(OperatorError::Garbled(host)),
+    }
+}
+
+/// Never empty. Hosts read only what they have synced, so the newest entries may take a moment.
+fn fetch_entries(operator: &mut Operator, plan: Plan, from: Index) -> Result<Vec<Entry>, OperatorError> {
+    let (call, give_up) = (Call::ReadLog { session: plan.session, from }, Instant::now() + COMMIT_TIME);
+    loop {
+        match operator.call(plan.log_host, &call) {
+            Ok(Reply::Entries(entries)) if entries.first().is_some_and(|e| e.position.index == from) => {
+                return Ok(entries);
+            }
+            Err(OperatorError::Refused { .. }) if Instant::now() < give_up => thread::sleep(POLL_INTERVAL),
+            Ok(_) => return Err(OperatorError::Garbled(plan.log_host)),
+            Err(error) => return Err(error),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A new session that begins with the state of a saved one.
+//!
+//! Its log starts just after an ordinary base, so it is replicated, moved and recovered like any
+//! other session. Only the keys of its effects are special: the app goes on counting them where it
+//! was, and the outside service must see neither a new key for an old effect nor a gap.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bookmark, Charter, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, Step, Term};
+
+/// A session whose state another has taken over.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub session: SessionId,
+    /// The last effect that the app had made when it was saved from there, by the app's count.
+    pub effects: Seq,
+}
+
+/// How the outside service knows an effect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct EffectKey {
+    pub session: SessionId,
+    pub number: Seq,
+}
+
+impl EffectKey {
+    /// The key of the app's effect `number`: the session that made it, and its place among that session's own.
+    pub fn of(number: Seq, session: SessionId, ancestors: &[Ancestor]) -> Self {
+        let (earlier, later) = ancestors.split_at(ancestors.partition_point(|it| it.effects < number));
+        let session = later.first().map_or(session, |maker| maker.session);
+        Self { session, number: Seq(number.beyond(inherited_effects(earlier))) }
+    }
+}
+
+/// How many effects the app had made before it came to a session with these ancestors.
+pub fn inherited_effects(ancestors: &[Ancestor]) -> Seq {
+    ancestors.last().map_or(Seq(0), |parent| parent.effects)
+}
+
+impl Position {
+    /// Where a restored session's first base lies. A log that starts here does not continue from a
+    /// fresh instance, so a member that lacks the base fetches one.
+    pub const RESTORED: Self = Self { term: Term(1), index: Index(1) };
+}
+
+impl Charter {
+    /// The position just before the session's first entry.
+    pub fn start(&self) -> Position {
+        if self.ancestors.is_empty() { Position::GENESIS } else { Position::RESTORED }
+    }
+}
+
+impl Bookmark {
+    /// What a restored session keeps: the app's progress and its unanswered effects. Clients' streams
+    /// stay behind, since a client may have seen more of them than was saved.
+    #[must_use]
+    pub fn into_restored(mut self) -> Self {
+        let saved = std::mem::take(&mut self.ledger);
+        let numbers = (1..).map(|ahead| saved.effects.settled() + ahead);
+        let unanswered = numbers.map_while(|number| saved.effect(number));
+        let steps = unanswered.map(|effect| Step::Effect(effect.into())).collect();
+        self.ledger.started = saved.started;
+        self.ledger.effects = saved.effects.emptied_for_restore();
+        self.ledger.apply(&Outcome { steps, ..Outcome::default() });
+        self.position = Position::RESTORED;
+        self
+    }
+}
+
+/// How much a session has taken from its clients and asked of its service.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Over all clients.
+    pub inputs: u64,
+    pub effects: Seq,
+    /// Each client's last input. Empty in a tombstone, which must stay small.
+    pub clients: Vec<(ClientId, Seq)>,
+}
+
+impl Progress {
+    pub fn of(ledger: &Ledger) -> Self {
+        let clients: Vec<_> = ledger.clients.last_inputs().collect();
+        Self { inputs: clients.iter().map(|(_, last)| last.0).sum(), effects: ledger.effects.last(), clients }
+    }
+
+    pub(crate) fn totals(ledger: &Ledger) -> Self {
+        Self { clients: Vec::new(), ..Self::of(ledger) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Digest, Effect, wire};
+
+    fn id(number: u8) -> SessionId {
+        SessionId([number; 16])
+    }
+
+    #[test]
+    fn an_effect_keeps_the_key_of_the_session_that_made_it_through_any_number_of_restores() {
+        let ancestors =
+            [(1, 2), (2, 2), (3, 3)].map(|(n, last)| Ancestor { session: id(n), effects: Seq(last) });
+        let key = |number| EffectKey::of(Seq(number), id(4), &ancestors);
+        let keys: Vec<_> = (1..=5).map(key).map(|key| (key.session.0[0], key.number.0)).collect();
+        assert_eq!(keys, [(1, 1), (1, 2), (3, 1), (4, 1), (4, 2)]);
+    }
+
+    #[test]
+    fn the_services_digest_covers_only_the_restored_sessions_own_effects() {
+        let made = |body: &'static str| Step::Effect(Effect { path: "/".into(), body: body.into() }.into());
+        let apply = |ledger: &mut Ledger, steps| ledger.apply(&Outcome { steps, ..Outcome::default() });
+        let mut saved = Bookmark::default();
+        apply(&mut saved.ledger, vec![made("answered"), Step::Answered, made("inherited")]);
+        let mut ledger = saved.into_restored().ledger;
+        assert_eq!(ledger.effect(Seq(2)).unwrap().body, "inherited");
+        apply(&mut ledger, vec![made("own")]);
+
+        let own = Digest::default().chain(b"own");
+        for _ in ["inherited", "own", "none left"] {
+            ledger = wire::decode(&wire::encode(&ledger)).unwrap();
+            assert!(ledger.effects.accounts_for(Seq(2), Some(Digest::default())));
+            assert!(ledger.effects.accounts_for(Seq(3), Some(own)));
+            assert!(!ledger.effects.accounts_for(Seq(3), Some(Digest::default().chain(b"other"))));
+            assert!(!ledger.effects.accounts_for(Seq(4), Some(own.chain(b"lost"))));
+            apply(&mut ledger, vec![Step::Answered]);
+        }
+    }
+}
