@@ -197,6 +197,10 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
             HURRIED.with(|()| ());
         }
         LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
+        LogEvent::Damaged { session, through } => {
+            tracing::error!(%session, %through, "entries of the log cannot be read; a new base will replace them");
+            mailbox.input(Input::LogDamaged { session, through });
+        }
         LogEvent::Stalled(error) => {
             tracing::error!(%error, "cannot write the log; sessions will leave this host");
             mailbox.post(Mail::DiskFailing(true));

@@ -5,17 +5,12 @@ mod common;
 use std::fs;
 use std::sync::Arc;
 
-use common::{Fleet, eventually, still_sky};
+use common::{Fleet, eventually, metric, still_sky};
 use statite_client::operator::{Call, OperatorError};
 use statite_host::archive::Archive;
 use statite_host::config::Engine;
 use statite_host::{Host, HostConfig, HostError, RealEnvironment};
 use statite_protocol::{Entry, EntryKind, Event, HostId, Position, Recording, wire};
-
-fn metric(text: &str, name: &str) -> f64 {
-    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-    value.and_then(|value| value.parse().ok()).unwrap_or_else(|| panic!("no {name} in {text}"))
-}
 
 #[test]
 fn metrics_and_health_follow_what_a_host_does() {

@@ -33,6 +33,11 @@ pub enum Input {
         from: Index,
         entries: Vec<Entry>,
     },
+    /// Some of the session's entries on disk cannot be read, and this is the last of them.
+    LogDamaged {
+        session: SessionId,
+        through: Position,
+    },
     Copy {
         session: SessionId,
         copy: CopyId,

@@ -152,10 +152,10 @@ impl Live {
             Mail::Uploaded { by, charter } => self.found_from_base(now, by, *charter),
             Mail::Examine(reply) => {
                 let (disk_failing, connections) = (self.is_disk_unfit(), self.endpoint.connections());
-                let status = self.status();
+                let (status, damage) = (self.status(), self.context.log.damage());
                 let unknown_site =
                     status.sessions.iter().map(|held| held.site).find(|&site| !self.planner.knows(site));
-                let _ = reply.try_send(Vitals { status, disk_failing, connections, unknown_site });
+                let _ = reply.try_send(Vitals { status, disk_failing, damage, connections, unknown_site });
             }
             Mail::Drain => {
                 self.node.operate(now, Request::Drain(true));

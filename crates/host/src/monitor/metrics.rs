@@ -1,7 +1,7 @@
 //! What a host counts. `docs/operating.md` lists the same names.
 
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -136,9 +136,15 @@ fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
         ("connections", "Connections to hosts, clients and operators", vitals.connections as f64),
         ("draining", "Whether the host is handing its sessions on", f64::from(vitals.status.draining)),
         ("disk_failing", "Whether the log's disk refuses writes", f64::from(vitals.disk_failing)),
+        ("log_damaged_sessions", "Sessions with entries that cannot be read", vitals.damage.sessions as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    registry.register(
+        "log_damage",
+        "Times that damage was found in the log",
+        ConstCounter::new(vitals.damage.found),
+    );
 }
 
 fn role_name(role: Role) -> &'static str {

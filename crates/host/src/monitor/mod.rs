@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use statite_protocol::SiteName;
 use statite_protocol::wire::HostStatus;
+use statite_store::Damage;
 
 pub(crate) use self::metrics::Metrics;
 use crate::context::Context;
@@ -26,6 +27,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub(crate) struct Vitals {
     pub status: HostStatus,
     pub disk_failing: bool,
+    pub damage: Damage,
     pub connections: usize,
     /// The site of a session held here, if the cluster file lacks it.
     pub unknown_site: Option<SiteName>,
@@ -90,11 +92,14 @@ fn examine(context: &Context) -> Option<Vitals> {
     vitals.recv_timeout(PATIENCE).ok()
 }
 
-/// Why this host cannot take sessions, if it cannot.
+/// What is wrong with this host, if anything is.
 fn complaint(vitals: Option<&Vitals>) -> Option<String> {
     match vitals {
         None => Some("the live thread does not answer".into()),
         Some(vitals) if vitals.disk_failing => Some("the log's disk is full or failing".into()),
+        Some(vitals) if !vitals.damage.is_healed() => {
+            Some("the log is damaged, and has not healed yet".into())
+        }
         Some(vitals) if vitals.status.draining => Some("draining".into()),
         Some(vitals) => vitals.unknown_site.map(unknown_site),
     }

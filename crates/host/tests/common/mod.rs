@@ -20,6 +20,7 @@ use statite_net::{AddressBook, AddressRule, Plane};
 use statite_protocol::{HostId, Notice, SessionId, SiteId};
 use statite_reference::Settings;
 use statite_sky::{SkyConfig, WrittenPass};
+use statite_store::{Disk, MemoryDisk, RealDisk};
 use tempfile::TempDir;
 
 use self::sink::Sink;
@@ -41,11 +42,20 @@ pub struct Fleet {
 pub struct Watcher {
     pub notices: Mutex<Vec<(HostId, Notice)>>,
     pub speeds: Mutex<Vec<(HostId, f64)>>,
+    /// Hosts that do not start on the real disk.
+    pub disks: Mutex<Vec<(HostId, MemoryDisk)>>,
 }
 
 struct Watched(HostId, Arc<Watcher>);
 
 impl Environment for Watched {
+    fn disk(&self) -> Arc<dyn Disk> {
+        match self.1.disks.lock().iter().rfind(|(host, _)| *host == self.0) {
+            Some((_, disk)) => Arc::new(disk.clone()),
+            None => Arc::new(RealDisk),
+        }
+    }
+
     fn speed(&self) -> f64 {
         self.1.speeds.lock().iter().rfind(|(host, _)| *host == self.0).map_or(1.0, |(_, speed)| *speed)
     }
@@ -192,4 +202,9 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < give_up, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(20));
     }
+}
+
+pub fn metric(text: &str, name: &str) -> f64 {
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.and_then(|value| value.parse().ok()).unwrap_or_else(|| panic!("no {name} in {text}"))
 }

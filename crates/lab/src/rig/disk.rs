@@ -145,6 +145,10 @@ impl Disk for RiggedDisk {
         RealDisk.room(directory)
     }
 
+    fn capacity(&self, directory: &Path) -> Option<u64> {
+        RealDisk.capacity(directory)
+    }
+
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
         self.0.demand_space()?;
         Ok(self.wrap(self.name(None, path, || RealDisk.create(path))?))
@@ -197,6 +201,12 @@ impl File for RiggedFile {
         }
         self.cache.unsynced.lock().push((offset, bytes.to_vec()));
         Ok(())
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.disk.demand_space()?;
+        let _on = self.disk.power.read();
+        self.cache.real.allocate(size)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

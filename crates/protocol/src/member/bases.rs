@@ -43,7 +43,7 @@ impl Bases {
     /// from a fresh instance, which needs no file.
     fn usable<'a>(&'a self, consensus: &'a Consensus) -> impl Iterator<Item = Position> + 'a {
         let all = self.stored.iter().rev().copied().chain([Position::GENESIS]);
-        all.filter(|&base| consensus.log().outline.judge(base) == Verdict::Holds)
+        all.filter(|&base| consensus.log().damage.allows(&consensus.log().outline, base))
     }
 
     /// The newest base that others may rely on: trusted, committed, and reached by the synced log.

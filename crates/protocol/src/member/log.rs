@@ -8,7 +8,7 @@ use std::time::Duration;
 use raft::eraftpb as pb;
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::translate;
+use super::{Damage, translate};
 use crate::context::Context;
 use crate::{Action, Crew, Entry, Index, Position, StoredLog, Term, Time};
 
@@ -61,6 +61,7 @@ impl StoredLog {
 
 pub(crate) struct Log {
     pub outline: StoredLog,
+    pub damage: Damage,
     /// The crew in force. Raft reads it from here at its start and for snapshots.
     pub crew: Crew,
     /// Crews in entries that are not committed yet, oldest first.
@@ -86,6 +87,7 @@ impl Log {
     pub fn new(outline: StoredLog, crew: Crew) -> Self {
         Self {
             outline,
+            damage: Damage::default(),
             crew,
             proposed: VecDeque::new(),
             appended_bytes: 0,
@@ -129,6 +131,10 @@ impl Log {
             self.recent_bytes += size(entry);
             self.recent.push_back(entry.clone());
         }
+    }
+
+    pub fn readable_after(&self) -> Index {
+        self.damage.readable_after(&self.outline)
     }
 
     pub fn trim(&mut self, through: Position) {

@@ -3,6 +3,7 @@
 
 mod bases;
 mod consensus;
+mod damage;
 mod fence;
 mod gather;
 mod lease;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
 pub(crate) use consensus::{Consensus, Papers};
-pub(crate) use log::Verdict;
+pub(crate) use damage::Damage;
 pub(crate) use projection::Projection;
 
 use crate::context::Context;
@@ -136,6 +137,9 @@ impl Member {
     /// Makes sure that there is a base and a copy, and lets old log go.
     pub fn keep_up(&mut self, ctx: &mut Context, upkeep: &Upkeep) {
         self.bases.tidy(ctx, &self.consensus);
+        if self.copy.as_ref().is_some_and(|copy| copy.is_behind_damage(&self.consensus)) {
+            self.drop_copy(ctx);
+        }
         let donor = self.bases.donor(upkeep.donors);
         let held = self.bases.held(&self.consensus);
 
@@ -160,7 +164,9 @@ impl Member {
 
         if let Some(base) = held {
             let copy_needs = self.copy.as_ref().map_or(base, Projection::needs_log_after);
-            self.consensus.trim(ctx, upkeep.trim_through.min(base.index).min(copy_needs.index));
+            // Nobody can be sent the log across entries that cannot be read, so nobody is waited for.
+            let unwanted = upkeep.trim_through.max(self.consensus.log().readable_after());
+            self.consensus.trim(ctx, unwanted.min(base.index).min(copy_needs.index));
         }
     }
 

@@ -122,6 +122,13 @@ impl Projection {
         self.phase == Phase::Running && self.fed.index == index
     }
 
+    /// Whether the copy has yet to pass entries that cannot be read, and is not being fed them from memory.
+    pub fn is_behind_damage(&self, consensus: &Consensus) -> bool {
+        let (log, next) = (consensus.log(), self.fed.index.next());
+        let is_ahead = log.readable_after() > self.fed.index.max(log.outline.start.index);
+        self.phase == Phase::Running && is_ahead && log.cached(next, 0).next().is_none()
+    }
+
     /// The copy still needs the log after this position.
     pub fn needs_log_after(&self) -> Position {
         match (self.phase, self.origin) {

@@ -147,9 +147,10 @@ impl Node {
 
         let ctx = &mut self.host.at(now, session);
         let mut consensus =
-            Consensus::new(ctx, charter, member, crew, log.clone().unwrap_or(StoredLog::after(start)));
-        if log.is_none() {
-            consensus.write(ctx, Write::Restart(start), 0);
+            Consensus::new(ctx, charter, member, crew, log.unwrap_or(StoredLog::after(start)));
+        match reusable {
+            Some(remnant) => consensus.log_mut().damage = remnant.damage,
+            None => consensus.write(ctx, Write::Restart(start), 0),
         }
         let bases = Bases::found(remnant.map_or_else(Vec::new, |remnant| remnant.bases));
         let mut member = Member::new(consensus, bases, needs);

@@ -34,6 +34,7 @@ pub(super) enum Finding {
 /// What a remnant that is asking holds itself.
 pub(super) struct Own<'a> {
     pub log: &'a StoredLog,
+    pub readable_after: Index,
     pub has_base: bool,
 }
 
@@ -181,7 +182,7 @@ impl Inquest {
         if best != me {
             return None;
         }
-        let joins_on = |log: Option<Position>| log.is_some_and(|end| end.index >= own.log.start.index);
+        let joins_on = |log: Option<Position>| log.is_some_and(|end| end.index >= own.readable_after);
         if !logs.values().any(|&(log, has_base)| has_base && joins_on(log)) {
             return Some(Finding::Lost);
         }

@@ -22,7 +22,8 @@ use crate::wire::{
     Tombstone,
 };
 use crate::{
-    Action, ClientId, HostId, Input, MemberId, Needs, Notice, SessionId, Settings, Stored, Time, Write,
+    Action, ClientId, HostId, Input, MemberId, Needs, Notice, Position, SessionId, Settings, Stored, Time,
+    Write,
 };
 
 pub struct Node {
@@ -77,6 +78,7 @@ impl Node {
                 }
                 return;
             }
+            Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
             | Input::Copy { session, .. }
             | Input::BaseStored { session, .. }
@@ -141,6 +143,15 @@ impl Node {
     pub fn deadline(&self) -> Time {
         let remnants = self.remnants.values().map(|remnant| remnant.wake);
         self.seats.values().map(|seat| seat.wake).chain(remnants).min().unwrap_or(Time::NEVER)
+    }
+
+    fn on_log_damaged(&mut self, session: SessionId, through: Position) {
+        if let Some(seat) = self.seats.get_mut(&session) {
+            let log = seat.member.consensus.log_mut();
+            log.damage.note(&log.outline, through);
+        } else if let Some(remnant) = self.remnants.get_mut(&session) {
+            remnant.damage.note(&remnant.log, through);
+        }
     }
 
     fn on_client(&mut self, now: Time, session: SessionId, client: ClientId, message: ClientMessage) {
@@ -246,6 +257,7 @@ impl Node {
         ctx.notice(Notice::Sealed);
         let (papers, log) = (member.consensus.papers(), member.consensus.log().outline.clone());
         let mut remnant = Remnant::new(ctx, papers, log, member.bases.stored, member.needs);
+        remnant.damage = member.consensus.log().damage;
         if let Some(copy) = copy {
             remnant.keep_copy(now, copy);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::inquest::{Finding, Inquest, Own};
 use crate::context::Context;
-use crate::member::{Papers, Projection, Verdict};
+use crate::member::{Damage, Papers, Projection};
 use crate::wire::{Holding, Reason, Role, SessionStatus, State};
 use crate::{Action, Ending, MemberId, Needs, Position, StoredLog, Time};
 
@@ -18,6 +18,7 @@ const COPY_LIFE: Duration = Duration::from_secs(10);
 pub(super) struct Remnant {
     pub papers: Papers,
     pub log: StoredLog,
+    pub damage: Damage,
     pub bases: Vec<Position>,
     pub needs: Needs,
     pub inquest: Inquest,
@@ -38,7 +39,17 @@ impl Remnant {
     ) -> Self {
         bases.sort();
         let inquest = Inquest::new(ctx, &papers, false);
-        Self { papers, log, bases, needs, inquest, wake: ctx.now, copy: None, lost: false }
+        Self {
+            papers,
+            log,
+            damage: Damage::default(),
+            bases,
+            needs,
+            inquest,
+            wake: ctx.now,
+            copy: None,
+            lost: false,
+        }
     }
 
     pub fn keep_copy(&mut self, now: Time, copy: Projection) {
@@ -54,14 +65,18 @@ impl Remnant {
 
     pub fn base(&self) -> Option<Position> {
         let all = self.bases.iter().rev().copied().chain([Position::GENESIS]);
-        all.into_iter().find(|&base| self.log.judge(base) == Verdict::Holds)
+        all.into_iter().find(|&base| self.damage.allows(&self.log, base))
     }
 
     pub fn poll(&mut self, ctx: &mut Context) -> Option<Finding> {
         if self.copy.take_if(|(_, until)| ctx.is_due(*until)).is_some() {
             ctx.act(Action::DropCopy { session: ctx.session });
         }
-        let own = Own { log: &self.log, has_base: self.base().is_some() };
+        let own = Own {
+            log: &self.log,
+            readable_after: self.damage.readable_after(&self.log),
+            has_base: self.base().is_some(),
+        };
         let finding = self.inquest.poll(ctx, Some(own));
         self.lost = matches!(finding, Some(Finding::Lost));
         finding

@@ -4,6 +4,7 @@
 //! did, by holding exactly the message, sync or base that matters.
 
 mod crew;
+mod damage;
 mod effects;
 mod fence;
 mod lease;

@@ -25,7 +25,22 @@ struct State {
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
     room: Option<u64>,
+    capacity: Option<usize>,
+    /// Something else takes all the space there is, and any that comes free.
+    crowded: bool,
     sync_delays: VecDeque<Duration>,
+}
+
+impl State {
+    fn free_bytes(&self) -> Option<usize> {
+        let used = self.names.values().map(|&number| self.files[number].len()).sum();
+        if self.crowded { Some(0) } else { Some(self.capacity?.saturating_sub(used)) }
+    }
+
+    /// How long a file could become.
+    fn limit(&self, number: usize) -> usize {
+        self.free_bytes().map_or(usize::MAX, |free| self.files[number].len() + free / SECTOR * SECTOR)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +50,10 @@ struct Contents {
 }
 
 impl Contents {
+    fn len(&self) -> usize {
+        self.unsynced.iter().map(|(offset, bytes)| offset + bytes.len()).fold(self.synced.len(), usize::max)
+    }
+
     fn settle(&mut self, mut survives: impl FnMut() -> bool) {
         for (offset, bytes) in self.unsynced.drain(..) {
             for (n, sector) in bytes.chunks(SECTOR).enumerate().filter(|_| survives()) {
@@ -66,6 +85,26 @@ impl MemoryDisk {
         self.0.lock().room = Some(bytes);
     }
 
+    /// Files cannot grow beyond this in all. What they already take can be overwritten.
+    pub fn limit_to(&self, bytes: usize) {
+        self.0.lock().capacity = Some(bytes);
+    }
+
+    /// While crowded, no file can grow, whatever is deleted.
+    pub fn crowd(&self, crowded: bool) {
+        self.0.lock().crowded = crowded;
+    }
+
+    /// Flips a bit wherever the files hold `marker`, and returns how many it flipped.
+    pub fn corrupt_marker(&self, marker: &[u8]) -> usize {
+        let state = &mut *self.0.lock();
+        let flip = |&number: &usize| {
+            let bytes = &mut state.files[number].synced;
+            bytes.windows(marker.len()).position(|window| window == marker).map(|at| bytes[at] ^= 1)
+        };
+        state.names.values().filter_map(flip).count()
+    }
+
     /// What this disk would hold if power were lost now. `seed` picks which unsynced sectors and
     /// names survive.
     pub fn after_power_loss(&self, seed: u64) -> Self {
@@ -84,6 +123,8 @@ impl MemoryDisk {
             names: names.clone(),
             synced_names: names.clone(),
             files,
+            capacity: state.capacity,
+            crowded: state.crowded,
             ..State::default()
         })))
     }
@@ -125,7 +166,12 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn room(&self, _: &Path) -> Option<u64> {
-        self.0.lock().room
+        let state = self.0.lock();
+        state.room.or(state.free_bytes().map(|free| free as u64))
+    }
+
+    fn capacity(&self, _: &Path) -> Option<u64> {
+        self.0.lock().capacity.map(|bytes| bytes as u64)
     }
 
     fn create_directory(&self, _: &Path) -> io::Result<()> {
@@ -202,14 +248,30 @@ impl File for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = offset as usize;
         assert!((offset | bytes.len()).is_multiple_of(SECTOR));
-        let file = &mut self.disk.change()?.files[self.number];
-        file.unsynced.push((offset, bytes.to_vec()));
+        let mut state = self.disk.change()?;
+        let fitting = bytes.len().min(state.limit(self.number).saturating_sub(offset));
+        if fitting > 0 {
+            state.files[self.number].unsynced.push((offset, bytes[..fitting].to_vec()));
+        }
+        if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.change()?;
+        if size as usize > state.limit(self.number) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        state.files[self.number].synced.resize(size as usize, 0);
         Ok(())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         let file = &mut self.disk.change()?.files[self.number];
         file.synced.truncate(size as usize);
+        file.unsynced.retain_mut(|(offset, bytes)| {
+            bytes.truncate((size as usize).saturating_sub(*offset));
+            !bytes.is_empty()
+        });
         Ok(())
     }
 

@@ -37,6 +37,11 @@ pub trait Disk: Send + Sync {
     fn room(&self, _directory: &Path) -> Option<u64> {
         None
     }
+
+    /// The size of the whole disk that a directory is on, if that can be known.
+    fn capacity(&self, _directory: &Path) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file. A write is durable only once a later [`sync`](File::sync) has succeeded; until
@@ -53,6 +58,8 @@ pub trait File: Send + Sync {
     /// Fills `buffer` unless the file ends first, and returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes an empty file `size` bytes of zeros, which can then be overwritten however full the disk is.
+    fn allocate(&self, size: u64) -> io::Result<()>;
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure, nothing written since the last success may be assumed to be on the disk,
     /// even if a later sync succeeds. It has to be written again. Only the caller may ever learn of the

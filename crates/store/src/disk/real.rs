@@ -51,6 +51,12 @@ impl Disk for RealDisk {
         let status = rustix::fs::statvfs(directory).ok()?;
         Some(status.f_bavail.saturating_mul(status.f_frsize))
     }
+
+    #[cfg(target_os = "linux")]
+    fn capacity(&self, directory: &Path) -> Option<u64> {
+        let status = rustix::fs::statvfs(directory).ok()?;
+        Some(status.f_blocks.saturating_mul(status.f_frsize))
+    }
 }
 
 struct RealFile {
@@ -138,6 +144,15 @@ impl File for RealFile {
         let mut bounce = Aligned::default();
         bounce.extend(bytes);
         self.file.write_all_at(&bounce, offset)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
+            Err(rustix::io::Errno::OPNOTSUPP) => {}
+            outcome => return Ok(outcome?),
+        }
+        self.write_at(0, &Aligned::zeroed(size as usize)).and_then(|()| self.sync())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

@@ -33,6 +33,7 @@ impl Catalog {
         for (session, record) in records {
             match record {
                 Record::Erase => drop(self.sessions.remove(&session)),
+                Record::Nothing => {}
                 _ => self.sessions.entry(session).or_default().apply(record, span),
             }
         }
@@ -60,6 +61,9 @@ impl Holdings {
                 self.extents.insert(&run, span);
             }
             Record::Carried(run) => self.extents.insert(&run, span),
+            Record::Unreadable { first, count } if count > 0 => {
+                self.extents.insert_unreadable(first.index..first.index + count, first.term, span);
+            }
             Record::Restart(position) => {
                 self.extents = Extents::default();
                 self.start = Some((position, span.segment));
@@ -68,8 +72,12 @@ impl Holdings {
                 self.extents.remove(Index(0)..position.index.next());
                 self.start = Some((position, span.segment));
             }
-            Record::Trim(_) | Record::Erase => {}
+            Record::Trim(_) | Record::Unreadable { .. } | Record::Erase | Record::Nothing => {}
         }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.tombstone.is_some()
     }
 
     fn start(&self) -> Position {
@@ -81,7 +89,14 @@ impl Holdings {
         let papers = self.papers.iter().map(|(bytes, at)| (Record::Papers(bytes), *at));
         let tombstone = self.tombstone.iter().map(|(bytes, at)| (Record::Retire(bytes), *at));
         let start = self.start.map(|(position, at)| (Record::Trim(position), at));
-        papers.chain(tombstone).chain(start)
+        let unreadable = self.extents.iter().filter(|extent| extent.unreadable).map(|extent| {
+            let (first, count) = (extent.indexes.start, extent.indexes.end.beyond(extent.indexes.start));
+            (
+                Record::Unreadable { first: Position { term: extent.term, index: first }, count },
+                extent.span.segment,
+            )
+        });
+        papers.chain(tombstone).chain(start).chain(unreadable)
     }
 
     /// Everything that pins a segment, and about how many bytes it takes.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use statite_protocol::{Index, Position, StoredLog, Term};
 
 use super::record::Run;
-use super::segment::Span;
+use super::segment::{SegmentNumber, Span};
 
 /// An extent takes in no more frames once it stretches over this much of its segment.
 const STRETCH: u64 = 512 << 10;
@@ -21,9 +21,17 @@ pub(super) struct Extent {
     pub span: Span,
     /// Roughly what the entries would take if carried.
     pub bytes: u64,
+    /// The entries are part of the log, but their bytes were lost to damage.
+    pub unreadable: bool,
 }
 
 impl Extent {
+    /// Its span's part of a whole segment's `contents`, which may have been cut short.
+    pub fn bytes_in<'a>(&self, contents: &'a [u8]) -> &'a [u8] {
+        let end = contents.len().min(self.span.bytes.end as usize);
+        contents.get(self.span.bytes.start as usize..end).unwrap_or_default()
+    }
+
     fn part(&self, indexes: Range<Index>) -> Option<Self> {
         let count = |range: &Range<Index>| range.end.beyond(range.start);
         let bytes = self.bytes / count(&self.indexes) * count(&indexes);
@@ -45,6 +53,31 @@ impl Extents {
         extent.indexes.contains(&index).then_some(extent)
     }
 
+    pub fn readable_in(&self, segment: SegmentNumber) -> impl Iterator<Item = &Extent> {
+        self.iter().filter(move |extent| extent.span.segment == segment && !extent.unreadable)
+    }
+
+    pub fn last_unreadable(&self) -> Option<Position> {
+        let extent = self.0.values().rfind(|extent| extent.unreadable)?;
+        Some(Position { term: extent.term, index: extent.indexes.end - 1 })
+    }
+
+    /// Marks those of `indexes` that still live in `segment`. Returns whether there were any.
+    pub fn mark_unreadable(&mut self, indexes: Range<Index>, segment: SegmentNumber) -> bool {
+        let overlap = |e: &Extent| e.part(e.indexes.start.max(indexes.start)..e.indexes.end.min(indexes.end));
+        let parts: Vec<_> = self.readable_in(segment).filter_map(overlap).collect();
+        for Extent { indexes, term, span, .. } in &parts {
+            self.insert_unreadable(indexes.clone(), *term, span);
+        }
+        !parts.is_empty()
+    }
+
+    pub fn insert_unreadable(&mut self, indexes: Range<Index>, term: Term, span: &Span) {
+        self.remove(indexes.clone());
+        self.0
+            .insert(indexes.start, Extent { indexes, term, span: span.clone(), bytes: 0, unreadable: true });
+    }
+
     pub fn insert(&mut self, run: &Run, span: &Span) {
         let (indexes, term) = (run.first.index..run.end(), run.first.term);
         if indexes.is_empty() {
@@ -54,6 +87,7 @@ impl Extents {
         match self.0.range_mut(..indexes.start).next_back() {
             Some((_, before))
                 if (before.indexes.end, before.term) == (indexes.start, term)
+                    && !before.unreadable
                     && before.span.segment == span.segment
                     && span.bytes.end - before.span.bytes.start <= STRETCH =>
             {
@@ -62,7 +96,8 @@ impl Extents {
                 before.bytes += run.bytes();
             }
             _ => {
-                let extent = Extent { indexes, term, span: span.clone(), bytes: run.bytes() };
+                let extent =
+                    Extent { indexes, term, span: span.clone(), bytes: run.bytes(), unreadable: false };
                 self.0.insert(run.first.index, extent);
             }
         }

@@ -3,15 +3,22 @@
 //! A batch goes through the [`queue`] to the [`writer`], which puts it in a frame of a [`segment`],
 //! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
 //! [`janitor`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
+//!
+//! On a full disk the [`releases`] go first, into the [`reserve`]. Frames that rot are dealt with in [`damage`].
 
 mod cache;
 mod catalog;
+mod compaction;
+mod damage;
 mod extents;
+mod head;
 mod janitor;
 mod queue;
 mod reader;
 mod record;
 mod recovery;
+mod releases;
+mod reserve;
 mod segment;
 mod spares;
 mod writer;
@@ -24,12 +31,15 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
-use statite_protocol::{Entry, Index, SessionId, Stored, Ticket, Write};
+use statite_protocol::{Entry, Index, Position, SessionId, Stored, Ticket, Write};
 
-use crate::disk::{ALIGNMENT, Disk, Scrapyard};
+use crate::disk::{ALIGNMENT, Disk, PIECE, Scrapyard};
 use crate::{At, Settings, StoreError};
 use catalog::Catalog;
+pub use damage::Damage;
 use queue::Queue;
+use recovery::Recovered;
+use reserve::Reserve;
 use spares::Spares;
 use writer::Writer;
 
@@ -48,7 +58,13 @@ pub enum LogEvent {
         from: Index,
         entries: Vec<Entry>,
     },
-    /// The disk is full or failing. Nothing is lost or synced until `Resumed`.
+    /// Some of the session's entries cannot be read, and this is the last of them. It may be said again.
+    Damaged {
+        session: SessionId,
+        through: Position,
+    },
+    /// The disk is full or failing. Nothing is lost or synced until `Resumed`, but on a full disk trims,
+    /// restarts and retirements still free space.
     Stalled(io::Error),
     Resumed,
     /// The disk has begun to run short of space, or has room again. Writes still succeed.
@@ -79,12 +95,19 @@ struct Shared {
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
     spares: Spares,
+    reserve: Reserve,
+    damage: damage::Tracker,
     scrapyard: Scrapyard,
     janitor: Sender<()>,
     report: Box<dyn Fn(LogEvent) + Send + Sync>,
 }
 
 impl Shared {
+    /// How much is gathered into a frame, unless a single batch is larger.
+    fn frame_bytes(&self) -> usize {
+        (4 * PIECE).min(self.settings.segment_bytes as usize / 4)
+    }
+
     fn call_janitor(&self) {
         self.janitor.try_send(()).ok();
     }
@@ -102,7 +125,8 @@ impl Log {
         let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
         settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
 
-        let catalog = recovery::recover(&*disk, directory)?;
+        let Recovered { catalog, reserve, damaged } =
+            recovery::recover(&*disk, directory, settings.segment_bytes)?;
         let (mut stored, mut remnants) = (Vec::new(), Vec::new());
         for (&session, holdings) in &catalog.sessions {
             match holdings.stored(session) {
@@ -120,18 +144,26 @@ impl Log {
             queue: Queue::default(),
             catalog: Mutex::new(catalog),
             spares: Spares::default(),
+            reserve: Reserve::new(reserve),
+            damage: damage::Tracker::new(damaged.into()),
             scrapyard,
             janitor,
             report,
         });
+        for found in &stored {
+            if let Stored::Member { session, .. } = found {
+                damage::report(&shared, *session);
+            }
+        }
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
-        log.spawn("log-writer", |shared| _ = Writer::new(shared).run(remnants))?;
+        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run(&remnants))?;
         log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }
 
-    /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk.
+    /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception
+    /// is that on a full disk, writes that free space go ahead of their batch.
     ///
     /// Its sync starts within `patience`, or as soon as the disk is free. A sync costs far more
     /// than the bytes in it, so give all the patience there is. An empty batch hurries the others.
@@ -160,6 +192,10 @@ impl Log {
     /// The disk space that the segments take, spares aside.
     pub fn disk_bytes(&self) -> u64 {
         self.shared.catalog.lock().segments.len() as u64 * self.shared.settings.segment_bytes
+    }
+
+    pub fn damage(&self) -> Damage {
+        damage::summary(&self.shared)
     }
 
     fn spawn(

@@ -1,32 +1,46 @@
 //! Work waiting for the writer, and when it has to start.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex};
 use statite_protocol::{Entry, SessionId, Ticket, Write};
 
 use super::segment::SegmentNumber;
-use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record};
-use crate::disk::PIECE;
+use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record, releases};
 
 pub(super) struct Batch {
-    pub ticket: Ticket,
+    /// None for writes that were taken out of later batches.
+    pub ticket: Option<Ticket>,
     pub writes: Vec<(SessionId, Write)>,
     bytes: usize,
 }
 
-/// Asks for things that pin a segment to be written again. `done` is dropped once they are.
+impl Batch {
+    fn new(ticket: Option<Ticket>, writes: Vec<(SessionId, Write)>) -> Self {
+        let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
+        Self { ticket, writes, bytes: size_of::<Self>() + payload }
+    }
+
+    fn frees_space(&self) -> bool {
+        self.writes.iter().any(|(_, write)| releases::frees_space(write))
+    }
+}
+
+/// Asks for things that pin a segment to be written again.
 pub(super) struct Carry {
     pub from: SegmentNumber,
     pub cargo: Cargo,
-    pub _done: Sender<()>,
+    /// Dropped without a word if they were not.
+    pub written: Sender<()>,
 }
 
 pub(super) enum Cargo {
     Facts(Vec<SessionId>),
     Entries(SessionId, Vec<Entry>),
+    /// Only makes the writer move on from a damaged segment.
+    Nothing,
 }
 
 #[derive(Default)]
@@ -40,6 +54,8 @@ struct State {
     batches: VecDeque<Batch>,
     carry: Option<Carry>,
     bytes: usize,
+    /// False only if no batch frees space, which spares a search of a long backlog.
+    may_free_space: bool,
     due: Option<Instant>,
     last_taken: Option<Instant>,
     closed: bool,
@@ -47,8 +63,8 @@ struct State {
 
 impl Queue {
     pub fn push(&self, ticket: Ticket, writes: Vec<(SessionId, Write)>, due: Instant) -> Result<(), Refused> {
-        let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
-        let bytes = size_of::<Batch>() + payload;
+        let batch = Batch::new(Some(ticket), writes);
+        let bytes = batch.bytes;
         if bytes > MAX_BATCH_BYTES {
             return Err(Refused::TooLarge(bytes));
         }
@@ -56,7 +72,8 @@ impl Queue {
         if state.bytes + bytes > MAX_BACKLOG_BYTES {
             return Err(Refused::Backlog(state.bytes));
         }
-        state.batches.push_back(Batch { ticket, writes, bytes });
+        state.may_free_space |= batch.frees_space();
+        state.batches.push_back(batch);
         state.bytes += bytes;
         // Waking a thread costs more than the rest of this function, so only news does it.
         if state.due.is_none_or(|earlier| due < earlier) {
@@ -75,7 +92,7 @@ impl Queue {
     }
 
     /// Waits until something is due, and takes one frame's worth. `None` once closed.
-    pub fn take(&self) -> Option<(Option<Carry>, Vec<Batch>)> {
+    pub fn take(&self, most_bytes: usize) -> Option<(Option<Carry>, Vec<Batch>)> {
         let mut state = self.state.lock();
         while state.carry.is_none() && !state.closed {
             match state.due {
@@ -88,8 +105,9 @@ impl Queue {
             return None;
         }
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < 4 * PIECE
-            && let Some(batch) = state.batches.pop_front()
+        // A frame that is larger than a segment cannot use the reserve.
+        while let Some(batch) =
+            state.batches.pop_front_if(|next| bytes == 0 || bytes + next.bytes <= most_bytes)
         {
             bytes += batch.bytes;
             batches.push(batch);
@@ -99,6 +117,42 @@ impl Queue {
         // A backlog is worked off at once: somebody impatient may be at its end.
         state.due = state.batches.front().and(state.last_taken);
         Some((state.carry.take(), batches))
+    }
+
+    /// Returns batches that there was no room for to the front.
+    pub fn put_back(&self, batches: Vec<Batch>) {
+        let mut state = self.state.lock();
+        for batch in batches.into_iter().rev() {
+            state.bytes += batch.bytes;
+            state.may_free_space |= batch.frees_space();
+            state.batches.push_front(batch);
+            state.due = Some(Instant::now());
+        }
+    }
+
+    /// Takes the writes that free space and may go ahead of the rest.
+    pub fn take_releases(&self) -> Option<Batch> {
+        let mut state = self.state.lock();
+        if !state.may_free_space {
+            return None;
+        }
+        let writes = releases::extract(&mut state.batches);
+        let left = state.batches.drain(..).map(|batch| Batch::new(batch.ticket, batch.writes));
+        state.batches = left.filter(|batch| batch.ticket.is_some() || !batch.writes.is_empty()).collect();
+        state.bytes = state.batches.iter().map(|batch| batch.bytes).sum();
+        state.may_free_space = state.batches.iter().any(Batch::frees_space);
+        Some(Batch::new(None, writes))
+    }
+
+    /// Waits for `time`, or less if the janitor has something to write. `None` once closed.
+    pub fn wait_for_carry(&self, time: Duration) -> Option<()> {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| state.carry.is_none() && !state.closed, time);
+        (!state.closed).then_some(())
+    }
+
+    pub fn has_batches(&self) -> bool {
+        !self.state.lock().batches.is_empty()
     }
 
     pub fn last_taken(&self) -> Option<Instant> {

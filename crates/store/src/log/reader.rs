@@ -1,6 +1,7 @@
 //! Reads old entries back, verifying them again on the way.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
@@ -10,7 +11,7 @@ use super::cache::Cache;
 use super::extents::Extent;
 use super::record::{OVERHEAD, Record};
 use super::segment::{self, Header, Segment};
-use super::{LogEvent, Shared};
+use super::{LogEvent, Shared, damage};
 use crate::disk::Aligned;
 
 const CACHE_LIFE: Duration = Duration::from_secs(1);
@@ -51,7 +52,7 @@ pub(super) fn read(
         Some((catalog.segment(extent.span.segment)?.clone(), extent))
     };
     let (mut entries, mut bytes) = (Vec::<Entry>::new(), 0);
-    let mut buffer = Aligned::default();
+    let (mut buffer, mut assessed) = (Aligned::default(), None);
     while let next = from + entries.len() as u64
         && let Some((segment, mut extent)) = locate(next)
     {
@@ -66,7 +67,15 @@ pub(super) fn read(
             Ok(found) => found,
             // The segment was reclaimed under the read, so the entries have moved or gone.
             Err(_) if locate(next).is_none_or(|(now, _)| now.header != segment.header) => continue,
-            Err(error) if entries.is_empty() => return Err(error),
+            // Once the damage is marked, the entries before it are an extent of their own.
+            Err(_) if !extent.unreadable && assessed.replace(next) != Some(next) => {
+                damage::assess(shared, &segment).ok();
+                continue;
+            }
+            Err(error) if entries.is_empty() => {
+                damage::report(shared, session);
+                return Err(error);
+            }
             Err(_) => break,
         };
         for entry in found {
@@ -88,6 +97,13 @@ fn read_extent(
     extent: &Extent,
     buffer: &mut Aligned,
 ) -> io::Result<Vec<Entry>> {
+    let damaged = || {
+        let what = format!("entry {} is in a damaged part of the log", extent.indexes.start);
+        io::Error::new(ErrorKind::InvalidData, what)
+    };
+    if extent.unreadable {
+        return Err(damaged());
+    }
     // A segment stops growing before the next is begun. `segment` may predate that, so look again.
     let sealed = {
         let catalog = shared.catalog.lock();
@@ -95,46 +111,58 @@ fn read_extent(
         catalog.segment(number.wrapping_add(1)).and(catalog.segment(number)).cloned()
     };
     if let (Some(cache), Some(sealed)) = (cache, sealed)
-        && let Some(written) = cache.entries(&*shared.disk, &sealed, session, extent)?
-        && let Some(entries) = latest(extent, written)
+        && let Ok(Some(written)) = cache.entries(&*shared.disk, &sealed, session, extent)
+        && let Some(entries) = latest(extent, written).into_iter().collect()
     {
         return Ok(entries);
     }
     let file = shared.disk.open(&segment.path)?;
-    segment::read(&*file, extent.span.bytes.clone(), buffer)?;
-    extract(segment.header, session, extent, buffer)
+    if segment::read(&*file, extent.span.bytes.clone(), buffer).is_ok()
+        && let Some(entries) = extract(segment.header, session, extent, buffer).into_iter().collect()
+    {
+        return Ok(entries);
+    }
+    Err(damaged())
 }
 
-/// Picks an extent's entries out of the `bytes` of its span.
+/// Picks an extent's entries out of the `bytes` of its span: one for each index, unless its frame is damaged.
 pub(super) fn extract(
     header: Header,
     session: SessionId,
     extent: &Extent,
     bytes: &[u8],
-) -> io::Result<Vec<Entry>> {
-    let (mut verified, mut written) = (extent.span.bytes.start, Vec::new());
-    for (span, records) in header.frames(verified, bytes) {
-        verified = span.bytes.end;
+) -> Vec<Option<Entry>> {
+    let mut written = Vec::new();
+    for (_, records) in header.surviving_frames(extent.span.bytes.start, bytes) {
         for (_, record) in records.iter().filter(|(of, _)| *of == session) {
             if let Record::Append(run) | Record::Carried(run) = record {
                 written.extend(run.to_entries());
             }
         }
     }
-    // Every frame has to verify: a damaged one may hold the replacement of an entry found earlier.
-    latest(extent, written).filter(|_| verified == extent.span.bytes.end).ok_or_else(|| {
-        let what = format!("log segment {} is damaged at byte {verified}", header.number);
-        io::Error::new(ErrorKind::InvalidData, what)
+    latest(extent, written)
+}
+
+/// The runs of indexes that [`extract`] found nothing for.
+pub(super) fn gaps(extent: &Extent, found: &[Option<Entry>]) -> impl Iterator<Item = Range<Index>> {
+    let mut next = extent.indexes.start;
+    found.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(move |run| {
+        let first = next;
+        next = first + run.len() as u64;
+        run[0].is_none().then_some(first..next)
     })
 }
 
-/// The last entry that was `written` with each of the extent's indexes, if none is missing.
-fn latest(extent: &Extent, written: Vec<Entry>) -> Option<Vec<Entry>> {
+/// The last entry that was `written` with each of the extent's positions. A damaged frame may have replaced an
+/// earlier entry, but then its term differs: two entries with one position are the same entry.
+fn latest(extent: &Extent, written: Vec<Entry>) -> Vec<Option<Entry>> {
     let indexes = &extent.indexes;
+    let belongs =
+        |entry: &Entry| entry.position.term == extent.term && indexes.contains(&entry.position.index);
     let mut slots = vec![None; indexes.end.beyond(indexes.start) as usize];
-    for entry in written.into_iter().filter(|entry| indexes.contains(&entry.position.index)) {
+    for entry in written.into_iter().filter(belongs) {
         let slot = entry.position.index.beyond(indexes.start);
         slots[slot as usize] = Some(entry);
     }
-    slots.into_iter().collect()
+    slots
 }

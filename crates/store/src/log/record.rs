@@ -21,6 +21,13 @@ pub(super) enum Record<'a> {
     Carried(#[serde(borrow)] Run<'a>),
     /// Drops the remnants of a session whose papers were lost to damage.
     Erase,
+    /// Entries of one term that belong to the log, and were lost to damage.
+    Unreadable {
+        first: Position,
+        count: u64,
+    },
+    /// Begins a new segment when there is nothing else to write.
+    Nothing,
 }
 
 /// Consecutive entries of one term.

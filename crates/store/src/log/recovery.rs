@@ -7,15 +7,34 @@ use std::{io, iter, thread};
 use crossbeam_channel::bounded;
 
 use super::catalog::Catalog;
+use super::reserve;
 use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
-use crate::disk::{Aligned, Disk};
+use crate::disk::{Aligned, Disk, File};
 use crate::{At, StoreError};
 
 /// One read at a time leaves most of a disk's speed unused, and a host serves nobody until it is done.
 const READERS: usize = 4;
 
-pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, StoreError> {
-    let (mut found, mut unwanted) = survey(disk, directory)?;
+pub(super) struct Recovered {
+    pub catalog: Catalog,
+    pub reserve: Vec<PathBuf>,
+    /// Whether anything was dropped that no crash explains.
+    pub damaged: bool,
+}
+
+#[derive(Default)]
+struct Files {
+    segments: Vec<Segment>,
+    blank: Vec<PathBuf>,
+    damaged: Vec<PathBuf>,
+}
+
+pub(super) fn recover(
+    disk: &dyn Disk,
+    directory: &Path,
+    segment_bytes: u64,
+) -> Result<Recovered, StoreError> {
+    let Files { segments: mut found, blank, damaged: mut unwanted } = survey(disk, directory)?;
     found.sort_by_key(|segment| segment.header.number);
 
     let mut catalog = Catalog::default();
@@ -36,6 +55,14 @@ pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, Stor
         Ok(())
     })?;
 
+    let (damaged, mut reserve) = (!unwanted.is_empty(), Vec::new());
+    for path in blank {
+        // It is synced because a killed process may have left its blank header in a cache.
+        let is_usable =
+            |file: Box<dyn File>| file.size().is_ok_and(|size| size == segment_bytes) && file.sync().is_ok();
+        let is_kept = reserve.len() < reserve::SEGMENTS && disk.open(&path).is_ok_and(is_usable);
+        if is_kept { &mut reserve } else { &mut unwanted }.push(path);
+    }
     for path in &unwanted {
         disk.remove(path).at(path)?;
     }
@@ -44,12 +71,11 @@ pub(super) fn recover(disk: &dyn Disk, directory: &Path) -> Result<Catalog, Stor
         // A killed process leaves frames that can be read but were never synced.
         disk.open(path).and_then(|file| file.sync()).at(path)?;
     }
-    Ok(catalog)
+    Ok(Recovered { catalog, reserve, damaged })
 }
 
-/// Sorts the directory's log files into segments and the rest.
-fn survey(disk: &dyn Disk, directory: &Path) -> Result<(Vec<Segment>, Vec<PathBuf>), StoreError> {
-    let (mut segments, mut others) = (Vec::new(), Vec::new());
+fn survey(disk: &dyn Disk, directory: &Path) -> Result<Files, StoreError> {
+    let mut files = Files::default();
     for path in disk.list(directory).at(directory)? {
         if path.extension().is_none_or(|e| e != segment::EXTENSION) {
             continue;
@@ -57,16 +83,16 @@ fn survey(disk: &dyn Disk, directory: &Path) -> Result<(Vec<Segment>, Vec<PathBu
         let mut bytes = [0; HEADER_BYTES];
         disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).at(&path)?;
         match Header::decode(&bytes) {
-            Ok(header) => segments.push(Segment { path, header, end: header.sector }),
+            Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
             Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
-            Err(NoHeader::Blank) => others.push(path),
+            Err(NoHeader::Blank) => files.blank.push(path),
             Err(NoHeader::Damaged) => {
                 tracing::warn!(path = %path.display(), "dropping a log segment with a damaged header");
-                others.push(path);
+                files.damaged.push(path);
             }
         }
     }
-    Ok((segments, others))
+    Ok(files)
 }
 
 /// Shows `visit` each segment's frames, in order, while other threads read the next few.

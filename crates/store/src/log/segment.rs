@@ -107,6 +107,16 @@ impl Header {
         frame.resize(frame.len().next_multiple_of(self.sector as usize));
     }
 
+    /// Every frame in `bytes` that verifies, even beyond one that does not.
+    pub fn surviving_frames(self, offset: u64, bytes: &[u8]) -> Vec<(Span, Vec<(SessionId, Record<'_>)>)> {
+        let (mut frames, mut at) = (Vec::new(), offset);
+        while let Some(rest) = bytes.get((at - offset) as usize..) {
+            frames.extend(self.frames(at, rest));
+            at = frames.last().map_or(at, |(span, _)| span.bytes.end.max(at)) + self.sector;
+        }
+        frames
+    }
+
     /// The frames in `bytes`, which were read at `offset`, up to the first that does not verify.
     pub fn frames(
         self,

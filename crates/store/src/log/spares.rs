@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{Shared, segment};
+use super::{Shared, reserve, segment};
 use crate::disk::{Aligned, File, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
-const MOST: usize = 32;
+const MOST: usize = 32 - reserve::SEGMENTS;
 /// A spare that nobody has wanted for this long is scrapped.
 pub(super) const SHELF_LIFE: Duration = Duration::from_secs(30);
 
@@ -26,6 +26,10 @@ impl Spares {
 
     pub fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.lock().len()
     }
 
     fn put(&self, path: PathBuf) {
@@ -56,22 +60,33 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
         .inspect_err(|_| drop(shared.disk.remove(&path)))
 }
 
-/// Durably takes a file out of the chain of segments, and keeps it as a spare if one is useful.
+/// Durably takes a file out of the chain of segments, and keeps it for the reserve or as a spare if it is of use.
 pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     let keep = || {
-        let file = shared.disk.open(path)?;
-        let size = shared.settings.segment_bytes;
-        if shared.spares.0.lock().len() >= MOST || !(size / 2..=size).contains(&file.size()?) {
+        let (file, size) = (shared.disk.open(path)?, shared.settings.segment_bytes);
+        let has = file.size()?;
+        if has == size && shared.reserve.missing() > 0 {
+            blank(&*file).map(|()| shared.reserve.put(path))?;
+        } else if shared.spares.len() < MOST && (size / 2..=size).contains(&has) {
+            blank(&*file).map(|()| shared.spares.put(path.to_owned()))?;
+        } else {
             return Ok(false);
         }
-        blank(&*file).map(|()| true)
+        io::Result::Ok(true)
     };
     // A full disk may refuse the write, and is better off with the space anyway.
     if keep().unwrap_or(false) {
-        shared.spares.put(path.to_owned());
         return Ok(());
     }
     match gently(|| shared.scrapyard.put(path)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => shared.disk.sync_directory(&shared.directory),
+    }
+}
+
+/// Deletes a segment, so that its blocks are not used again for the log.
+pub(super) fn discard(shared: &Shared, path: &Path) -> io::Result<()> {
+    match shared.disk.remove(path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }

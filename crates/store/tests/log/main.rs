@@ -1,7 +1,9 @@
 //! The log, on a disk that tears, forgets, fills up and rots.
 
 mod crashes;
+mod full;
 mod model;
+mod rot;
 mod stories;
 
 use std::path::Path;
@@ -51,10 +53,18 @@ impl Host {
                     self.synced = ticket;
                 }
                 LogEvent::Stalled(_) => return false,
-                LogEvent::Resumed | LogEvent::Cramped(_) | LogEvent::Read { .. } => {}
+                LogEvent::Resumed
+                | LogEvent::Damaged { .. }
+                | LogEvent::Cramped(_)
+                | LogEvent::Read { .. } => {}
             }
         }
         true
+    }
+
+    /// Waits until everything is synced, however often the log stalls.
+    fn outlast_stalls(&mut self) {
+        while !self.settle() {}
     }
 
     fn write(&mut self, session: SessionId, write: Write) {

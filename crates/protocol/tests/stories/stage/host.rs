@@ -44,6 +44,8 @@ pub struct Disk {
     tombstone: Option<Bytes>,
     pub start: Position,
     pub entries: Vec<Entry>,
+    /// An entry that cannot be read.
+    pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
 }
 
@@ -75,6 +77,10 @@ impl Disk {
             .or(self.tombstone.clone().map(|tombstone| Stored::Retired { session, tombstone }))
             .into_iter()
             .collect()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.entries.iter().any(|entry| Some(entry.position) == self.rotten)
     }
 
     pub fn is_retired(&self) -> bool {

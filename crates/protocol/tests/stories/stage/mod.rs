@@ -187,6 +187,12 @@ impl Stage {
         self.start(host);
     }
 
+    /// The host finds that it cannot read this entry.
+    pub fn rot(&mut self, host: usize, through: Position) {
+        self.hosts[host].disk.rotten = Some(through);
+        self.hosts[host].inbox.push_back(Input::LogDamaged { session: self.charter.id(), through });
+    }
+
     /// Decides the fate of each message between hosts from now on.
     pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, &PeerBody) -> Fate + 'static) {
         self.meddler = Box::new(meddler);
@@ -353,8 +359,9 @@ impl Stage {
             }
             Action::Write { ticket, writes, .. } => host.unsynced.push((ticket, writes)),
             Action::ReadLog { session, from, .. } => {
+                let wanted = host.disk.entries.iter().filter(|entry| entry.position.index >= from);
                 let entries =
-                    host.disk.entries.iter().filter(|entry| entry.position.index >= from).cloned().collect();
+                    wanted.take_while(|entry| Some(entry.position) != host.disk.rotten).cloned().collect();
                 host.inbox.push_back(Input::LogRead { session, from, entries });
             }
             Action::Build { session, copy, from, .. } => {

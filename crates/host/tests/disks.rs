@@ -1,0 +1,72 @@
+//! Hosts whose disks fill up or rot, with no operator to help.
+
+mod common;
+
+use common::{Fleet, eventually, metric, still_sky};
+use statite_client::operator::Call;
+use statite_protocol::{HostId, Index, Notice};
+use statite_store::MemoryDisk;
+
+/// Restarts a host on a disk in memory.
+fn boot_on(fleet: &mut Fleet, host: HostId, disk: &MemoryDisk) {
+    drop(fleet.take(host));
+    fleet.watcher.disks.lock().push((host, disk.clone()));
+    fleet.boot(host);
+}
+
+fn is_healthy(fleet: &Fleet, host: HostId) -> bool {
+    fleet.get(host, "/health").starts_with("HTTP/1.1 200")
+}
+
+#[test]
+fn a_host_whose_log_rots_says_so_and_heals() {
+    let (mut fleet, disk, host) = (Fleet::start(still_sky(3)), MemoryDisk::default(), HostId(1));
+    boot_on(&mut fleet, host, &disk);
+    let mut technician = fleet.open_session();
+    fleet.settled();
+    technician.served_by(|_| true);
+    let input = 8_u64.to_le_bytes().repeat(150);
+    eventually("an input rots", || (disk.corrupt_marker(&input) > 0).then_some(()));
+
+    // Until a base can be saved, the damage stays.
+    disk.crowd(true);
+    let _ = fleet.operator.call(host, &Call::ReadLog { session: technician.id, from: Index(1) });
+    let metrics = fleet.get(host, "/metrics");
+    assert_eq!(metric(&metrics, "statite_log_damaged_sessions"), 1.0);
+    assert_eq!(metric(&metrics, "statite_log_damage_total"), 1.0);
+    assert!(!is_healthy(&fleet, host));
+
+    disk.crowd(false);
+    technician.work_until("the host heals", |_| is_healthy(&fleet, host));
+    assert_eq!(metric(&fleet.get(host, "/metrics"), "statite_log_damaged_sessions"), 0.0);
+    drop(fleet.take(HostId(0)));
+    technician.served_by(|host| host != HostId(0));
+    technician.finish();
+}
+
+#[test]
+fn a_host_whose_disk_is_full_lets_its_session_go_and_takes_it_again_when_there_is_room() {
+    let mut fleet = Fleet::start(still_sky(4));
+    let disks: Vec<_> = (0..4).map(|_| MemoryDisk::default()).collect();
+    (0..).zip(&disks).for_each(|(host, disk)| boot_on(&mut fleet, HostId(host), disk));
+    let mut technician = fleet.open_session();
+    let crew = fleet.settled().status().crew.hosts();
+    technician.served_by(|_| true);
+
+    // The host restarts with nothing but its reserve to write to.
+    let full = crew[1];
+    let disk = disks[full.0 as usize].after_power_loss(0);
+    disk.crowd(true);
+    boot_on(&mut fleet, full, &disk);
+    let has_retired = |fleet: &Fleet| fleet.watcher.notices.lock().contains(&(full, Notice::Retired));
+    technician.work_until("the full host is released", |_| has_retired(&fleet));
+    let log_bytes = |fleet: &Fleet| metric(&fleet.get(full, "/metrics"), "statite_log_bytes");
+    technician.work_until("its log is freed", |_| log_bytes(&fleet) == f64::from(4 << 20));
+    assert!(!is_healthy(&fleet, full));
+
+    disk.crowd(false);
+    technician.work_until("it has room", |_| is_healthy(&fleet, full));
+    drop(fleet.take(crew[0]));
+    assert!(fleet.settled().status().crew.hosts().contains(&full));
+    technician.finish();
+}

@@ -1,0 +1,90 @@
+//! Entries that rot on a member's disk.
+
+use statite_protocol::{Notice, Position};
+
+use crate::stage::Stage;
+
+fn recent_entry(stage: &Stage, host: usize) -> Position {
+    let entries = &stage.hosts[host].disk.entries;
+    entries[entries.len() - 30].position
+}
+
+/// Nothing else would ever trim the log of an idle session.
+#[test]
+fn a_member_with_unreadable_entries_counts_as_no_disk_until_a_new_base_replaces_them() {
+    for host in [0, 1] {
+        let mut stage = Stage::serving();
+        stage.client_away = true;
+        stage.run(200);
+        let rotten = recent_entry(&stage, host);
+        stage.hosts[host].disk_stalled = true;
+        stage.rot(host, rotten);
+        stage.run(1);
+        assert_eq!(stage.status(host).unwrap().base, None);
+
+        stage.hosts[host].disk_stalled = false;
+        stage.run_until("the damage is trimmed", |stage| !stage.hosts[host].disk.is_damaged());
+        assert!(stage.status(host).unwrap().base.is_some_and(|base| base >= rotten));
+        stage.client_away = false;
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn nothing_is_trimmed_while_no_base_replaces_the_damage() {
+    let mut stage = Stage::serving();
+    stage.hosts[1].courier_stalled = true;
+    let first = stage.hosts[1].disk.entries[0].position;
+    stage.rot(1, recent_entry(&stage, 1));
+    stage.run(1000);
+    assert_eq!(stage.hosts[1].disk.entries[0].position, first);
+}
+
+#[test]
+fn a_restarted_member_with_unreadable_entries_gets_its_state_from_the_crew() {
+    let mut stage = Stage::serving();
+    let rotten = recent_entry(&stage, 1);
+    stage.restart_with(1, stage.hosts[1].disk.clone());
+    stage.rot(1, rotten);
+    stage.run_until("host 1 has a base", |stage| {
+        stage.status(1).unwrap().base.is_some_and(|base| base >= rotten)
+    });
+    assert!(stage.noticed(1, |notice| matches!(notice, Notice::Seeding { .. })));
+    assert!(!stage.hosts[1].disk.is_damaged());
+    stage.run(1000);
+    stage.kill(0);
+    stage.expect_service();
+}
+
+/// Host 1 alone has the newest entries, and host 2 alone can read an older one. It takes both.
+#[test]
+fn recovery_keeps_what_lies_beyond_the_damage_in_the_best_log() {
+    let mut stage = Stage::serving();
+    let rotten = recent_entry(&stage, 1);
+    stage.isolate(2);
+    stage.run(300);
+    let disks = [Default::default(), stage.hosts[1].disk.clone(), stage.hosts[2].disk.clone()];
+    (0..).zip(disks).for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.rot(1, rotten);
+    stage.heal();
+    stage.expect_service();
+    stage.run_until("the damage is trimmed", |stage| !stage.hosts[1].disk.is_damaged());
+}
+
+#[test]
+fn a_log_that_nobody_can_read_is_refused_and_kept() {
+    let mut stage = Stage::serving();
+    stage.isolate(2);
+    stage.run(300);
+    let rotten = recent_entry(&stage, 1);
+    let disks = [Default::default(), stage.hosts[1].disk.clone(), stage.hosts[2].disk.clone()];
+    let kept = disks[1].entries.clone();
+    (0..).zip(disks).for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.rot(1, rotten);
+    stage.heal();
+    stage.expect_no_service_for(4000);
+    assert!(
+        !stage.refusals.is_empty() && !stage.noticed(1, |notice| matches!(notice, Notice::Refounded { .. }))
+    );
+    assert_eq!(stage.hosts[1].disk.entries, kept);
+}

@@ -1,0 +1,64 @@
+//! How many of the oldest segments are worth reclaiming.
+
+use crate::disk::ALIGNMENT;
+
+/// What still lives in a segment.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pins {
+    pub bytes: u64,
+    pub extents: u64,
+}
+
+/// On a full disk, entries are carried in frames of at most this share of a segment, so that few bytes are wasted at its end.
+pub(super) const CARRIES_PER_SEGMENT: u64 = 16;
+
+/// With room on the disk: those that cost next to nothing, and more while the log is mostly garbage. `live` is
+/// all that the log holds.
+pub(super) fn with_room(sealed: &[Pins], live: u64, size: u64) -> usize {
+    // Twice the live data bounds the copying at about one byte for each byte logged.
+    let excess = sealed.len().saturating_sub((2 * live / size + 2) as usize);
+    excess + sealed[excess..].iter().take_while(|pins| pins.bytes <= size / 16).count()
+}
+
+/// On a full disk: as many as gain most. Copying that gained nothing would use up the room that a trim needs.
+pub(super) fn without_room(sealed: &[Pins], size: u64) -> usize {
+    let (mut gain, mut best) = (0, (0, 0));
+    for (&pins, count) in sealed.iter().zip(1..) {
+        // On average, half a frame is left unused at the end of each segment that is filled.
+        let waste = pins.bytes.min(size) / (2 * CARRIES_PER_SEGMENT);
+        gain += size as i64 - (cost(pins, size) + waste) as i64;
+        best = best.max((gain, count));
+    }
+    if best.0 >= size as i64 / 2 { best.1 } else { 0 }
+}
+
+/// Whether the pins can be carried into `available` empty segments. The last is kept for a sure gain, because a
+/// restart cannot continue the one that was being written.
+pub(super) fn is_affordable(pins: Pins, available: usize, size: u64) -> bool {
+    cost(pins, size) <= available.max(1) as u64 * size / 2
+}
+
+/// A little more than the pins will take once carried, in padded frames. They did fit into one segment.
+fn cost(Pins { bytes, extents }: Pins, size: u64) -> u64 {
+    let frame = size / CARRIES_PER_SEGMENT;
+    size.min(bytes + (extents + bytes.div_ceil(frame)) * frame.min(ALIGNMENT as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: u64 = 4 << 20;
+    const LIVE: Pins = Pins { bytes: SIZE - (64 << 10), extents: 8 };
+    const EMPTY: Pins = Pins { bytes: 0, extents: 0 };
+
+    #[test]
+    fn a_full_disk_carries_live_segments_only_to_reach_garbage() {
+        assert_eq!(without_room(&[LIVE; 30], SIZE), 0);
+        assert_eq!(without_room(&[&[LIVE; 30][..], &[EMPTY; 5], &[LIVE; 3]].concat(), SIZE), 35);
+        assert_eq!(without_room(&[&[LIVE; 100][..], &[EMPTY]].concat(), SIZE), 0);
+        assert!(
+            is_affordable(LIVE, 2, SIZE) && !is_affordable(LIVE, 1, SIZE) && is_affordable(EMPTY, 0, SIZE)
+        );
+    }
+}

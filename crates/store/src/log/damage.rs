@@ -1,0 +1,128 @@
+//! Frames that stop verifying while the log is open.
+//!
+//! The entries in them are marked as unreadable and reported, and everything else is kept. The janitor then
+//! clears the segment out, because reopening would stop at the damage and drop all that follows. The marks are
+//! carried like any other fact, until their session trims or replaces those entries.
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use statite_protocol::SessionId;
+
+use super::extents::Extent;
+use super::segment::{self, Segment, SegmentNumber};
+use super::{LogEvent, Shared, reader};
+use crate::disk::{ALIGNMENT, Aligned, File};
+
+/// What is known to be wrong with a log.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Damage {
+    /// How many times a damaged segment has been found, reopening included.
+    pub found: u64,
+    /// Whether one is still in the log.
+    pub segment_remains: bool,
+    /// How many sessions have entries that cannot be read.
+    pub sessions: usize,
+}
+
+impl Damage {
+    pub fn is_healed(&self) -> bool {
+        !self.segment_remains && self.sessions == 0
+    }
+}
+
+pub(super) struct Tracker {
+    found: AtomicU64,
+    /// The newest damaged segment, or zero.
+    newest: AtomicU64,
+}
+
+impl Tracker {
+    pub fn new(found: u64) -> Self {
+        Self { found: found.into(), newest: 0.into() }
+    }
+
+    pub fn is_in(&self, segment: SegmentNumber) -> bool {
+        segment == self.newest.load(SeqCst)
+    }
+
+    /// Whether this segment is damaged, or has to be reclaimed before a damaged one can be.
+    pub fn reaches(&self, segment: SegmentNumber) -> bool {
+        segment <= self.newest.load(SeqCst)
+    }
+}
+
+pub(super) fn summary(shared: &Shared) -> Damage {
+    let catalog = shared.catalog.lock();
+    Damage {
+        found: shared.damage.found.load(SeqCst),
+        segment_remains: catalog.segments.front().is_some_and(|s| shared.damage.reaches(s.header.number)),
+        sessions: catalog.sessions.values().filter(|held| held.extents.last_unreadable().is_some()).count(),
+    }
+}
+
+/// Reads a segment again after a read of it failed, and marks and reports the entries that still do not
+/// verify. Returns what was read.
+pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> {
+    let (header, mut extents) = (segment.header, Vec::<(SessionId, Extent)>::new());
+    let end = {
+        let catalog = shared.catalog.lock();
+        for (&session, held) in &catalog.sessions {
+            extents.extend(held.extents.readable_in(header.number).map(|extent| (session, extent.clone())));
+        }
+        catalog.segment(header.number).map_or(0, |segment| segment.end)
+    };
+    let contents = read_what_is_readable(&*shared.disk.open(&segment.path)?, end)?;
+    let frames = header.frames(header.sector, contents.get(header.sector as usize..).unwrap_or_default());
+    if frames.last().map_or(header.sector, |(span, _)| span.bytes.end) >= end {
+        return Ok(contents);
+    }
+
+    let mut affected = Vec::new();
+    for (session, extent) in extents {
+        let found = reader::extract(header, session, &extent, extent.bytes_in(&contents));
+        let missing = reader::gaps(&extent, &found);
+        let mut catalog = shared.catalog.lock();
+        // Only what still lives there: the segment may have been reclaimed under the read.
+        if let Some(held) = catalog.sessions.get_mut(&session)
+            && missing
+                .map(|indexes| held.extents.mark_unreadable(indexes, header.number))
+                .filter(|&any| any)
+                .count()
+                > 0
+        {
+            affected.push(session);
+        }
+    }
+    let remains =
+        shared.catalog.lock().sessions.values().any(|held| held.pins().any(|(at, _)| at == header.number));
+    if remains && shared.damage.newest.fetch_max(header.number, SeqCst) != header.number {
+        shared.damage.found.fetch_add(1, SeqCst);
+        let path = segment.path.display();
+        tracing::error!(%path, "a segment of the log is damaged; what can be read of it will be moved");
+    }
+    affected.dedup();
+    affected.into_iter().for_each(|session| report(shared, session));
+    shared.call_janitor();
+    Ok(contents)
+}
+
+/// Reports the session's unreadable entries, if it has any.
+pub(super) fn report(shared: &Shared, session: SessionId) {
+    let last = shared.catalog.lock().sessions.get(&session).and_then(|held| held.extents.last_unreadable());
+    if let Some(through) = last {
+        (shared.report)(LogEvent::Damaged { session, through });
+    }
+}
+
+/// Leaves zeros for the sectors that the disk refuses. If it refuses them all, the fault is probably not in
+/// the medium, and nothing is given up on.
+fn read_what_is_readable(file: &dyn File, end: u64) -> io::Result<Aligned> {
+    let mut contents = Aligned::default();
+    let Err(error) = segment::read(file, 0..end, &mut contents) else { return Ok(contents) };
+    let mut contents = Aligned::zeroed(end as usize);
+    let blocks = contents.chunks_mut(ALIGNMENT).zip((0..end).step_by(ALIGNMENT));
+    let read = blocks.filter_map(|(block, offset)| file.read_at(offset, block).ok()).count();
+    if read > 0 { Ok(contents) } else { Err(error) }
+}

@@ -1,0 +1,202 @@
+//! The segment being filled, and where the next one comes from.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use super::reserve::Priority;
+use super::segment::{self, Header, Segment, Span};
+use super::{LogEvent, Shared};
+use crate::disk::{ALIGNMENT, Aligned, File};
+
+/// How long a full or failing disk is left alone between attempts.
+pub(super) const RETRY: Duration = Duration::from_millis(20);
+
+/// Why a frame was not written. No restart will find any of it, unless the log was closed.
+pub(super) enum Unwritten {
+    NoRoom,
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Origin {
+    Spare,
+    /// It grows as it is written, which makes each sync slower, because no spare was ready.
+    Makeshift,
+    Reserve,
+}
+
+struct Head {
+    file: Box<dyn File>,
+    path: PathBuf,
+    header: Header,
+    end: u64,
+    /// A write that ends below this needs no new blocks.
+    allocated: u64,
+    origin: Origin,
+}
+
+/// Puts frames at the log's end.
+pub(super) struct Appender<'a> {
+    shared: &'a Shared,
+    /// None until the first write, so that an idle host has no files. A segment found on disk is
+    /// never continued: a torn frame may lie at its end.
+    head: Option<Head>,
+    stalled: bool,
+}
+
+impl<'a> Appender<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        Self { shared, head: None, stalled: false }
+    }
+
+    /// Seals a frame and makes it durable. Waits for a disk that is failing, but not for one that is full.
+    pub fn append(&mut self, frame: &mut Aligned, priority: Priority) -> Result<Span, Unwritten> {
+        let len = frame.len();
+        let mut may_grow = true;
+        loop {
+            let (mut head, previous) = match self.head.take() {
+                Some(head) if self.can_continue(&head, len as u64, priority, may_grow) => (head, None),
+                previous => match self.open(len as u64, priority, may_grow) {
+                    Ok(head) => (head, previous),
+                    Err(why) => {
+                        self.head = previous;
+                        return Err(why);
+                    }
+                },
+            };
+            head.header.seal(frame, head.end);
+            match self.write(&mut head, frame) {
+                Ok(span) => {
+                    self.head = Some(head);
+                    return Ok(span);
+                }
+                Err(Unwritten::NoRoom) if may_grow => (self.head, may_grow) = (previous, false),
+                Err(why) => return Err(why),
+            }
+            frame.resize(len);
+        }
+    }
+
+    pub fn stall(&mut self, error: io::Error) {
+        if !std::mem::replace(&mut self.stalled, true) {
+            (self.shared.report)(LogEvent::Stalled(error));
+        }
+    }
+
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.stalled) {
+            (self.shared.report)(LogEvent::Resumed);
+        }
+    }
+
+    fn can_continue(&self, head: &Head, len: u64, priority: Priority, may_grow: bool) -> bool {
+        let Some(left) = self.shared.settings.segment_bytes.checked_sub(head.end + len) else { return false };
+        let is_allowed = || match head.origin {
+            Origin::Spare => true,
+            Origin::Makeshift => may_grow && self.shared.spares.is_empty(),
+            Origin::Reserve => self.leaves_enough(self.shared.reserve.len(), left, priority),
+        };
+        !self.shared.damage.reaches(head.header.number) && is_allowed()
+    }
+
+    fn leaves_enough(&self, segments: usize, bytes: u64, priority: Priority) -> bool {
+        let size = self.shared.settings.segment_bytes;
+        segments as u64 * size + bytes >= priority.floor(size)
+    }
+
+    /// Takes a spare, or else new space, or else part of the reserve.
+    fn open(&mut self, len: u64, priority: Priority, may_grow: bool) -> Result<Head, Unwritten> {
+        let Shared { disk, directory, spares, reserve, settings, .. } = self.shared;
+        let size = settings.segment_bytes;
+        // What would be left of a segment that held its header and this frame.
+        let left = size.checked_sub(len + ALIGNMENT as u64);
+
+        if let Some(head) = left.and_then(|_| self.adopt(spares.take()?, Origin::Spare)) {
+            return Ok(head);
+        }
+        // Room that comes free goes to the reserve first.
+        let wanted = reserve.missing() as u64 * size + len.max(size);
+        if may_grow && disk.room(directory).is_none_or(|room| room >= wanted) {
+            let path = directory.join(segment::fresh_name());
+            let create = || disk.create(&path).and_then(|file| disk.sync_directory(directory).map(|()| file));
+            match self.persevere(create, is_full) {
+                Ok(file) => return Ok(self.begin(file, path, 0, Origin::Makeshift)),
+                Err(Unwritten::NoRoom) => drop(disk.remove(&path)),
+                Err(closed) => return Err(closed),
+            }
+        }
+        let is_allowed =
+            left.is_some_and(|left| self.leaves_enough(reserve.len().saturating_sub(1), left, priority));
+        is_allowed.then(|| self.adopt(reserve.take()?, Origin::Reserve)).flatten().ok_or(Unwritten::NoRoom)
+    }
+
+    fn adopt(&self, path: PathBuf, origin: Origin) -> Option<Head> {
+        let file = self.shared.disk.open(&path).ok()?;
+        let allocated = file.size().ok()?;
+        Some(self.begin(file, path, allocated, origin))
+    }
+
+    fn begin(&self, file: Box<dyn File>, path: PathBuf, allocated: u64, origin: Origin) -> Head {
+        let header = Header::after(self.shared.catalog.lock().segments.back(), file.sector());
+        Head { file, path, header, end: header.sector, allocated, origin }
+    }
+
+    /// The header goes with the first frame, or clients would wait for two syncs at each new segment.
+    fn write(&mut self, head: &mut Head, frame: &[u8]) -> Result<Span, Unwritten> {
+        let (header, bytes) = (head.header, head.end..head.end + frame.len() as u64);
+        let with_header = (head.end == header.sector).then(|| {
+            let mut both = header.encode();
+            both.extend(frame);
+            both
+        });
+        let (offset, data) = with_header.as_deref().map_or((head.end, frame), |both| (0, both));
+
+        // A failed sync may have dropped the write and need not fail again, so both are repeated.
+        let write = || head.file.write_at(offset, data).and_then(|()| head.file.sync());
+        match self.persevere(write, |error| bytes.end > head.allocated && is_full(error)) {
+            Err(Unwritten::NoRoom) => return self.take_back(head, offset).and(Err(Unwritten::NoRoom)),
+            outcome => outcome?,
+        }
+        if offset == 0 {
+            let segment = Segment { path: head.path.clone(), header, end: head.end };
+            self.shared.catalog.lock().segments.push_back(segment);
+            self.shared.call_janitor();
+        }
+        head.end = bytes.end;
+        Ok(Span { segment: header.number, bytes })
+    }
+
+    /// A write that failed may be on the disk all the same. If a restart found it, the next segment would
+    /// not follow on from this one, and would be dropped.
+    fn take_back(&mut self, head: &Head, offset: u64) -> Result<(), Unwritten> {
+        self.persevere(|| head.file.truncate(offset).and_then(|()| head.file.sync()), |_| false)?;
+        if offset == 0 {
+            self.shared.disk.remove(&head.path).ok();
+        }
+        Ok(())
+    }
+
+    /// Repeats `attempt` until it succeeds, or fails for want of room, or the log is closed.
+    fn persevere<T>(
+        &mut self,
+        mut attempt: impl FnMut() -> io::Result<T>,
+        wants_room: impl Fn(&io::Error) -> bool,
+    ) -> Result<T, Unwritten> {
+        loop {
+            match attempt() {
+                Ok(value) => return Ok(value),
+                Err(error) if wants_room(&error) => return Err(Unwritten::NoRoom),
+                Err(error) => self.stall(error),
+            }
+            std::thread::sleep(RETRY);
+            if self.shared.queue.is_closed() {
+                return Err(Unwritten::Closed);
+            }
+        }
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
