@@ -64,9 +64,15 @@ pub struct Limits {
     /// Memory for live copies.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory_mib: Option<u64>,
-    /// Disk for logs and bases.
+    /// Disk for logs and bases together.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_mib: Option<u64>,
+    /// Disk for logs, in `log_directory`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_disk_mib: Option<u64>,
+    /// Disk for bases, in `base_directory`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base_disk_mib: Option<u64>,
 }
 
 /// Trade-offs between latency and cost. None of them affects safety.
@@ -171,6 +177,8 @@ impl HostConfig {
                 cores: limits.cores.unwrap_or(f32::INFINITY),
                 memory_bytes: bytes(limits.memory_mib),
                 disk_bytes: bytes(limits.disk_mib),
+                log_disk_bytes: bytes(limits.log_disk_mib),
+                base_disk_bytes: bytes(limits.base_disk_mib),
             },
             datagram_bytes: tuning.datagram_bytes,
             gather_interval: tuning.gather_interval,

@@ -4,7 +4,8 @@ mod common;
 
 use common::{Fleet, eventually, metric, still_sky};
 use statite_client::operator::Call;
-use statite_protocol::{HostId, Index, Notice};
+use statite_protocol::wire::Request;
+use statite_protocol::{HostId, Index, Needs, Notice};
 use statite_store::MemoryDisk;
 
 /// Restarts a host on a disk in memory.
@@ -69,4 +70,26 @@ fn a_host_whose_disk_is_full_lets_its_session_go_and_takes_it_again_when_there_i
     drop(fleet.take(crew[0]));
     assert!(fleet.settled().status().crew.hosts().contains(&full));
     technician.finish();
+}
+
+#[test]
+fn logs_and_bases_are_limited_separately() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| match config.id {
+        0 => config.limits.log_disk_mib = Some(100),
+        1 => config.limits.base_disk_mib = Some(100),
+        _ => {}
+    });
+    let mut reserve = |host, mib: u64| {
+        let request = Request::Reserve(Needs { state_bytes: mib << 20, cores: 0.0 });
+        format!("{:?}", fleet.operator.call(HostId(host), &Call::Node(request)))
+    };
+    // A small session needs hardly any base, but as much log as one of 16 MiB.
+    let answers = [0, 1].map(|host| [1; 4].map(|mib| reserve(host, mib)));
+    assert_eq!(
+        answers.each_ref().map(|host| host.iter().filter(|it| it.contains("Reserved")).count()),
+        [3, 4]
+    );
+    assert!(answers[0][3].contains("no disk to spare for logs"), "{answers:?}");
+    assert!(reserve(1, 60).contains("no disk to spare for bases"));
+    assert!(reserve(2, 60).contains("Reserved"));
 }

@@ -57,12 +57,21 @@ impl Default for Settings {
 pub struct Limits {
     pub cores: f32,
     pub memory_bytes: u64,
+    /// Logs and bases together, for when they share a disk.
     pub disk_bytes: u64,
+    pub log_disk_bytes: u64,
+    pub base_disk_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { cores: f32::INFINITY, memory_bytes: u64::MAX, disk_bytes: u64::MAX }
+        Self {
+            cores: f32::INFINITY,
+            memory_bytes: u64::MAX,
+            disk_bytes: u64::MAX,
+            log_disk_bytes: u64::MAX,
+            base_disk_bytes: u64::MAX,
+        }
     }
 }
 

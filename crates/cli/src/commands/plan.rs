@@ -78,6 +78,8 @@ fn demand(scenario: &Scenario, sky: &Sky, runtime_us: f64) -> Demand {
             cores: load.input_rate() * (load.compute_us + runtime_us) / 1e6,
             memory_mib: state_mib,
             disk_mib: 2.0 * base_mib + log_mib,
+            log_disk_mib: log_mib,
+            base_disk_mib: 2.0 * base_mib,
         };
         let salt = scenario.seed.rotate_left(32) ^ number;
         SessionDemand { site, salt, copy, base_mib, log_mbit: log_bytes * 8.0 / 1e6 }
@@ -91,6 +93,8 @@ fn demand(scenario: &Scenario, sky: &Sky, runtime_us: f64) -> Demand {
             cores: limits.cores.map_or(f64::INFINITY, f64::from),
             memory_mib: mib(limits.memory_mib),
             disk_mib: mib(limits.disk_mib),
+            log_disk_mib: mib(limits.log_disk_mib),
+            base_disk_mib: mib(limits.base_disk_mib),
         },
     }
 }

@@ -16,21 +16,31 @@ use crate::{
 const MEMORY_PER_STATE: f64 = 1.25;
 /// A base, the next base, and the log between them.
 const DISK_PER_STATE: f64 = 2.5;
+/// A base is deleted only once the next is whole.
+const BASES_PER_STATE: f64 = 2.0;
+/// A log's files hold up to as much garbage as entries before they are reclaimed.
+const DISK_PER_LOG: f64 = 2.0;
 
 impl Node {
     /// Why this host cannot take on `needs` beside what it holds and has promised, if it cannot.
     pub(super) fn shortage(&self, now: Time, needs: Needs) -> Option<&'static str> {
         let held = self.seats.values().map(|seat| seat.member.measured_needs());
-        let all = held.chain(self.offers.promised(now)).chain([needs]);
-        let (cores, state) =
-            all.fold((0.0, 0.0), |(c, s), needs| (c + needs.cores, s + needs.state_bytes as f64));
-        let Limits { cores: max_cores, memory_bytes, disk_bytes } = self.host.settings.limits;
+        let all: Vec<_> = held.chain(self.offers.promised(now)).chain([needs]).collect();
+        let cores: f32 = all.iter().map(|needs| needs.cores).sum();
+        let state: f64 = all.iter().map(|needs| needs.state_bytes as f64).sum();
+        // However small the state, its log is not trimmed before it has reached the least size.
+        let least_log = self.host.settings.least_log_bytes;
+        let log: f64 = all.iter().map(|needs| needs.state_bytes.max(least_log) as f64).sum();
+        let Limits { cores: max_cores, memory_bytes, disk_bytes, log_disk_bytes, base_disk_bytes } =
+            self.host.settings.limits;
         [
             (self.disk_failing, "its disk is failing or full"),
             (self.host.draining, "it is draining"),
             (cores > max_cores, "it has no cores to spare"),
             (state * MEMORY_PER_STATE > memory_bytes as f64, "it has no memory to spare"),
             (state * DISK_PER_STATE > disk_bytes as f64, "it has no disk to spare"),
+            (log * DISK_PER_LOG > log_disk_bytes as f64, "it has no disk to spare for logs"),
+            (state * BASES_PER_STATE > base_disk_bytes as f64, "it has no disk to spare for bases"),
         ]
         .into_iter()
         .find_map(|(short, why)| short.then_some(why))

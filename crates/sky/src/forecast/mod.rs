@@ -21,15 +21,27 @@ use crate::sky::Sky;
 pub struct Resources {
     pub cores: f64,
     pub memory_mib: f64,
+    /// Logs and bases together, and then each alone.
     pub disk_mib: f64,
+    pub log_disk_mib: f64,
+    pub base_disk_mib: f64,
 }
 
 impl Resources {
-    pub const UNLIMITED: Self =
-        Self { cores: f64::INFINITY, memory_mib: f64::INFINITY, disk_mib: f64::INFINITY };
+    pub const UNLIMITED: Self = Self {
+        cores: f64::INFINITY,
+        memory_mib: f64::INFINITY,
+        disk_mib: f64::INFINITY,
+        log_disk_mib: f64::INFINITY,
+        base_disk_mib: f64::INFINITY,
+    };
 
     pub fn fits(self, limit: Self) -> bool {
-        self.cores <= limit.cores && self.memory_mib <= limit.memory_mib && self.disk_mib <= limit.disk_mib
+        self.cores <= limit.cores
+            && self.memory_mib <= limit.memory_mib
+            && self.disk_mib <= limit.disk_mib
+            && self.log_disk_mib <= limit.log_disk_mib
+            && self.base_disk_mib <= limit.base_disk_mib
     }
 
     fn zip(self, other: Self, f: fn(f64, f64) -> f64) -> Self {
@@ -37,6 +49,8 @@ impl Resources {
             cores: f(self.cores, other.cores),
             memory_mib: f(self.memory_mib, other.memory_mib),
             disk_mib: f(self.disk_mib, other.disk_mib),
+            log_disk_mib: f(self.log_disk_mib, other.log_disk_mib),
+            base_disk_mib: f(self.base_disk_mib, other.base_disk_mib),
         }
     }
 

@@ -52,7 +52,7 @@ impl Forecast {
             gaps.map(|(from, until)| format!("{},{from:.3},{until:.3}", name(site.site)))
         });
         let hosts = self.hosts.iter().map(|peak| {
-            let Resources { cores, memory_mib, disk_mib } = peak.needs;
+            let Resources { cores, memory_mib, disk_mib, .. } = peak.needs;
             let (host, plane, at) =
                 (peak.host.0, sky.plane(peak.host).unwrap_or_default(), peak.at.as_secs_f64());
             format!(

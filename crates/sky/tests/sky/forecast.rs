@@ -6,7 +6,7 @@ use statite_sky::{SiteId, Sky};
 use crate::{REFERENCE_SHELL, secs, sky};
 
 fn demand(sky: &Sky, per_site: usize, seconds: f64) -> Demand {
-    let copy = Resources { cores: 0.05, memory_mib: 256.0, disk_mib: 512.0 };
+    let copy = Resources { cores: 0.05, memory_mib: 256.0, disk_mib: 512.0, ..Resources::default() };
     let sites = sky.sites().flat_map(|site| std::iter::repeat_n(site, per_site));
     let sessions =
         sites.zip(0..).map(|(site, salt)| SessionDemand { site, salt, copy, base_mib: 256.0, log_mbit: 8.0 });
