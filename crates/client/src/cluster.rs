@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -111,9 +111,19 @@ impl Cluster {
     }
 }
 
-/// Reads a [`Credential`] or a [`ClusterKey`](statite_net::ClusterKey) from its one-line file.
+/// Reads a [`Credential`] or a [`ClusterKey`](statite_net::ClusterKey) from its one-line file, and makes
+/// that private if a copy or an editor has left it open to others.
 pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError> {
-    read(path)?.parse().map_err(|error| wrong(path, error))
+    let secret = read(path)?.parse().map_err(|error| wrong(path, error))?;
+    let mode = fs::metadata(path).ok().filter(fs::Metadata::is_file).map_or(0, |it| it.permissions().mode());
+    // A file that belongs to somebody else can be read only because they chose to share it with a group.
+    if mode & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700))
+        && mode & 0o007 != 0
+    {
+        tracing::warn!(path = %path.display(), %error, "anybody can read this secret; run `chmod 600` on it");
+    }
+    Ok(secret)
 }
 
 /// Writes one to a file that only its owner can read, replacing any that was there.
@@ -135,8 +145,6 @@ fn wrong(path: &Path, problem: impl Display) -> FileError {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use statite_net::{AddressRule, ClusterKey};
 
     use super::*;
@@ -156,6 +164,9 @@ mod tests {
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
 
         write_secret(&path, &key).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        read_secret::<ClusterKey>(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert_eq!(read_secret::<ClusterKey>(&path).unwrap().authority(), key.authority());
         assert!(read_secret::<Credential>(&path).unwrap_err().to_string().contains("not a token"));

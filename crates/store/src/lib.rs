@@ -58,6 +58,9 @@ impl Store {
         let log_yard = yard_for(log_directory)?;
         let base_yard =
             if base_directory == log_directory { log_yard.clone() } else { yard_for(base_directory)? };
+        for directory in [log_directory, base_directory] {
+            make_files_private(&*disk, directory).at(directory)?;
+        }
         let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, log_yard, Box::new(report))?;
         let pace = Pace::new(settings.base_bytes_per_second);
         let bases = Bases::open(disk.clone(), base_directory, pace.clone(), base_yard).at(base_directory)?;
@@ -76,6 +79,16 @@ impl Store {
         }
         Ok((Self { log, bases, bundles }, stored))
     }
+}
+
+/// Opening a file does that. The log opens all of its own, and files that are not the store's are left alone.
+fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    let is_ours = |path: &PathBuf| {
+        path.extension().is_some_and(|it| ["base", "bundle", "draft", "scrap"].iter().any(|ours| it == *ours))
+    };
+    // Scrap may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
+    disk.list(directory)?.into_iter().filter(is_ours).for_each(|path| drop(disk.open(&path)));
+    Ok(())
 }
 
 #[derive(Debug, thiserror::Error)]

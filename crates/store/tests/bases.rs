@@ -1,9 +1,10 @@
 //! Bases and bundles: what is stored comes back, and what is damaged or unfinished never does.
 
-use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
@@ -285,4 +286,34 @@ proptest! {
         // LZ4 has more than one way to say the same thing.
         prop_assert!(BaseReader::begin(&stream[..]).and_then(decode).ok().is_none_or(|found| found == base));
     }
+}
+
+#[test]
+fn everything_on_the_real_disk_is_private_even_if_it_was_not_before() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("data/store");
+    let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    let expect_private = || {
+        assert_eq!(mode(&directory), 0o700);
+        for extension in ["log", "base", "bundle"] {
+            let modes: Vec<_> =
+                files(&RealDisk, &directory, extension).iter().map(|path| mode(path)).collect();
+            assert!(!modes.is_empty() && modes.iter().all(|&mode| mode == 0o600), "{extension}: {modes:?}");
+        }
+    };
+    let (store, (preamble, memory)) = (open(RealDisk, &directory).0, state(1, 3));
+    store.bases.save(&preamble, &memory).unwrap();
+    store.bundles.put(b"bundle").unwrap();
+    drop(store);
+    expect_private();
+    assert_eq!(mode(&root.path().join("data")), 0o700);
+
+    let foreign = directory.join("notes.txt");
+    fs::write(&foreign, "").unwrap();
+    let expose = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    RealDisk.list(&directory).unwrap().iter().for_each(|path| expose(path, 0o644));
+    expose(&directory, 0o755);
+    drop(open(RealDisk, &directory));
+    expect_private();
+    assert_eq!(mode(&foreign), 0o644);
 }

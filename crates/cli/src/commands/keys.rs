@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
@@ -86,7 +87,10 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
     ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
 
     let key = ClusterKey::generate();
-    fs::create_dir_all(directory)
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
         .into_diagnostic()
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write_secret(&key_path, &key).into_diagnostic()?;

@@ -20,13 +20,13 @@ pub use stream::{FileReader, Haste};
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).
 pub trait Disk: Send + Sync {
-    /// Makes a directory and its parents, durably, unless they exist.
+    /// Makes a directory and its parents, durably, unless they exist. Either way it ends up private.
     fn create_directory(&self, directory: &Path) -> io::Result<()>;
     /// The files in a directory, in no particular order.
     fn list(&self, directory: &Path) -> io::Result<Vec<PathBuf>>;
     /// Makes an empty file, replacing any of that name.
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>>;
-    /// Opens an existing file for reading and writing.
+    /// Opens an existing file for reading and writing, and makes it private.
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
     /// Renames atomically, between directories too, replacing any file at `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;

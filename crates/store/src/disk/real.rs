@@ -1,10 +1,12 @@
 //! The operating system's disk, bypassing the page cache wherever the file system allows it.
 //! Dirty pages that pile up in the cache are flushed all at once, and every log sync on the disk
 //! then waits behind them.
+//!
+//! Files hold sessions' memory and inputs, so every file and directory that is made or opened here is private.
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use super::aligned::{ALIGNMENT, Aligned};
@@ -17,7 +19,8 @@ impl Disk for RealDisk {
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
         let directory = std::path::absolute(directory)?;
         let missing = directory.ancestors().take_while(|d| !d.exists()).count();
-        fs::create_dir_all(&directory)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        make_private(&fs::File::open(&directory)?, &directory)?;
         let mut parents = directory.ancestors().skip(1).take(missing);
         parents.try_for_each(|parent| self.sync_directory(parent))
     }
@@ -59,6 +62,20 @@ impl Disk for RealDisk {
     }
 }
 
+/// Takes away what an earlier build, a restored backup or the umask gave to the group and to others.
+fn make_private(file: &fs::File, path: &Path) -> io::Result<()> {
+    /// It marks a directory such as `/tmp`, which is meant to be shared.
+    const STICKY: u32 = 0o1000;
+    let mode = file.metadata()?.mode();
+    if mode & 0o077 != 0
+        && mode & STICKY == 0
+        && let Err(error) = file.set_permissions(fs::Permissions::from_mode(mode & 0o7700))
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot make it private; check who owns it");
+    }
+    Ok(())
+}
+
 struct RealFile {
     file: fs::File,
     sector: usize,
@@ -66,7 +83,8 @@ struct RealFile {
 
 impl RealFile {
     fn open(path: &Path, options: &mut fs::OpenOptions) -> io::Result<Box<dyn File>> {
-        let file = options.read(true).write(true).open(path)?;
+        let file = options.read(true).write(true).mode(0o600).open(path)?;
+        make_private(&file, path)?;
         // Through the cache, the kernel writes whole pages.
         let sector = bypass_cache(&file).unwrap_or(ALIGNMENT);
         Ok(Box::new(Self { file, sector }))
