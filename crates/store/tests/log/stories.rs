@@ -34,7 +34,8 @@ fn an_idle_session_and_a_tombstone_do_not_pin_the_space_of_a_busy_one() {
         assert_eq!(host.entries(session(0), 1), idle, "reading must not notice the carrying");
     }
     eventually("reclaiming", || host.store.log.disk_bytes() <= 6 * SEGMENT as u64);
-    assert!(host.disk.used_bytes() < 50 * SEGMENT);
+    // Reclaimed files are deleted on another thread. This wait is shorter than a spare is kept.
+    eventually("deleting", || host.disk.used_bytes() < 50 * SEGMENT);
 
     let host = host.lose_power(0);
     assert_eq!(host.entries(session(0), 1), idle);
