@@ -3,6 +3,8 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::sync::Arc;
 
 use common::{Fleet, eventually, metric, still_sky};
@@ -35,6 +37,18 @@ fn metrics_and_health_follow_what_a_host_does() {
     let health = fleet.get(follower, "/health");
     assert!(health.starts_with("HTTP/1.1 503") && health.ends_with("draining\n"), "{health}");
     technician.finish();
+}
+
+#[test]
+fn health_is_served_beside_a_request_that_never_ends() {
+    let fleet = Fleet::start(still_sky(3));
+    let mut slow = TcpStream::connect(fleet.host(HostId(0)).metrics_address().unwrap()).unwrap();
+    slow.write_all(b"GET /health HTTP/1.1\r\n").unwrap();
+    assert!(fleet.get(HostId(0), "/health").ends_with("ok\n"));
+
+    // Had the host taken them in turn, it would have given up on this one first.
+    slow.set_nonblocking(true).unwrap();
+    assert_eq!(slow.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]

@@ -116,8 +116,15 @@ fn common_name(name: &str) -> DistinguishedName {
     names
 }
 
+impl Authority {
+    /// Whether a host would accept `credential`: this authority signed its certificate, for its key.
+    pub fn has_issued(&self, credential: &Credential) -> bool {
+        crate::tls::verify(self, credential).is_ok()
+    }
+}
+
 impl Credential {
-    /// Whom the certificate names. Whether the cluster agrees shows only on connecting.
+    /// Whom the certificate names. Whether the cluster agrees shows on connecting, or by [`Authority::has_issued`].
     pub fn identity(&self) -> Identity {
         self.identity
     }
@@ -231,6 +238,15 @@ serde_as_text!(ClusterKey, Authority, Credential);
 mod tests {
 
     use super::*;
+
+    #[test]
+    fn an_authority_knows_its_own_credentials() {
+        let key = ClusterKey::generate();
+        let (authority, own) = (key.authority(), key.operator());
+        assert!(authority.has_issued(&own));
+        assert!(!authority.has_issued(&ClusterKey::generate().operator()));
+        assert!(!authority.has_issued(&Credential { seed: Seed([1; 32]), ..own }));
+    }
 
     #[test]
     fn every_kind_survives_being_printed() {

@@ -7,8 +7,9 @@ use rustls::RootCertStore;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 
 use crate::identity::Identity;
 use crate::keys::{Authority, Credential};
@@ -36,6 +37,14 @@ pub(crate) fn accepting(authority: &Authority, own: &Credential) -> Result<Arc<Q
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
+}
+
+/// The checks that a handshake would make of a caller, made without one.
+pub(crate) fn verify(authority: &Authority, credential: &Credential) -> Result<(), Error> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(authority)?, provider()).build()?;
+    verifier.verify_client_cert(&credential.certificate, &[], UnixTime::now())?;
+    let (chain, key) = (vec![credential.certificate.clone()], credential.seed.pkcs8().into());
+    Ok(CertifiedKey::from_der(chain, key, &provider())?.keys_match()?)
 }
 
 /// Whom a finished handshake has proved the peer to be.

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use statite_client::{
     ClientEvent, ClientSettings, Credential, Driver, OfferError, OpenError, Options, Seq, Start,
 };
+use statite_http::Slot;
 use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::{Message, WebSocket};
 
@@ -41,9 +43,12 @@ impl From<Fault> for End {
     }
 }
 
-pub(crate) fn serve(mut socket: Socket, shared: &Shared) {
+pub(crate) fn serve(mut socket: Socket, slot: &Slot, shared: &Shared) {
     let end = match Bridge::open(&mut socket, shared) {
-        Ok(bridge) => bridge.run(),
+        Ok(bridge) => {
+            let _protection = slot.protect();
+            bridge.run()
+        }
         Err(end) => end,
     };
     // From here on, failure only means that nobody is listening.
@@ -81,6 +86,10 @@ impl<'a> Bridge<'a> {
         let token: Credential = token.parse().map_err(|error| Code::BadToken.because(error))?;
         let grant =
             token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
+        // Hosts check it too, but while none can be reached a forgery would hold a headset's place.
+        if !shared.cluster.file.authority.has_issued(&token) {
+            return Err(Code::BadToken.because("the token was not issued by this cluster").into());
+        }
         let site = grant.site.to_string();
         if shared.settings.site.is_some_and(|served| served != grant.site) {
             return Err(Code::BadToken.because(format!("the token is for another site, {site}")).into());
@@ -98,11 +107,14 @@ impl<'a> Bridge<'a> {
             _ => Code::BadToken.because(error),
         })?;
 
+        let seat =
+            shared.seats.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
+
         let (session, client) = (SessionId(grant.session).to_string(), grant.client);
         tracing::info!(session, client, "opened");
         let opened = ToHeadset::Opened { session, client, site, max_payload: MAX_PAYLOAD, window: WINDOW };
         blocked(socket.write(opened.into()))?;
-        let (seat, now) = (shared.seats.take(&token), Instant::now());
+        let now = Instant::now();
         let next_input = acknowledged.next();
         Ok(Self { socket, driver, seat, next_input, digest, served: false, heard_at: now, alive_at: now })
     }
@@ -220,11 +232,15 @@ fn blocked<T>(result: tungstenite::Result<T>) -> Result<Option<T>, End> {
 
 /// Waits for a message while there is no client to wait with.
 fn read_by(socket: &mut Socket, deadline: Instant) -> Result<Message, End> {
-    while Instant::now() < deadline {
+    while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         if let Some(message) = blocked(socket.read())? {
             return Ok(message);
         }
-        std::thread::sleep(Duration::from_millis(2));
+        let mut wanted = PollFlags::POLLIN;
+        wanted.set(PollFlags::POLLOUT, blocked(socket.flush())?.is_none());
+        let timeout = PollTimeout::try_from(left + Duration::from_millis(1)).unwrap_or(PollTimeout::MAX);
+        // An interrupted wait is begun again.
+        let _ = poll(&mut [PollFd::new(socket.get_ref().as_fd(), wanted)], timeout);
     }
     Err(End::Over)
 }

@@ -6,20 +6,22 @@
 mod bridge;
 mod http;
 mod messages;
+mod origin;
 mod seats;
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::net::{SocketAddr, TcpListener};
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use statite_client::Cluster;
+use statite_http::Server;
 use statite_protocol::SiteName;
 
+pub use crate::origin::{BadOrigin, Origin};
 use crate::seats::Seats;
 
-const MAX_CONNECTIONS: usize = 256;
+/// Connections that have not shown a good token yet. Beyond this, each new one closes an earlier one.
+const MAX_WITHOUT_TOKEN: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -29,6 +31,8 @@ pub struct Settings {
     pub site: Option<SiteName>,
     /// The local UDP address from which hosts are called, if not the cluster file's.
     pub bind: Option<SocketAddr>,
+    /// Whose pages may connect, beside the terminal's own when it is opened by its address.
+    pub origins: Vec<Origin>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,8 +43,8 @@ pub struct ListenError {
 }
 
 pub struct Terminal {
-    listener: TcpListener,
-    shared: Arc<Shared>,
+    server: Server,
+    shared: Shared,
 }
 
 struct Shared {
@@ -50,41 +54,23 @@ struct Shared {
 }
 
 impl Terminal {
-    pub fn bind(cluster: Cluster, mut settings: Settings) -> Result<Self, ListenError> {
+    pub fn bind(cluster: Cluster, settings: Settings) -> Result<Self, ListenError> {
         let address = settings.listen;
-        let failed = |cause| ListenError { address, cause };
-        let listener = TcpListener::bind(address).map_err(failed)?;
-        settings.listen = listener.local_addr().map_err(failed)?;
-        Ok(Self { listener, shared: Arc::new(Shared { cluster, settings, seats: Seats::default() }) })
+        let server = TcpListener::bind(address).and_then(|listener| Server::new(listener, MAX_WITHOUT_TOKEN));
+        let server = server.map_err(|cause| ListenError { address, cause })?;
+        Ok(Self { server, shared: Shared { cluster, settings, seats: Seats::default() } })
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.shared.settings.listen
+        self.server.address()
     }
 
     /// Serves until the process ends.
     pub fn serve(self) -> ! {
-        loop {
-            if let Err(error) = self.listener.accept().and_then(|(stream, _)| self.admit(stream)) {
-                tracing::warn!(%error, "cannot take a connection");
-                // The usual cause is a lack of descriptors or threads, which spinning would not cure.
-                thread::sleep(Duration::from_millis(100));
-            }
-        }
-    }
-
-    fn admit(&self, stream: TcpStream) -> io::Result<()> {
-        // Each connection's thread holds one reference.
-        if Arc::strong_count(&self.shared) > MAX_CONNECTIONS {
-            http::turn_away(stream);
-            return Ok(());
-        }
-        let shared = self.shared.clone();
-        let serve = move || match http::answer(stream) {
-            Ok(Some(socket)) => bridge::serve(socket, &shared),
-            Ok(None) => {}
-            Err(error) => tracing::debug!(%error, "bad request"),
-        };
-        thread::Builder::new().name("headset".into()).spawn(serve).map(drop)
+        // A full terminal needs more than the usual 1,024 descriptors. With fewer it takes fewer headsets.
+        let _ = getrlimit(Resource::RLIMIT_NOFILE)
+            .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
+        self.server.serve(move |request| http::answer(request, &self.shared));
+        unreachable!("nothing stops the server");
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
-use statite_terminal::{Settings, Terminal};
+use statite_terminal::{Origin, Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
 
@@ -14,6 +14,7 @@ use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
 #[command(after_help = "Examples:
   statite terminal --cluster fleet/cluster.toml
   statite terminal --site north --listen 192.168.4.1:7300
+  statite terminal --allow-origin https://headsets.example
 
 The terminal holds no credential and stores nothing. Each headset brings its own token.")]
 pub struct Args {
@@ -29,13 +30,21 @@ pub struct Args {
     /// The local address from which hosts are called [default: the cluster file's, or any]
     #[arg(long, value_name = "IP")]
     bind: Option<std::net::IpAddr>,
+    /// Also let pages of this origin connect. The terminal's own page needs it if it is opened by a DNS name
+    #[arg(long, value_name = "SCHEME://HOST[:PORT]")]
+    allow_origin: Vec<Origin>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
     let site =
         args.site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
-    let settings = Settings { listen: args.listen, site, bind: args.bind.map(|ip| (ip, 0).into()) };
+    let settings = Settings {
+        listen: args.listen,
+        site,
+        bind: args.bind.map(|ip| (ip, 0).into()),
+        origins: args.allow_origin,
+    };
     let terminal = Terminal::bind(cluster, settings).into_diagnostic()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let address = terminal.address();

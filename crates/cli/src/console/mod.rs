@@ -74,9 +74,7 @@ impl Console {
             let chronicle = chronicle.clone();
             thread::spawn(move || ask_hosts(operator, &chronicle));
         }
-        let server = Server::new(self.listener, lab, chronicle)?;
-        thread::spawn(move || server.run());
-        Ok(())
+        Server::start(self.listener, lab, chronicle)
     }
 }
 

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use serde_json::Value;
 use tempfile::TempDir;
 
+pub const LISTED_ORIGIN: &str = "https://headsets.example";
 const HOSTS: u16 = 4;
 const APP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../apps/maintenance");
 
@@ -77,6 +78,7 @@ impl Cluster {
 
     pub fn start_terminal(&mut self) {
         let mut command = self.command(&["terminal", "--listen", &self.terminal_address.to_string()]);
+        command.args(["--allow-origin", LISTED_ORIGIN]);
         let terminal = self.terminal.insert(Process(command.stdout(Stdio::piped()).spawn().unwrap()));
         let announcement = BufReader::new(terminal.0.stdout.as_mut().unwrap()).lines().next();
         assert!(announcement.is_some(), "the terminal failed to start");

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod headset;
+mod intruders;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -1,5 +1,6 @@
 //! `statite up` and `statite dev`, used as a person at a keyboard would use them.
 
+mod console;
 mod examples;
 mod keyboard;
 mod tutorial;

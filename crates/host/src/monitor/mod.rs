@@ -2,12 +2,13 @@
 
 mod metrics;
 
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use statite_http::{Request, Server, Stopper};
 use statite_protocol::SiteName;
 use statite_protocol::wire::HostStatus;
 use statite_store::Damage;
@@ -17,11 +18,12 @@ use crate::context::Context;
 use crate::mail::Mail;
 use crate::planner::unknown_site;
 
-/// Requests are served one at a time, so neither a caller nor the live thread is waited for long.
+/// How long a request waits for its turn, and then for the live thread.
 const PATIENCE: Duration = Duration::from_secs(1);
-const LONGEST_REQUEST: u64 = 8 << 10;
-const TEXT: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Few, since they take descriptors that the log needs.
+const MAX_CONNECTIONS: usize = 32;
+const TEXT: &str = "text/plain";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0";
 
 /// What only the live thread knows.
 pub(crate) struct Vitals {
@@ -36,42 +38,40 @@ pub(crate) struct Vitals {
 /// Serves until it is dropped.
 pub(crate) struct Monitor {
     pub address: SocketAddr,
-    stopped: Arc<AtomicBool>,
+    stopper: Stopper,
 }
 
 impl Monitor {
     pub fn start(address: SocketAddr, context: &Arc<Context>) -> io::Result<Self> {
-        let listener = TcpListener::bind(address)?;
-        let monitor = Self { address: listener.local_addr()?, stopped: Arc::default() };
-        let (served, stopped) = (context.clone(), monitor.stopped.clone());
-        context.spawner.spawn("monitor", move || listen(&listener, &served, &stopped));
+        let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
+        let monitor = Self { address: server.address(), stopper: server.stopper() };
+        // The lock keeps a crowd of callers to one question at a time for the live thread.
+        let served = Mutex::new(context.clone());
+        context.spawner.spawn("monitor", move || server.serve(move |request| answer(request, &served)));
         Ok(monitor)
     }
 }
 
 impl Drop for Monitor {
     fn drop(&mut self) {
-        self.stopped.store(true, Ordering::SeqCst);
-        // Nothing else wakes a thread that is waiting for a connection.
-        let _ = TcpStream::connect_timeout(&self.address, PATIENCE);
+        self.stopper.stop();
     }
 }
 
-fn listen(listener: &TcpListener, context: &Context, stopped: &AtomicBool) {
-    for stream in listener.incoming().take_while(|_| !stopped.load(Ordering::SeqCst)) {
-        if let Err(error) = stream.and_then(|stream| serve(&stream, context)) {
-            tracing::debug!(%error, "a request for metrics failed");
-        }
-    }
+fn answer(request: Request, context: &Mutex<Arc<Context>>) -> io::Result<()> {
+    let (status, kind, body) = match context.try_lock_for(PATIENCE) {
+        Some(context) => page(&request, &context),
+        None => (
+            "503 Service Unavailable",
+            TEXT,
+            "earlier requests are still waiting for the live thread\n".into(),
+        ),
+    };
+    request.respond(status, kind, &[], &body)
 }
 
-fn serve(mut stream: &TcpStream, context: &Context) -> io::Result<()> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
-    let (mut reader, mut request) = (BufReader::new(stream.take(LONGEST_REQUEST)), String::new());
-    while reader.read_line(&mut request)? > "\r\n".len() {}
-
-    let (status, kind, body) = match request.split([' ', '?']).take(2).collect::<Vec<_>>()[..] {
+fn page(request: &Request, context: &Context) -> (&'static str, &'static str, String) {
+    match [&*request.method, &*request.path] {
         ["GET", "/metrics"] => {
             let log_bytes = context.log.disk_bytes();
             ("200 OK", OPEN_METRICS, context.metrics.render(examine(context).as_ref(), log_bytes))
@@ -81,9 +81,7 @@ fn serve(mut stream: &TcpStream, context: &Context) -> io::Result<()> {
             Some(complaint) => ("503 Service Unavailable", TEXT, format!("{complaint}\n")),
         },
         _ => ("404 Not Found", TEXT, "try GET /metrics or GET /health\n".into()),
-    };
-    let head = format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
-    stream.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
+    }
 }
 
 fn examine(context: &Context) -> Option<Vitals> {

@@ -1,0 +1,68 @@
+//! What someone without a token can do to a terminal.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use serde_json::Value;
+
+use crate::cluster::{Cluster, LISTED_ORIGIN};
+use crate::headset::{Connection, Headset};
+
+/// More than the terminal keeps of any kind.
+const CROWD: usize = 300;
+
+fn upgrade(host: &str, more: &str) -> String {
+    let websocket =
+        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==";
+    format!("GET /v1/session HTTP/1.1\r\nHost: {host}\r\n{websocket}\r\n{more}\r\n")
+}
+
+fn send(terminal: SocketAddr, text: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(terminal).unwrap();
+    stream.write_all(text.as_bytes()).unwrap();
+    stream
+}
+
+#[test]
+fn a_page_from_elsewhere_cannot_open_a_websocket() {
+    let cluster = Cluster::start();
+    let own = cluster.terminal_address.to_string();
+    for (host, origin, status) in [
+        (&*own, &*format!("http://{own}"), "101"),
+        (&own, LISTED_ORIGIN, "101"),
+        (&own, "https://stranger.example", "403"),
+        ("rebound.example:7300", "http://rebound.example:7300", "403"),
+    ] {
+        let stream = send(cluster.terminal_address, &upgrade(host, &format!("Origin: {origin}\r\n")));
+        let answer = BufReader::new(stream).lines().next().unwrap().unwrap();
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{origin}: {answer}");
+    }
+}
+
+#[test]
+fn idle_connections_neither_keep_a_headset_out_nor_cut_one_off() {
+    let cluster = Cluster::start();
+    let terminal = cluster.terminal_address;
+    let mut early = Headset::open(terminal, cluster.token(0));
+
+    for (client, said) in (1..).zip(["", "GET / HTTP/1.1\r\nX-Slow: ", &upgrade(&terminal.to_string(), "")]) {
+        let token = cluster.token(client);
+        let _crowd: Vec<_> = (0..CROWD).map(|_| send(terminal, said)).collect();
+        Connection::open(terminal, &token, Value::Null).expect("moved");
+        let enough = early.receipts + 10;
+        early.work(10, |headset| headset.receipts >= enough);
+    }
+}
+
+/// Otherwise a forgery would hold a headset's place for as long as an outage lasts.
+#[test]
+fn a_forged_token_is_refused_even_when_no_host_can_be_asked() {
+    let mut cluster = Cluster::start();
+    let grant = cluster.token(0).parse::<statite_client::Credential>().unwrap().grant().unwrap();
+    (0..4).for_each(|host| cluster.kill_host(host));
+    let forged = statite_client::ClusterKey::generate().token(grant).to_string();
+    assert_eq!(
+        Connection::open(cluster.terminal_address, &forged, Value::Null).expect("error")["code"],
+        "bad_token"
+    );
+}

@@ -1,0 +1,85 @@
+//! The HTTP server behind the terminal, the console and hosts' metrics: one request on each
+//! connection, and a thread for each.
+//!
+//! Anybody can open a connection and say nothing, so a limit that turned newcomers away would let
+//! anybody lock the server. Here a newcomer always gets in, and an earlier connection is closed to
+//! make room, unless it has been [protected](Slot::protect).
+
+mod request;
+mod slots;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+pub use self::request::{Request, Upgraded, is_address_or_localhost};
+use self::slots::Slots;
+pub use self::slots::{Protection, Slot};
+
+/// A burst overflows the usual 128, and whoever is left out tries again only after a second.
+const BACKLOG: i32 = 4096;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const WAKE_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Server {
+    listener: TcpListener,
+    slots: Arc<Slots>,
+    stopper: Stopper,
+}
+
+#[derive(Clone)]
+pub struct Stopper {
+    address: SocketAddr,
+    stopped: Arc<AtomicBool>,
+}
+
+impl Server {
+    /// Keeps at most `limit` unprotected connections.
+    pub fn new(listener: TcpListener, limit: usize) -> io::Result<Self> {
+        rustix::net::listen(&listener, BACKLOG)?;
+        let stopper = Stopper { address: listener.local_addr()?, stopped: Arc::default() };
+        Ok(Self { listener, slots: Arc::new(Slots::new(limit)), stopper })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.stopper.address
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        self.stopper.clone()
+    }
+
+    /// Returns only when stopped, and then closes the unprotected connections.
+    pub fn serve(self, handler: impl Fn(Request) -> io::Result<()> + Send + Sync + 'static) {
+        let handler = Arc::new(handler);
+        let start = |(stream, peer): (TcpStream, SocketAddr)| {
+            let (slot, handler) = (self.slots.admit(&stream, peer.ip())?, handler.clone());
+            let serve = move || {
+                if let Err(error) = Request::read(stream, slot).and_then(&*handler) {
+                    tracing::debug!(%error, %peer, "a request failed");
+                }
+            };
+            thread::Builder::new().name("http".into()).spawn(serve)
+        };
+        while !self.stopper.stopped.load(Ordering::SeqCst) {
+            if let Err(error) = self.listener.accept().and_then(start) {
+                tracing::warn!(%error, "cannot take a connection");
+                // The usual cause is a lack of descriptors or threads, which may run out before the limit.
+                self.slots.shed_half();
+                thread::sleep(RETRY_AFTER);
+            }
+        }
+        self.slots.shed_all();
+    }
+}
+
+impl Stopper {
+    pub fn stop(&self) {
+        self.stopped.store(true, Ordering::SeqCst);
+        // Nothing else wakes a thread that is waiting for a connection.
+        let _ = TcpStream::connect_timeout(&self.address, WAKE_WITHIN);
+    }
+}

@@ -1,0 +1,75 @@
+//! Which web pages may open a WebSocket here. A browser lets any page try, and says which one it is.
+
+use std::str::FromStr;
+
+use statite_http::is_address_or_localhost;
+
+/// Where a page comes from, as a browser writes it: `https://headsets.example:8443`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Origin(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} is not an origin; give a scheme, a host and perhaps a port, as in https://headsets.example:8443"
+)]
+pub struct BadOrigin(String);
+
+impl FromStr for Origin {
+    type Err = BadOrigin;
+
+    fn from_str(text: &str) -> Result<Self, BadOrigin> {
+        let lower = text.to_ascii_lowercase();
+        let is_sound = |(scheme, host): &(&str, &str)| {
+            !scheme.is_empty() && !host.is_empty() && !host.contains(['/', '*', '@', '?', '#', ' ', ','])
+        };
+        let parts = lower.trim_end_matches('/').split_once("://").filter(is_sound);
+        let (scheme, host) = parts.ok_or_else(|| BadOrigin(text.into()))?;
+        // A browser leaves out the scheme's usual port.
+        let host = match (scheme, host.rsplit_once(':')) {
+            ("http", Some((name, "80"))) | ("https", Some((name, "443"))) => name,
+            _ => host,
+        };
+        Ok(Self(format!("{scheme}://{host}")))
+    }
+}
+
+/// Judges an upgrade by its `Origin` and `Host` headers. A client that sends no origin is not a browser.
+///
+/// The terminal's own page is recognised only at an address. At a name, the two headers also match for
+/// a stranger's page whose name has since been pointed here, so names must be listed.
+pub(crate) fn is_allowed(origin: Option<&str>, host: Option<&str>, listed: &[Origin]) -> bool {
+    let Some(origin) = origin else { return true };
+    let served_from = origin.strip_prefix("http://").or_else(|| origin.strip_prefix("https://"));
+    let is_own_page = served_from == host && host.is_some_and(is_address_or_localhost);
+    is_own_page || origin.parse().is_ok_and(|origin| listed.contains(&origin))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_terminals_own_page_and_listed_ones_are_allowed() {
+        let listed = ["HTTPS://Headsets.example:443/".parse().unwrap()];
+        for (origin, host, allowed) in [
+            ("http://10.0.0.1:7300", "10.0.0.1:7300", true),
+            ("https://10.0.0.1", "10.0.0.1", true),
+            ("http://[::1]:7300", "[::1]:7300", true),
+            ("http://localhost:7300", "localhost:7300", true),
+            ("https://headsets.example", "127.0.0.1:7300", true),
+            ("http://headsets.example", "headsets.example", false),
+            ("https://headsets.example.evil.example", "10.0.0.1:7300", false),
+            ("http://localhost:8000", "localhost:7300", false),
+            ("http://rebound.example:7300", "rebound.example:7300", false),
+            ("http://127.0.0.1.example:7300", "127.0.0.1.example:7300", false),
+            ("null", "10.0.0.1:7300", false),
+            ("", "10.0.0.1:7300", false),
+        ] {
+            assert_eq!(is_allowed(Some(origin), Some(host), &listed), allowed, "{origin} at {host}");
+        }
+        assert!(!is_allowed(Some("null"), None, &listed));
+        for wrong in ["*", "null", "headsets.example", "https://*.example", "https://a.example/page"] {
+            assert!(wrong.parse::<Origin>().is_err(), "{wrong}");
+        }
+    }
+}
