@@ -13,8 +13,8 @@ succeed on the source and overflow on every successor, which would strand the se
 - *Count in the module.* Chosen. A function that makes calls adds its own weight to a global on entry, keeps the
   sum in a local, and stores it before each call. Nothing has to be undone on return, and leaves pay nothing.
 
-The native limit is three times the counted one. The test recurses through frames of 40 live vectors, each
-twice the size that it is counted as, and finds the same deepest call on all three engines.
+A function's weight was at first its locals and operands, and the native limit three times the counted one. That
+was not enough: see [stack-limit.md](stack-limit.md).
 
 ## The monotonic clock
 
@@ -30,15 +30,9 @@ Hosts' clocks cannot be compared, yet the session's must never go back and must 
 
 ## Endless loops
 
-A limit in elapsed time would end a healthy session whose host was frozen in mid-turn. Fuel is exact, but it
-adds counting to every block and means nothing to an author. Instead a thread ticks every 25 ms, and a turn is
-charged for each tick at which it was found running, so a freeze of any length costs one. Only the source's
-verdict counts: a turn that fails there is never logged. Replay allows forty times as long.
-
-The weakness is that one long instruction, such as filling gigabytes, also costs one tick. A loop of those ends
-later than its limit says, though it does end.
+A new turn is limited in processor time, and replay is not limited: see [turn-time.md](turn-time.md).
 
 ## NaNs
 
-Canonicalisation is on, and a test feeds a NaN with a payload through scalar and vector operations on all three
-engines. It has a price that I did not expect: see `reference-app.md`.
+Canonicalisation is on. A test runs over 300 numeric instructions on 400 pairs of awkward values on all three
+engines; with canonicalisation off it finds 32 differences. It has a price that I did not expect: see `reference-app.md`.
