@@ -146,7 +146,8 @@ impl Service {
         if self.closure == Closure::Closing && !self.is_running() {
             self.wind_down(committed, &member.visitors);
         }
-        let is_serving = may_run_turns && self.is_open_for_turns();
+        // Notes apply after an entry's turns, which would still be judged by the failures that a resumption forgives.
+        let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
         let runs_turns =
             self.connections.brake(ctx.now, &committed.clients, copy.unreleased_weight()) && is_serving;
         let has_events = runs_turns && self.connections.waiting() > 0;
