@@ -11,6 +11,8 @@ pub(super) fn of(member: &Member, awaits_service: bool) -> Option<State> {
     let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
+        // A close waits for this too, and the operator must know whom to bar.
+        _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
         (Closure::Closing, _) => {
             let owed = member
                 .visitors
@@ -18,7 +20,6 @@ pub(super) fn of(member: &Member, awaits_service: bool) -> Option<State> {
                 .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
             State::Closing { clients: owed.map(|(&client, _)| client).collect(), unconfirmed }
         }
-        _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
         _ if unconfirmed => {
             let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
             State::Unconfirmed { clients, awaits_service }
