@@ -89,9 +89,13 @@ impl Connections {
     /// Returns whether any turn at all may run.
     pub fn brake(&mut self, now: Time, committed: &Clients, uncommitted: usize) -> bool {
         self.queue.hold(|client| committed.unconfirmed(client) + uncommitted > BRAKE);
-        let is_outrun =
-            |(&client, gate): (_, &Gate)| committed.unconfirmed(client) > SHARED_BRAKE && gate.is_prompt(now);
-        uncommitted <= BRAKE && !self.gates.iter().any(is_outrun)
+        uncommitted <= BRAKE && !self.waits_for_a_client(now, committed)
+    }
+
+    fn waits_for_a_client(&self, now: Time, committed: &Clients) -> bool {
+        self.gates
+            .iter()
+            .any(|(&client, gate)| gate.is_prompt(now) && committed.unconfirmed(client) > SHARED_BRAKE)
     }
 
     /// `None` with nothing to log. Otherwise, whether anyone is waiting for it to be logged.
@@ -142,6 +146,8 @@ impl Connections {
 
         let suspension = ledger.suspension.as_ref().filter(|_| ledger.closure == Closure::Open);
         let halt = suspension.map(|suspension| Reason::Suspended(suspension.failure.why.clone()));
+        // Clients that were not told would complain, and each new source would wait for the same client afresh.
+        let is_braked = self.waits_for_a_client(ctx.now, clients);
         for (&client, visitor) in visitors.iter_mut() {
             let hello = &visitor.hello;
             if hello.term > term || !hello.is_final(refounded) {
@@ -154,7 +160,7 @@ impl Connections {
                 && gate.admitted
                 && !gate.out_of_step
             {
-                gate.emit(ctx, (term, client), (clients, account), halt.as_ref());
+                gate.emit(ctx, (term, client), (clients, account), halt.as_ref(), is_braked);
             }
             if let Err(reason) = verdict {
                 let refusal = Refusal { reason, saved_through: hello.saved_through(clients, client) };

@@ -76,7 +76,7 @@ impl Gate {
     /// Whether the client is taking its outputs as fast as they can be sent.
     pub fn is_prompt(&self, now: Time) -> bool {
         let is_recent = |then: Time| now.since(then) < PROMPT;
-        is_recent(self.heard_at) && self.awaited.is_none_or(|(_, sent)| is_recent(sent))
+        self.admitted && is_recent(self.heard_at) && self.awaited.is_none_or(|(_, sent)| is_recent(sent))
     }
 
     /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
@@ -151,12 +151,13 @@ impl Gate {
         (term, client): (Term, ClientId),
         (clients, account): (&Clients, &Account),
         halt: Option<&Reason>,
+        is_braked: bool,
     ) {
         if std::mem::replace(&mut self.halted, halt.is_some()) != halt.is_some() {
             (self.since, self.told) = (ctx.now, None);
         }
         let outputs = clients.outputs(account);
-        let congested = self.queued_bytes > CONGESTED_BYTES || outputs.weight() > BRAKE;
+        let congested = is_braked || self.queued_bytes > CONGESTED_BYTES || outputs.weight() > BRAKE;
         // What an earlier holder sent counts for this one only as far as it has sent the same.
         let acknowledged = account.inputs.min(self.inbound.through());
         let news = Some((acknowledged, congested));
