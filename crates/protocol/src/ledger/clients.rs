@@ -34,6 +34,19 @@ pub struct Departed {
     /// The last input that was run.
     pub inputs: Seq,
     pub why: Removal,
+    /// Part of the nonce of the process that those inputs are known to be from.
+    sender: Option<[u8; 4]>,
+}
+
+impl Departed {
+    /// Any other process may have other bytes under the same numbers.
+    pub(crate) fn has_inputs_of(self, holder: Holder) -> bool {
+        self.sender == Some(Self::mark(holder))
+    }
+
+    fn mark(holder: Holder) -> [u8; 4] {
+        (holder.nonce as u32).to_le_bytes()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +164,8 @@ impl Clients {
 
     pub(super) fn remove(&mut self, client: ClientId, why: Removal) {
         self.set_away(client, None);
-        self.departed.insert(client, Departed { inputs: self.saved_through(client), why });
+        let sender = self.get(client).filter(|it| it.holder_agrees).map(|it| Departed::mark(it.holder));
+        self.departed.insert(client, Departed { inputs: self.saved_through(client), why, sender });
         if let Some(account) = self.accounts.remove(&client) {
             self.own_weight = self.own_weight.saturating_sub(account.own_weight());
             self.discard_broadcasts();

@@ -31,12 +31,12 @@ impl Hello {
 
     /// How far this process's inputs are saved. Later ones in the ledger may be another holder's.
     pub(super) fn saved_through(&self, clients: &Clients, client: ClientId) -> Seq {
-        match clients.get(client) {
-            Some(account) if account.holder != self.holder || !account.holder_agrees => {
-                account.inputs.min(self.acknowledged)
-            }
-            _ => clients.saved_through(client),
-        }
+        let are_its_own = match clients.get(client) {
+            Some(account) => account.holder == self.holder && account.holder_agrees,
+            None => clients.departed(client).is_some_and(|departed| departed.has_inputs_of(self.holder)),
+        };
+        let saved = clients.saved_through(client);
+        if are_its_own { saved } else { saved.min(self.acknowledged) }
     }
 
     pub(crate) fn lacks_outputs(&self, clients: &Clients, client: ClientId) -> bool {
