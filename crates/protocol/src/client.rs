@@ -259,6 +259,10 @@ impl Client {
             } if self.source.is_none() => {
                 (self.holder.generation, self.hello_at) = (generation.saturating_add(1), now);
             }
+            // Nothing is emitted in a term until its dispute is over, so this one was overtaken.
+            HostMessage::Refused {
+                term, refusal: Refusal { reason: Reason::Disputed { .. }, .. }, ..
+            } if term <= self.term => {}
             // A host that holds an old disk may not know that the session lives on elsewhere.
             HostMessage::Refused { term, refusal, .. }
                 if refusal.can_reopen()
@@ -358,6 +362,7 @@ impl Client {
         }
         if emit.term > self.term {
             (self.term, self.source) = (emit.term, Some(from));
+            self.rumour.take_if(|(reason, _)| matches!(reason, Reason::Disputed { .. }));
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
 
