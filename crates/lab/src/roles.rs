@@ -24,7 +24,7 @@ impl Roles {
             outgoing: Vec::new(),
             learners: Vec::new(),
             refounded: Term(0),
-            recovered_end: Default::default(),
+            gaps: Vec::new(),
         });
     }
 

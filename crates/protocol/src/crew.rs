@@ -6,6 +6,8 @@ use statite_sky::{HostId, SiteName};
 
 use crate::{Ancestor, MemberId, Position, SessionId, Term, wire};
 
+const MOST_GAPS: usize = 4;
+
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
@@ -49,8 +51,9 @@ pub struct Crew {
     pub learners: Vec<MemberId>,
     /// The term in which the session was last recovered from disks; zero if it never was.
     pub refounded: Term,
-    /// Where the log ended that was recovered then.
-    pub recovered_end: Position,
+    /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
+    /// Nothing between the two is in this crew's log.
+    pub gaps: Vec<(Position, Term)>,
 }
 
 impl Crew {
@@ -61,7 +64,7 @@ impl Crew {
             outgoing: Vec::new(),
             learners: Vec::new(),
             refounded: Term(0),
-            recovered_end: Position::GENESIS,
+            gaps: Vec::new(),
         }
     }
 
@@ -92,7 +95,18 @@ impl Crew {
     /// Whether this crew was recovered without an entry that was `committed` before. It then came from old
     /// disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
     pub(crate) fn was_recovered_without(&self, committed: Position) -> bool {
-        committed > self.recovered_end && committed.term < self.refounded
+        self.gaps.iter().any(|&(end, refounded)| committed > end && committed.term < refounded)
+    }
+
+    /// Earlier gaps are kept, since a crew from old disks is no newer for having been recovered again.
+    /// The oldest are merged, which can only make a host hold on to data that it need not.
+    pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
+        let mut gaps = self.gaps.clone();
+        gaps.push((end, term));
+        if gaps.len() > MOST_GAPS {
+            gaps[0].1 = gaps.remove(1).1;
+        }
+        gaps
     }
 
     /// Whether `holds` is true of a majority of each half.

@@ -197,7 +197,7 @@ impl Inquest {
             outgoing: rename(&self.crew.outgoing),
             learners: Vec::new(),
             refounded: term,
-            recovered_end: end,
+            gaps: self.crew.gaps_after_recovery(end, term),
         };
         crew.is_well_formed().then_some(Finding::Refound(crew))
     }
