@@ -6,13 +6,24 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use statite_protocol::{App, Digest, Effect, Emission, Event, Seq, Trap};
+use statite_protocol::{App, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
 use crate::dice::ms;
 
 /// Each input's last byte says what it asks for.
 pub const ORDINARY: u8 = 0;
 pub const POISON: u8 = 1;
+/// Half a megabyte of output, for the sender or for everyone.
+pub const LOUD: u8 = 2;
+pub const LOUD_TO_ALL: u8 = 3;
+/// This and above are ordinary too. They keep apart the inputs of processes that share a token.
+pub const ANOTHER: u8 = 16;
+
+const LOUD_OUTPUTS: usize = 8;
+const LOUD_BYTES: usize = 60_000;
+/// Bits of the tape, above those of the clock, by which a host call makes its turn fail.
+const TRAPS: u128 = 1 << 63;
+const STALLS: u128 = 1 << 62;
 
 const OVERLAY_TIMER: u64 = 0;
 const REMINDER_TIMER: u64 = 1;
@@ -45,9 +56,44 @@ pub struct Surroundings {
     pub monotonic: Duration,
     /// The wall clock, randomness and the host's probe in one: it differs by host and by call.
     pub noise: u64,
+    pub hazard: Option<Hazard>,
 }
 
-#[derive(Debug, Default)]
+/// Makes the next turn of one kind fail.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hazard {
+    pub target: Target,
+    /// It runs out of time, where it would otherwise trap.
+    pub depends_on_host: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    Input,
+    Timer,
+    Answer,
+    Join,
+}
+
+impl Hazard {
+    fn bits(self, event: &Event) -> u128 {
+        match (self.target, event) {
+            (Target::Input, Event::Input { .. })
+            | (Target::Timer, Event::Timer { .. })
+            | (Target::Answer, Event::Answer { .. })
+            | (Target::Join, Event::Joined { .. }) => {
+                if self.depends_on_host {
+                    STALLS
+                } else {
+                    TRAPS
+                }
+            }
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 pub struct Mixer {
     pub state: State,
     pub surroundings: Surroundings,
@@ -55,11 +101,12 @@ pub struct Mixer {
     anchor: Duration,
     /// An injected fault: the next replayed turn goes wrong.
     pub glitch: bool,
+    policy: Policy,
 }
 
 impl Mixer {
-    pub fn restore(state: State, surroundings: Surroundings) -> Self {
-        Self { state, surroundings, anchor: surroundings.monotonic, glitch: false }
+    pub fn restore(state: State, surroundings: Surroundings, policy: Policy) -> Self {
+        Self { state, surroundings, anchor: surroundings.monotonic, glitch: false, policy }
     }
 
     fn clock(&self) -> Duration {
@@ -69,7 +116,8 @@ impl Mixer {
     fn turn(&mut self, event: &Event, tape: [u8; 16], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         let state = &mut self.state;
         self.anchor = self.surroundings.monotonic;
-        state.clock = Duration::from_micros(u128::from_le_bytes(tape) as u64);
+        let calls = u128::from_le_bytes(tape);
+        state.clock = Duration::from_micros((calls & !(TRAPS | STALLS)) as u64);
         state.digest = state.digest.chain(&tape);
         let (roll, now) = (state.digest.0, state.clock);
         match event {
@@ -86,6 +134,12 @@ impl Mixer {
             Event::Input { client, payload } => {
                 state.digest = state.digest.chain(&client.0.to_le_bytes()).chain(payload);
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(payload.len() / 2) });
+                if let Some(&kind @ (LOUD | LOUD_TO_ALL)) = payload.last() {
+                    let (to, payload) = ((kind == LOUD).then_some(*client), state.show(LOUD_BYTES));
+                    emitted.extend(std::iter::repeat_n(Emission::Output { to, payload }, LOUD_OUTPUTS));
+                }
+                // The timer is gone if the app failed on it.
+                state.timers.entry(OVERLAY_TIMER).or_insert(now);
                 if roll % 8 == 0 {
                     state.timers.entry(REMINDER_TIMER).or_insert(now + ms(roll % 31));
                 }
@@ -106,7 +160,12 @@ impl Mixer {
                 state.digest = state.digest.chain(body);
             }
         }
-        Ok(())
+        // The turn fails last, when it has changed the state and emitted all that it would.
+        match calls & (TRAPS | STALLS) {
+            0 => Ok(()),
+            TRAPS => Err(Trap::new("a host call's result made the app trap")),
+            _ => Err(Trap { why: "the turn took too long".into(), depends_on_host: true }),
+        }
     }
 }
 
@@ -121,7 +180,9 @@ impl State {
 impl App for Mixer {
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.surroundings.noise = Digest(self.surroundings.noise).chain(&[]).0;
-        let calls = (u128::from(self.surroundings.noise) << 64 | self.clock().as_micros()).to_le_bytes();
+        let hazard = self.surroundings.hazard.map_or(0, |hazard| hazard.bits(event));
+        let calls =
+            (u128::from(self.surroundings.noise) << 64 | hazard | self.clock().as_micros()).to_le_bytes();
         tape.extend(calls);
         self.turn(event, calls, emitted)
     }
@@ -131,6 +192,18 @@ impl App for Mixer {
             return Err(Trap::new(GLITCH));
         }
         self.turn(event, tape.try_into().map_err(|_| Trap::new("the tape has the wrong length"))?, emitted)
+    }
+
+    fn discard(&mut self, event: &Event) {
+        match event {
+            Event::Timer { id } => _ = self.state.timers.remove(id),
+            Event::Answer { .. } => self.state.unanswered = self.state.unanswered.saturating_sub(1),
+            _ => {}
+        }
+    }
+
+    fn policy(&self) -> Policy {
+        self.policy
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {

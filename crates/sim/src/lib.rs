@@ -2,8 +2,9 @@
 //! [`Client`](statite_protocol::Client) and [`Machine`](statite_protocol::Machine) under a virtual
 //! clock, network, disk and courier.
 //!
-//! A seed decides everything: the sky, the load, the settings and the faults (a [`Plan`]), and then
-//! every delay. A run injects its faults while an oracle that sees everything checks each promise,
+//! A seed decides everything: the sky, the load, the settings, the faults, and what clients, the app
+//! and the operator get up to (a [`Plan`]), and then every delay.
+//! A run injects its faults while an oracle that sees everything checks each promise,
 //! then heals and demands progress. Nothing here opens a socket or reads a clock.
 
 mod agenda;
@@ -12,6 +13,7 @@ mod dice;
 mod faults;
 mod forger;
 mod host;
+mod incidents;
 mod network;
 mod operator;
 mod oracle;
@@ -24,9 +26,10 @@ mod trace;
 mod world;
 
 pub use forger::Channel;
+pub use incidents::Incidents;
 pub use plan::{Plan, Weather};
 pub use report::{Promise, Report, Tally, Violation};
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, sweep, sweep_plans};
 pub use trace::{Detail, Trace};
 pub use world::{Footprint, World};
 

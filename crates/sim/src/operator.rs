@@ -1,16 +1,20 @@
-//! What an operator does: create sessions, move and close them, and look at how they are.
+//! What an operator does: create sessions, move, resume and close them, and look at how they are.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response, Role, SessionStatus};
+use statite_protocol::wire::{Request, Response, Resume, Role, SessionStatus, State};
 use statite_protocol::{Charter, HostId, MemberId, Needs, SessionId};
 
+use crate::incidents::Operator;
 use crate::network::SITE;
 use crate::plan::Finale;
 use crate::report::{Checked, Promise};
 use crate::trace::tell;
 use crate::world::World;
+
+/// How long a careful operator gives clients to confirm a recovery.
+const CONFIRMATION: Duration = Duration::from_secs(3);
 
 /// What each host that is running says of one session.
 pub struct Survey(pub Vec<(HostId, SessionStatus)>);
@@ -134,17 +138,61 @@ impl World {
         }
     }
 
-    /// An operator whose request dies with the source asks again, so this is called repeatedly.
-    pub(crate) fn press_finale(&mut self, finale: Finale) -> Checked {
+    /// The source, and what it says that the session waits for.
+    pub(crate) fn state(&mut self, number: usize) -> Option<(HostId, State)> {
+        let survey = self.survey(self.sessions[number].id);
+        survey.source().and_then(|(source, status)| Some((*source, status.state.clone()?)))
+    }
+
+    pub(crate) fn begin_finale(&mut self, finale: Finale) {
         let session = &mut self.sessions[0];
         session.finale = Some(finale);
+        session.closes = (finale == Finale::Close).then_some((Duration::ZERO, false));
         self.terminals[session.first_terminal].poisons = finale == Finale::Trap;
-        let session = session.id;
-        match self.survey(session).source() {
-            Some((source, status)) if finale == Finale::Close && !status.is_closed() => {
-                self.operate(*source, Request::Close { session, force: false }).map(drop)
+    }
+
+    /// Closes or resumes a session. An operator whose request dies with the source asks again, so this is
+    /// called repeatedly.
+    pub(crate) fn attend(&mut self, number: usize) -> Checked {
+        let (now, id) = (self.agenda.now(), self.sessions[number].id);
+        let survey = self.survey(id);
+        let Some((source, status)) = survey.source() else { return Ok(()) };
+        let session = &mut self.sessions[number];
+        if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
+            (session.oracle.orders.closed, session.oracle.orders.forced) = (true, force);
+            self.operate(*source, Request::Close { session: id, force })?;
+        }
+        let Some(resume) = status.state.as_ref().and_then(|state| self.decide(number, state)) else {
+            return Ok(());
+        };
+        let orders = &mut self.sessions[number].oracle.orders;
+        orders.resumes += 1;
+        orders.barred.extend(&resume.bar);
+        if self.operate(*source, Request::Resume { session: id, resume })? == Some(Response::Done) {
+            self.tally.count("resumptions by an operator");
+        }
+        Ok(())
+    }
+
+    fn decide(&mut self, number: usize, state: &State) -> Option<Resume> {
+        let (now, operator) = (self.agenda.now(), self.plan.incidents.operator);
+        let is_unconfirmed =
+            matches!(state, State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. });
+        let since = &mut self.sessions[number].unconfirmed_since;
+        *since = is_unconfirmed.then(|| since.unwrap_or(now));
+        let has_waited = since.is_some_and(|since| now > since + CONFIRMATION);
+        let is_hasty = operator == Operator::Hasty;
+        if operator == Operator::Absent || !(is_hasty || self.dice.percent(30)) {
+            return None;
+        }
+        let accept_loss = |bar| Resume { accept_loss: true, bar, without_service: false };
+        match state {
+            State::Suspended { .. } => Some(Resume::default()),
+            State::Disputed(dispute) => Some(accept_loss(dispute.clients.keys().copied().collect())),
+            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_witnesses(number))) => {
+                Some(accept_loss(Vec::new()))
             }
-            _ => Ok(()),
+            _ => None,
         }
     }
 }

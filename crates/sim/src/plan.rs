@@ -9,6 +9,7 @@ use statite_protocol::{CatchUp, ClientSettings, Settings};
 use statite_sky::{SkyConfig, Topology, Train, WrittenPass};
 
 use crate::dice::{Dice, ms, us};
+use crate::incidents::Incidents;
 
 /// How hard a run is, and so what may be demanded of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,12 +62,22 @@ pub struct Plan {
     /// Every message goes through the wire format.
     pub encodes: bool,
     pub finale: Option<Finale>,
+    pub incidents: Incidents,
     /// The oracle forgets old history, so that a run of any length has a flat size.
     pub forgets: bool,
 }
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
+        let plan = Self::without_incidents(seed);
+        match plan.finale {
+            Some(_) => plan,
+            None => Self { incidents: Incidents::draw(&plan), ..plan },
+        }
+    }
+
+    /// The same seed's sky, load and faults, with clients and an app that behave themselves.
+    pub fn without_incidents(seed: u64) -> Self {
         use Weather::{Calm, Disaster, Single, Storm};
         let mut dice = Dice::new(seed);
         let weather =
@@ -125,6 +136,7 @@ impl Plan {
             sink_keeps_position: weather == Disaster || dice.percent(80),
             encodes: dice.percent(10),
             finale: dice.percent(6).then(|| dice.pick(&[Finale::Close, Finale::Trap])),
+            incidents: Incidents::default(),
             forgets: false,
         }
     }
@@ -161,7 +173,7 @@ impl Plan {
             encodes: true,
             finale: None,
             forgets: true,
-            ..Self::draw(seed)
+            ..Self::without_incidents(seed)
         }
     }
 }

@@ -18,6 +18,8 @@ pub enum Promise {
     EffectsOnce,
     NoDivergence,
     HonestRefusal,
+    /// Nothing is deleted, and nothing that is owed is given up, unless an operator says so.
+    OnlyAnOperatorDiscards,
     /// Served or refused within two seconds.
     Resumption,
     RefusalIsRare,

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use crate::report::{Promise, Report, Tally, Violation, command};
-use crate::{Plan, Trace};
+use crate::{Plan, Trace, World};
 
 #[derive(Debug, Default)]
 pub struct Sweep {
@@ -26,12 +26,22 @@ thread_local! {
 
 /// Runs every seed, and calls `finished` after each.
 pub fn sweep(seeds: Range<u64>, threads: usize, finished: impl Fn(&Report) + Sync) -> Sweep {
+    sweep_plans(Plan::draw, seeds, threads, finished)
+}
+
+/// The same, with each seed's plan made by `plan`.
+pub fn sweep_plans(
+    plan: fn(u64) -> Plan,
+    seeds: Range<u64>,
+    threads: usize,
+    finished: impl Fn(&Report) + Sync,
+) -> Sweep {
     name_seed_on_panic();
     let (next, total) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
-            let report = run_guarded(seed);
+            let report = run_guarded(plan(seed));
             finished(&report);
             let mut total = total.lock().unwrap_or_else(PoisonError::into_inner);
             total.seeds += 1;
@@ -60,13 +70,14 @@ fn name_seed_on_panic() {
     });
 }
 
-fn run_guarded(seed: u64) -> Report {
+fn run_guarded(plan: Plan) -> Report {
+    let Plan { seed, weather, .. } = plan;
     RUNNING.set(Some(seed));
-    panic::catch_unwind(|| crate::run(seed, Trace::off())).unwrap_or_else(|panic| {
+    panic::catch_unwind(|| World::new(plan, Trace::off()).finish()).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Report {
             seed,
-            weather: Plan::draw(seed).weather,
+            weather,
             elapsed: Duration::ZERO,
             fingerprint: Default::default(),
             tally: Tally::default(),

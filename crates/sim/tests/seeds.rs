@@ -1,11 +1,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use statite_sim::{Detail, Footprint, Plan, Trace, World, run, sweep};
+use statite_sim::{Detail, Footprint, Plan, Trace, World, run, sweep, sweep_plans};
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
-    let sweep = sweep(0..800, 4, |_| {});
+    let sweep = sweep_plans(Plan::without_incidents, 0..800, 4, |_| {});
     let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
@@ -24,11 +24,37 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
     }
 }
 
+#[test]
+fn so_does_a_set_with_every_kind_of_incident() {
+    let sweep = sweep(800..2_400, 4, |_| {});
+    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+
+    let incidents = sweep.tally.counts.keys().filter(|what| what.starts_with("incidents: ")).count();
+    assert_eq!(incidents, 10, "\n{}", sweep.tally);
+    for what in [
+        "closes",
+        "failed inputs",
+        "suspensions",
+        "turns left to another host",
+        "resumptions by an operator",
+        "old crews revived",
+        "refusals: barred",
+        "refusals: displaced",
+        "refusals: disputed",
+        "refusals: expired",
+        "refusals: out of step",
+        "refusals: too many clients",
+    ] {
+        assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
 /// Each of these once refused a session that could have been served, or left its crew unsound.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     for seed in [22_562, 24_995, 36_894, 39_889, 52_048, 92_586] {
-        let sweep = sweep(seed..seed + 1, 1, |_| {});
+        let sweep = sweep_plans(Plan::without_incidents, seed..seed + 1, 1, |_| {});
         assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
     }
 }

@@ -123,7 +123,7 @@ impl Harm {
             Self::Kill => "faults: kill",
             Self::PowerLoss => "faults: power loss",
             Self::Wreck(Damage::Emptied) => "faults: empty disk",
-            Self::Wreck(Damage::Old | Damage::Recent) | Self::Rewind => "faults: old disk",
+            Self::Wreck(Damage::Old | Damage::Recent | Damage::Ancient) | Self::Rewind => "faults: old disk",
             Self::Wreck(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
             Self::Freeze => "faults: freeze",
             Self::SlowDisk | Self::FullDisk => "faults: slow or full disk",

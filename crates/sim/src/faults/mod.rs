@@ -7,8 +7,8 @@ use std::time::Duration;
 use statite_protocol::wire::{Request, Role};
 use statite_protocol::{HostId, Notice, SessionId};
 
-use self::draw::{Aim, Harm, Phase, Reach, Way};
-pub use self::draw::{Fault, draw};
+use self::draw::{Aim, Harm, Reach, Way};
+pub use self::draw::{Fault, Phase, draw};
 use crate::dice::ms;
 use crate::host::{Damage, HostEvent};
 use crate::network::{End, Ends, Meddling, Rule};
@@ -42,7 +42,7 @@ pub struct Faults {
     pub over_at: Duration,
     /// When a host died alone that stays away for long, until the crews are whole without it.
     pub unrepaired_since: Option<Duration>,
-    damaged_disks: u32,
+    pub damaged_disks: u32,
 }
 
 impl World {
@@ -212,7 +212,7 @@ impl World {
                     self.hosts[id.0 as usize].disk.damage(damage, &mut self.dice);
                     self.faults.damaged_disks += 1;
                     let may_lose = self.plan.weather == Weather::Disaster && self.faults.damaged_disks > 1;
-                    self.sessions.iter_mut().for_each(|session| session.oracle.may_lose = may_lose);
+                    self.sessions.iter_mut().for_each(|session| session.oracle.may_lose |= may_lose);
                 }
                 let back = self.dice.span(now + fault.lasts / 2, until);
                 if self.plan.weather == Weather::Single && back > now + REPAIR {
@@ -269,7 +269,7 @@ impl World {
             Harm::ClientRestart if !terminal.is_finished() => {
                 terminal.restart(&self.plan, wakes);
                 self.sessions[fault.session].oracle.remembers_only(
-                    terminal.id,
+                    (index, terminal.id),
                     terminal.acknowledged,
                     terminal.delivered,
                 );

@@ -12,7 +12,7 @@ use crate::app::GLITCH;
 use crate::dice::{ms, us};
 use crate::network::{End, Topic};
 use crate::report::{Checked, ensure};
-use crate::terminal::TerminalEvent;
+use crate::terminal::{Terminal, TerminalEvent};
 use crate::trace::tell;
 use crate::world::{Event, World};
 
@@ -96,13 +96,25 @@ impl World {
     }
 
     fn reply(&mut self, from: HostId, id: SessionId, client: ClientId, message: HostMessage) -> Checked {
-        let log_end = self.host(from).disk.written_end(id);
+        let (now, log_end) = (self.agenda.now(), self.host(from).disk.written_end(id));
+        // Every process that has opened the token gets the message, and must tell whether it is meant.
+        let has_token =
+            |it: &&Terminal| self.sessions[it.session].id == id && it.id == client && !it.has_left;
+        let terminals: Vec<_> = self.terminals.iter().filter(has_token).map(|it| it.index).collect();
+        // A host that has no ledger to look in can only repeat what the client says is saved.
+        let answers_a_liar = matches!(&message, HostMessage::Refused { holder, .. } if self.is_liar(*holder));
         let session = self.session(id)?;
-        session.oracle.replied(from, log_end, client, &message)?;
-        let terminal = session.first_terminal + client.0 as usize;
-        self.post(End::Host(from), End::Terminal(terminal), Topic::Other, message, |message| {
-            Event::Terminal { terminal, event: TerminalEvent::Message { from, message } }
-        });
+        if !answers_a_liar {
+            session.oracle.replied(from, log_end, client, &message)?;
+        }
+        if matches!(message, HostMessage::Emit(_)) {
+            session.note_service(client, now);
+        }
+        for terminal in terminals {
+            self.post(End::Host(from), End::Terminal(terminal), Topic::Other, message.clone(), |message| {
+                Event::Terminal { terminal, event: TerminalEvent::Message { from, message } }
+            });
+        }
         Ok(())
     }
 
@@ -121,6 +133,9 @@ impl World {
                 && let Some(before) = self.host(id).disk.written_at(session, first.position.index - 1)
             {
                 self.session(session)?.oracle.written(before, entries)?;
+            }
+            if let Write::Retire(tombstone) = &write {
+                self.check_retirement(id, session, tombstone)?;
             }
             self.host(id).disk.write(ticket, session, write)?;
         }
@@ -187,12 +202,14 @@ impl World {
             Notice::Leaping { .. } => self.tally.count("leaps"),
             Notice::Refounded { .. } => self.tally.count("recoveries"),
             Notice::Retired => self.tally.count("retirements"),
+            Notice::Ended(_) => self.check_close(id, session)?,
             Notice::Diverged { position, why } => {
                 ensure!(why.contains(GLITCH), NoDivergence, "host {} diverged at {position}: {why}", id.0);
                 self.tally.count("injected divergences caught");
             }
             _ => {}
         }
+        self.trigger_incidents(session, notice);
         self.spring_traps(id, session, notice)
     }
 }

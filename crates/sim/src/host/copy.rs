@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::{
-    Bookmark, CopyId, CopyReport, HostId, Input, Machine, Order, Origin, SessionId, Time, Usage, wire,
+    Bookmark, CopyId, CopyReport, HostId, Input, Machine, Note, Order, Origin, SessionId, Time, Usage, wire,
 };
 
 use super::HostEvent;
@@ -12,6 +12,7 @@ use super::courier::Errand;
 use super::disk::Base;
 use crate::app::{Mixer, State, Surroundings};
 use crate::dice::us;
+use crate::plan::Weather;
 use crate::world::World;
 
 pub struct LiveCopy {
@@ -77,11 +78,11 @@ impl World {
 
     /// Ends a copy's wait with the state in `base`, or with failure.
     pub(super) fn restore(&mut self, id: HostId, session: SessionId, base: Option<&Base>) {
-        let surroundings = self.surroundings(id);
+        let (surroundings, policy) = (self.surroundings(id, session), self.plan.incidents.policy);
         let Some(copy) = self.copy(id, session) else { return };
         let decoded = base.and_then(|base| wire::decode::<(Bookmark, State)>(&base.bytes).ok());
-        copy.machine =
-            decoded.map(|(bookmark, state)| Machine::new(Mixer::restore(state, surroundings), bookmark));
+        copy.machine = decoded
+            .map(|(bookmark, state)| Machine::new(Mixer::restore(state, surroundings, policy), bookmark));
         self.resume(id, session);
     }
 
@@ -113,7 +114,7 @@ impl World {
         let state_bytes = self.plan.state_bytes;
         let usage = |turns: u32| Usage { busy: turn_cost * turns + us(5), state_bytes };
         loop {
-            let surroundings = self.surroundings(id);
+            let surroundings = self.surroundings(id, session);
             let Some(copy) = self.copy(id, session).filter(|copy| copy.awaits.is_none()) else { return };
             let (Some(order), Some(machine)) = (copy.orders.pop_front(), copy.machine.as_mut()) else {
                 return;
@@ -123,7 +124,10 @@ impl World {
                 Order::Run(batch) => {
                     let ran = machine.run(batch);
                     let usage = usage(ran.outcome.turns);
-                    copy.machine.take_if(|_| ran.outcome.unfinished_turn().is_some());
+                    if let Some(note) = ran.outcome.unfinished_turn() {
+                        copy.machine = None;
+                        self.on_unfinished_turn(session, note);
+                    }
                     self.report(id, session, usage.busy, CopyReport::Ran { ran, usage });
                 }
                 Order::Replay { entries, .. } => {
@@ -168,10 +172,28 @@ impl World {
         self.later(id, delay, HostEvent::Input(Input::Copy { session, copy, report }));
     }
 
-    fn surroundings(&mut self, id: HostId) -> Surroundings {
+    fn on_unfinished_turn(&mut self, session: SessionId, note: &Note) {
+        let is_calm = self.plan.weather == Weather::Calm;
+        let Ok(session) = self.session(session) else { return };
+        let (what, is_minor) = match note {
+            Note::Failed { suspends: false, .. } => ("failed inputs", true),
+            Note::Failed { .. } => ("suspensions", false),
+            _ => ("turns left to another host", false),
+        };
+        session.was_suspended |= matches!(note, Note::Failed { suspends: true, .. });
+        // A failed turn costs the source its copy, so beside any fault or another failure it is a second fault.
+        let is_first = !std::mem::replace(&mut session.has_failed, true);
+        session.is_upset |= !(is_minor && is_calm && is_first);
+        session.armed.iter_mut().for_each(|armed| armed.turns = armed.turns.saturating_sub(1));
+        self.tally.count(what);
+    }
+
+    fn surroundings(&mut self, id: HostId, session: SessionId) -> Surroundings {
         let (now, noise) = (self.agenda.now(), self.dice.bits());
+        let armed = self.session(session).ok().and_then(|session| session.armed);
+        let hazard = armed.filter(|armed| armed.turns > 0 && now < armed.until).map(|armed| armed.hazard);
         let host = self.host(id);
         let reading = host.process.as_ref().map_or(Time::ZERO, |process| process.clock.read(now));
-        Surroundings { monotonic: reading.since(Time::ZERO), noise: noise ^ host.wall_clock_offset }
+        Surroundings { monotonic: reading.since(Time::ZERO), noise: noise ^ host.wall_clock_offset, hazard }
     }
 }

@@ -105,6 +105,8 @@ pub enum Damage {
     Old,
     /// Put back to the latest backup.
     Recent,
+    /// Put back to the first.
+    Ancient,
     /// The logs are read only as far as a corrupt record, while the bases are current.
     LogsCutShort,
     /// The bases are there, and fail their checksums.
@@ -155,6 +157,7 @@ impl Disk {
             Damage::Emptied => self.durable = Contents::default(),
             Damage::Old => self.durable = backup,
             Damage::Recent => self.durable = self.backups.last().cloned().unwrap_or_default(),
+            Damage::Ancient => self.durable = self.backups.first().cloned().unwrap_or_default(),
             Damage::LogsCutShort => self.durable.records = backup.records,
             Damage::BasesRotten => self.durable.bases.values_mut().for_each(Bytes::clear),
         }
@@ -181,6 +184,19 @@ impl Disk {
 
     pub fn written_end(&self, session: SessionId) -> Position {
         self.written.log(session).map(Log::end).unwrap_or_default()
+    }
+
+    /// Where the log that is on disk for certain starts and ends.
+    pub fn durable_log(&self, session: SessionId) -> Option<(Position, Position)> {
+        self.durable.records.log(session).map(|log| (log.start, log.end()))
+    }
+
+    /// Whether a log that starts here needs no base, or this disk has a sound one that it reaches back to.
+    pub fn can_replay_from(&self, session: SessionId, start: Position) -> bool {
+        let fits = |(&(of, at), bytes): (&(SessionId, Position), &Bytes)| {
+            of == session && at >= start && !bytes.is_empty()
+        };
+        start == Position::GENESIS || self.durable.bases.iter().any(fits)
     }
 
     pub fn read(&self, session: SessionId, from: Index, max_bytes: usize) -> Vec<Entry> {

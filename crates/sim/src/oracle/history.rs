@@ -1,88 +1,64 @@
-//! The one history that the outside world may see, replayed on a copy that never moves.
+//! The one history that the outside world may see, run again by an app that never moves. It reads
+//! the log's entries, and uses none of the code that hosts apply them with.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::{
-    Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Note, Position, Recording, Seq, Step, wire,
+    App, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index, Note, Policy,
+    Position, Recording, Seq, Trap, wire,
 };
 
+use super::stream::Stream;
 use crate::app::{Mixer, input_number};
 use crate::report::{Checked, Promise, ensure};
 use crate::sink::Sink;
 
-/// A numbered stream, with the log index at which each item came about.
-#[derive(Debug)]
-pub struct Stream<T> {
-    forgotten: u64,
-    items: VecDeque<(Index, T)>,
-}
-
-impl<T> Default for Stream<T> {
-    fn default() -> Self {
-        Self { forgotten: 0, items: VecDeque::new() }
-    }
-}
-
-impl<T> Stream<T> {
-    pub fn last(&self) -> Seq {
-        Seq(self.forgotten + self.items.len() as u64)
-    }
-
-    pub fn get(&self, number: Seq) -> Option<&T> {
-        self.item(number).map(|(_, item)| item)
-    }
-
-    /// The log index that whoever has seen this item depends on.
-    pub fn index_of(&self, number: Seq) -> Index {
-        self.item(number).map_or(Index(0), |(index, _)| *index)
-    }
-
-    fn item(&self, number: Seq) -> Option<&(Index, T)> {
-        self.items.get(number.0.checked_sub(self.forgotten + 1)? as usize)
-    }
-
-    fn push(&mut self, index: Index, item: T) {
-        self.items.push_back((index, item));
-    }
-
-    fn forget(&mut self, before: Index) {
-        while self.items.pop_front_if(|(index, _)| *index < before).is_some() {
-            self.forgotten += 1;
-        }
-    }
+/// All that an operator has ever asked of the session.
+#[derive(Debug, Default)]
+pub struct Orders {
+    pub closed: bool,
+    pub forced: bool,
+    pub resumes: u64,
+    pub barred: BTreeSet<ClientId>,
 }
 
 #[derive(Debug, Default)]
 pub struct Streams {
-    pub inputs: Stream<()>,
+    pub inputs: Stream<Taken>,
     pub outputs: Stream<Bytes>,
 }
 
+#[derive(Debug)]
+pub struct Taken {
+    pub digest: Digest,
+    pub failed: bool,
+}
+
+#[derive(Default)]
 pub struct History {
-    machine: Machine<Mixer>,
+    app: Mixer,
+    end: Position,
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
     started: bool,
-    taken: BTreeMap<ClientId, Seq>,
     answered: Seq,
+    /// Turns that one host could not finish, and that no other has run since.
+    attempts: Vec<(Event, HostId)>,
+    /// Since the last suspension was lifted.
+    failures: u32,
+    resumes: u64,
+    pub is_suspended: bool,
+    pub closure: Closure,
 }
 
 impl History {
-    pub fn new() -> Self {
-        let machine = Machine::new(Mixer::default(), Bookmark::default());
-        Self {
-            machine,
-            clients: BTreeMap::new(),
-            effects: Stream::default(),
-            started: false,
-            taken: BTreeMap::new(),
-            answered: Seq(0),
-        }
+    pub fn new(policy: Policy) -> Self {
+        Self { app: Mixer::restore(Default::default(), Default::default(), policy), ..Self::default() }
     }
 
     pub fn end(&self) -> Position {
-        self.machine.bookmark.position
+        self.end
     }
 
     pub fn inputs(&self, client: ClientId) -> Seq {
@@ -105,53 +81,122 @@ impl History {
         }
     }
 
-    pub fn extend(&mut self, entry: &Entry) -> Checked {
-        let index = entry.position.index;
-        let outcome =
-            self.machine.replay(entry).or_else(|why| Promise::NoDivergence.broken(why.to_string()))?;
-        if entry.kind == EntryKind::Turns && !entry.data.is_empty() {
-            let recording = wire::decode::<Recording>(&entry.data).unwrap_or_default();
-            recording.turns.iter().try_for_each(|(event, _)| self.check_event(index, event))?;
-            if let Some(Note::Failed { failure, .. }) = outcome.unfinished_turn() {
-                self.check_event(index, &failure.event)?;
-            }
+    pub fn extend(&mut self, entry: &Entry, orders: &Orders) -> Checked {
+        self.end = entry.position;
+        if entry.kind != EntryKind::Turns || entry.data.is_empty() {
+            return Ok(());
         }
-        for (step, output) in outcome.steps() {
-            match step.clone() {
-                Step::Joined(client) => _ = self.clients.entry(client).or_default(),
-                Step::Effect(effect) => self.effects.push(index, effect.body),
-                Step::Output { to, .. } => {
-                    let payload = Bytes::copy_from_slice(output);
-                    // A client that joins later in this entry does not get this broadcast.
-                    let addressed =
-                        self.clients.iter_mut().filter(|(client, _)| to.is_none_or(|to| to == **client));
+        let Ok(recording) = wire::decode::<Recording>(&entry.data) else {
+            return Promise::NoDivergence.broken(format!("{} is not a recording", self.end));
+        };
+        ensure!(
+            recording.turns.is_empty() || (!self.is_suspended && self.closure == Closure::Open),
+            OnlyAnOperatorDiscards,
+            "{} runs a turn of a session that is suspended or closing",
+            self.end
+        );
+        let mut tape = &recording.tape[..];
+        for (event, length) in &recording.turns {
+            self.run(event, tape.split_off(..*length as usize).unwrap_or_default())?;
+        }
+        recording.notes.iter().try_for_each(|note| self.note(note, orders))
+    }
+
+    fn run(&mut self, event: &Event, tape: &[u8]) -> Checked {
+        let (index, mut emitted) = (self.end.index, Vec::new());
+        if let Err(trap) = self.app.replay(event, tape, &mut emitted) {
+            return Promise::NoDivergence.broken(format!("entry {index} fails on {event}: {trap}"));
+        }
+        self.use_up(event, false)?;
+        for emission in emitted {
+            match emission {
+                Emission::Effect(effect) => self.effects.push(index, effect.body),
+                Emission::Output { to, payload } => {
+                    let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
                     addressed.for_each(|(_, streams)| streams.outputs.push(index, payload.clone()));
                 }
-                Step::Took(client, _) => self.clients.entry(client).or_default().inputs.push(index, ()),
-                _ => {}
             }
         }
         Ok(())
     }
 
-    /// Called for all of an entry's events before its steps are taken, so it keeps its own counts.
-    fn check_event(&mut self, index: Index, event: &Event) -> Checked {
+    fn note(&mut self, note: &Note, orders: &Orders) -> Checked {
+        let is_ordered = match note {
+            Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
+            Note::Attempted { failure, host } => {
+                let trap = self.fails_again(failure)?;
+                ensure!(trap.depends_on_host, NoDivergence, "{} puts off a turn that always fails", self.end);
+                self.attempts.push((failure.event.clone(), *host));
+                true
+            }
+            Note::Answered(effect) => {
+                self.answered = self.answered.next();
+                ensure!(
+                    *effect == self.answered,
+                    EffectsOnce,
+                    "{} answers effect {effect} out of turn",
+                    self.end
+                );
+                self.closure != Closure::Open
+            }
+            Note::Resumed => {
+                (self.is_suspended, self.failures, self.resumes) = (false, 0, self.resumes + 1);
+                self.resumes <= orders.resumes
+            }
+            Note::Closure(closure) => {
+                self.closure = self.closure.max(*closure);
+                orders.closed
+            }
+            Note::Barred(client) => orders.barred.contains(client),
+            _ => true,
+        };
+        ensure!(is_ordered, OnlyAnOperatorDiscards, "no operator asked for {note:?} in {}", self.end);
+        Ok(())
+    }
+
+    /// The event stays in the history, and its turn is discarded.
+    fn fail(&mut self, failure: &Failure, suspends: bool) -> Checked {
+        let (trap, event, at) = (self.fails_again(failure)?, &failure.event, self.end);
+        ensure!(
+            !trap.depends_on_host || self.attempts.iter().any(|(tried, _)| tried == event),
+            NoDivergence,
+            "{at} blames the app for {event}, which only one host has tried"
+        );
+        self.failures += 1;
+        let may_suspend = self.failures >= self.app.policy().suspend_after_failures;
+        let fits = if matches!(event, Event::Input { .. }) { may_suspend || !suspends } else { suspends };
+        ensure!(fits, HonestRefusal, "{at} has the wrong word on suspending after {event}");
+        self.is_suspended |= suspends;
+        self.app.discard(event);
+        self.use_up(event, true)
+    }
+
+    fn fails_again(&self, Failure { event, tape, why }: &Failure) -> Checked<Trap> {
+        match self.app.clone().replay(event, tape, &mut Vec::new()) {
+            Err(trap) if trap.why == *why => Ok(trap),
+            other => Promise::NoDivergence.broken(format!(
+                "{} says that {event} failed with \"{why}\", but it gives {other:?}",
+                self.end
+            )),
+        }
+    }
+
+    fn use_up(&mut self, event: &Event, failed: bool) -> Checked {
+        let index = self.end.index;
+        self.attempts.retain(|(tried, _)| tried != event);
         match event {
             Event::Start { .. } => {
-                ensure!(
-                    !std::mem::replace(&mut self.started, true),
-                    NoDivergence,
-                    "entry {index} starts the app again"
-                );
+                let again = std::mem::replace(&mut self.started, true);
+                ensure!(!again, NoDivergence, "entry {index} starts the app again");
             }
             Event::Joined { client } => {
-                let again = self.taken.insert(*client, Seq(0)).is_some();
+                let again = self.clients.insert(*client, Streams::default()).is_some();
                 ensure!(!again, NoDivergence, "{client:?} joins again in entry {index}");
             }
             Event::Input { client, payload } => {
-                let due = self.taken.get_mut(client).map(|taken| {
-                    *taken = taken.next();
-                    *taken
+                let due = self.clients.get_mut(client).map(|streams| {
+                    streams.inputs.push(index, Taken { digest: Digest::default().chain(payload), failed });
+                    streams.inputs.last()
                 });
                 let number = input_number(payload);
                 ensure!(
@@ -162,9 +207,8 @@ impl History {
             }
             Event::Answer { effect, body, .. } => {
                 self.answered = self.answered.next();
-                let genuine = *effect == self.answered && *body == Sink::answer_to(*effect);
                 ensure!(
-                    genuine,
+                    *effect == self.answered && *body == Sink::answer_to(*effect),
                     EffectsOnce,
                     "entry {index} does not hold the answer to effect {}",
                     self.answered

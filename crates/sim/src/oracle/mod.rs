@@ -6,21 +6,28 @@
 
 mod entries;
 mod history;
+mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::wire::{Emit, HostMessage};
-use statite_protocol::{Call, ClientId, Entry, HostId, Index, Position, Seq, Term};
+use statite_protocol::{Call, ClientId, Closure, Digest, Entry, HostId, Index, Policy, Position, Seq, Term};
 
 use self::entries::Entries;
 use self::history::History;
+pub use self::history::Orders;
 use crate::report::{Checked, Promise, ensure};
 
 /// How many entries a forgetful oracle keeps.
 const MEMORY: u64 = 2_000;
 
+/// A terminal's number, and the client whose token it has opened. Several may have opened the same one.
+pub type Process = (usize, ClientId);
+
 pub struct Oracle {
+    pub orders: Orders,
+    policy: Policy,
     entries: Entries,
     history: History,
     emitter: Option<(Term, HostId)>,
@@ -28,10 +35,10 @@ pub struct Oracle {
     /// Two disks have been damaged, so the newest entries may exist nowhere.
     pub may_lose: bool,
     /// The last entry that each client, and the sink, has seen a consequence of.
-    seen: BTreeMap<ClientId, Index>,
+    seen: BTreeMap<Process, Index>,
     sink_seen: Index,
     /// Clients that saw something which a recovery then left out. They must never be served again.
-    bereft: BTreeSet<ClientId>,
+    bereft: BTreeSet<Process>,
     abandoned: Vec<Abandoned>,
 }
 
@@ -44,10 +51,12 @@ struct Abandoned {
 }
 
 impl Oracle {
-    pub fn new(forgets: bool) -> Self {
+    pub fn new(policy: Policy, forgets: bool) -> Self {
         Self {
+            orders: Orders::default(),
+            policy,
             entries: Entries::default(),
-            history: History::new(),
+            history: History::new(policy),
             emitter: None,
             forgets,
             may_lose: false,
@@ -68,6 +77,42 @@ impl Oracle {
 
     pub fn outputs(&self, client: ClientId) -> Seq {
         self.history.outputs(client)
+    }
+
+    pub fn inputs(&self, client: ClientId) -> Seq {
+        self.history.inputs(client)
+    }
+
+    pub fn end(&self) -> Position {
+        self.history.end()
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.history.is_suspended
+    }
+
+    pub fn closure(&self) -> Closure {
+        self.history.closure
+    }
+
+    /// Whether the log that ends here has all of history in it.
+    pub fn contains_history(&self, log: Position) -> bool {
+        self.entries.fork(self.history.end(), log) == self.history.end()
+    }
+
+    /// A host whose log ends at `log` says that it is committed this far.
+    pub fn committed(&mut self, host: HostId, log: Position, through: Index) -> Checked {
+        self.justify(host, log, |history| history.end().index >= through.min(log.index))
+    }
+
+    /// A host whose log ends at `log` says that the session is closed.
+    pub fn closed(&mut self, host: HostId, log: Position) -> Checked {
+        // A close by force does not wait for a recovered log to be confirmed.
+        if self.closure() == Closure::Closed || (self.may_lose && self.orders.forced) {
+            return Ok(());
+        }
+        self.follow(host, log, log.term)?;
+        self.justify(host, log, |history| history.closure == Closure::Closed)
     }
 
     pub fn written(&mut self, before: Position, entries: &[Entry]) -> Checked {
@@ -119,20 +164,36 @@ impl Oracle {
         self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
     }
 
+    /// The history of `term` must have run these very bytes as this input. Returns whether the app failed on them.
+    pub fn holds(&self, client: ClientId, term: Term, number: Seq, payload: &[u8]) -> Checked<bool> {
+        let taken = self.history_of(term).clients.get(&client).and_then(|streams| streams.inputs.get(number));
+        match taken.filter(|taken| taken.digest == Digest::default().chain(payload)) {
+            Some(taken) => Ok(taken.failed),
+            None => Promise::AcknowledgedMeansKept
+                .broken(format!("what {client:?} offered as input {number} is not in history")),
+        }
+    }
+
     /// A client that follows `term` tells its application that its inputs are saved this far.
-    pub fn acknowledged(&mut self, client: ClientId, term: Term, through: Seq) -> Checked {
+    pub fn acknowledged(&mut self, process @ (_, client): Process, term: Term, through: Seq) -> Checked {
         let inputs = self.history_of(term).clients.get(&client).map(|streams| &streams.inputs);
         let Some(inputs) = inputs.filter(|inputs| inputs.last() >= through) else {
             return Promise::AcknowledgedMeansKept
                 .broken(format!("{client:?}'s input {through} is not in history"));
         };
-        self.saw(client, term, inputs.index_of(through))
+        self.saw(process, term, inputs.index_of(through))
     }
 
     /// A client that follows `term` gives its application an output.
-    pub fn delivered(&mut self, client: ClientId, term: Term, number: Seq, payload: &Bytes) -> Checked {
+    pub fn delivered(
+        &mut self,
+        process @ (_, client): Process,
+        term: Term,
+        number: Seq,
+        payload: &Bytes,
+    ) -> Checked {
         let index = self.history_of(term).check_output(client, number, payload)?;
-        self.saw(client, term, index)
+        self.saw(process, term, index)
     }
 
     /// Packets of an abandoned history may arrive long after it was abandoned.
@@ -141,14 +202,14 @@ impl Oracle {
     }
 
     /// A client's application went back to what it had saved.
-    pub fn remembers_only(&mut self, client: ClientId, inputs: Seq, outputs: Seq) {
+    pub fn remembers_only(&mut self, process @ (_, client): Process, inputs: Seq, outputs: Seq) {
         if let Some(streams) = self.history.clients.get(&client) {
             let seen = streams.inputs.index_of(inputs).max(streams.outputs.index_of(outputs));
-            self.seen.insert(client, seen);
+            self.seen.insert(process, seen);
         }
     }
 
-    fn saw(&mut self, client: ClientId, term: Term, index: Index) -> Checked {
+    fn saw(&mut self, client: Process, term: Term, index: Index) -> Checked {
         let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
         let is_current = later.peek().is_none();
         ensure!(
@@ -175,6 +236,11 @@ impl Oracle {
             }
             _ => {}
         }
+        self.follow(host, log, term)
+    }
+
+    /// Makes history a part of this log, which is allowed to lack some only if disks were lost.
+    fn follow(&mut self, host: HostId, log: Position, term: Term) -> Checked {
         let (end, fork) = (self.history.end(), self.entries.fork(self.history.end(), log));
         if fork == end {
             return Ok(());
@@ -193,10 +259,10 @@ impl Oracle {
         );
         self.bereft
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
-        let history = std::mem::replace(&mut self.history, History::new());
+        let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index, replaced_in: term });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
-        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry))
+        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.orders))
     }
 
     /// Takes entries from a host's log into history until `enough` holds.
@@ -225,7 +291,7 @@ impl Oracle {
                 "host {} releases {position}, which {disks} disks hold",
                 host.0
             );
-            self.history.extend(&written.entry)?;
+            self.history.extend(&written.entry, &self.orders)?;
         }
         if self.forgets {
             self.entries.forget(end.index - MEMORY);

@@ -9,7 +9,7 @@ use crate::dice::ms;
 use crate::faults::REPAIR;
 use crate::plan::Weather;
 use crate::report::{Checked, ensure};
-use crate::terminal::Terminal;
+use crate::terminal::{Conduct, Terminal};
 use crate::trace::tell;
 
 const INSPECTION: Duration = ms(200);
@@ -17,6 +17,7 @@ const INSPECTION: Duration = ms(200);
 const BETWEEN_SINGLE_FAULTS: Duration = ms(5_000);
 /// How long a cluster without faults has to put itself right. It covers a gap in the sky.
 const GRACE: Duration = ms(20_000);
+const WAIT_FOR_OPERATOR: Duration = ms(12_000);
 
 pub(super) enum Stage {
     /// Until every session has served an input.
@@ -46,6 +47,8 @@ struct SessionGoal {
     /// Whether it has been seen with a whole crew, and whether without stragglers.
     repaired: bool,
     tidy: bool,
+    /// When last seen, it was waiting for an operator who will not come.
+    is_stopped: bool,
 }
 
 impl World {
@@ -56,13 +59,18 @@ impl World {
         if let Some(finale) =
             self.plan.finale.filter(|_| now > self.plan.span / 2 && !matches!(self.stage, Stage::Opening))
         {
-            self.press_finale(finale)?;
+            self.begin_finale(finale);
+        }
+        for number in 0..self.sessions.len() {
+            self.attend(number)?;
+            self.check_nothing_is_discarded(number)?;
         }
         self.stage = match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Opening => self.open()?,
             Stage::Faults { until } => self.continue_faults(until)?,
             Stage::Healing { mut goals } => {
                 self.provide_a_capable_host();
+                self.take_bursts()?;
                 if self.is_recovered(&mut goals)? { Stage::Done } else { Stage::Healing { goals } }
             }
             Stage::Done => Stage::Done,
@@ -86,6 +94,7 @@ impl World {
                 self.schedule(delay, fault);
             }
         }
+        self.schedule_incidents();
         let until = if self.plan.weather == Weather::Calm { now + self.plan.span } else { now };
         Ok(Stage::Faults { until })
     }
@@ -107,7 +116,7 @@ impl World {
             return Ok(Stage::Faults { until });
         }
         if self.faults.waiting.is_empty() {
-            return Ok(self.heal());
+            return Ok(if now < self.incidents.over_at { Stage::Faults { until } } else { self.heal() });
         }
         if over_at.is_zero() || now >= over_at + BETWEEN_SINGLE_FAULTS {
             if let Some(defect) = self.defect() {
@@ -136,6 +145,15 @@ impl World {
     fn heal(&mut self) -> Stage {
         tell!(self, Story, "the faults are over");
         self.network.heal();
+        self.cancel_incidents();
+        // Incidents may have left a session with no client, and it must still take one.
+        for session in
+            (0..self.sessions.len()).filter(|_| !self.plan.incidents.is_empty()).collect::<Vec<_>>()
+        {
+            let newcomer = self.newcomer(session, Conduct::Guest);
+            self.start_terminal(newcomer);
+        }
+        self.terminals.iter_mut().for_each(|terminal| terminal.specials.clear());
 
         let terminals = self
             .terminals
@@ -151,11 +169,23 @@ impl World {
                 backlog_work,
                 repaired: false,
                 tidy: false,
+                is_stopped: false,
             }
         };
         let sessions = self.sessions.iter().enumerate().map(goal).collect();
         let goals = Goals { since: self.agenda.now(), terminals: terminals.collect(), sessions };
         Stage::Healing { goals }
+    }
+
+    /// A burst is let through only as fast as its clients confirm it, and some of them seldom do.
+    fn take_bursts(&mut self) -> Checked {
+        for index in 0..self.terminals.len() {
+            if self.sessions[self.terminals[index].session].has_burst {
+                self.terminals[index].save();
+                self.poll_terminal(index)?;
+            }
+        }
+        Ok(())
     }
 
     /// No protocol can serve from a sky in which every host is too slow for the load. A slow host
@@ -172,14 +202,19 @@ impl World {
         let mut recovered = true;
         for (number, goal) in goals.sessions.iter_mut().enumerate() {
             let healed_for = self.agenda.now() - goals.since;
+            goal.is_stopped = self.stays_suspended(number).unwrap_or(goal.is_stopped);
+            let is_stopped = goal.is_stopped;
             let session = &self.sessions[number];
             let may_refuse = session.finale.is_some() || session.oracle.may_lose;
-            let mut terminals = self.terminals.iter().filter(|terminal| terminal.session == number);
+            let mut terminals = self.terminals.iter().filter(|it| it.session == number && !it.has_left);
             let refused = may_refuse && terminals.clone().any(|terminal| terminal.refusal.is_some());
             // Give a recovery its chance, or few disasters would get as far as one.
             recovered &= !refused || healed_for > GRACE / 5 || terminals.all(Terminal::is_finished);
 
-            if let Some(what) = self.unserved(number, &goals.terminals) {
+            // A session that waits for an operator must keep everything for longer than one that was closed.
+            recovered &= !is_stopped || healed_for > WAIT_FOR_OPERATOR;
+
+            if let Some(what) = self.unserved(number, &goals.terminals, is_stopped) {
                 ensure!(
                     healed_for < GRACE + goal.backlog_work,
                     Progress,
@@ -198,21 +233,26 @@ impl World {
         Ok(recovered)
     }
 
-    fn unserved(&self, number: usize, goals: &[(Seq, Seq)]) -> Option<String> {
+    fn unserved(&mut self, number: usize, goals: &[(Seq, Seq)], is_stopped: bool) -> Option<String> {
         let session = &self.sessions[number];
         let (ends, may_lose) = (session.finale.is_some(), session.oracle.may_lose);
-        let mut terminals =
-            self.terminals.iter().zip(goals).enumerate().filter(|(_, (t, _))| t.session == number);
-        terminals.find_map(|(index, (terminal, &(input, output)))| {
+        let mut terminals = self
+            .terminals
+            .iter()
+            .zip(goals)
+            .enumerate()
+            .filter(|(_, (t, _))| t.session == number && t.wants_service());
+        let client = terminals.find_map(|(index, (terminal, &(input, output)))| {
             let served = terminal.acknowledged >= input && (terminal.delivered >= output || may_lose);
             match &terminal.refusal {
-                Some(_) if may_lose || ends => None,
+                Some(_) if may_lose || ends || is_stopped => None,
                 None if ends => Some(format!("client {index} has not been told that its session ended")),
                 refusal => {
                     (!served).then(|| format!("client {index} is not served; its refusal is {refusal:?}"))
                 }
             }
-        })
+        });
+        client.or_else(|| self.owed(number, is_stopped))
     }
 
     fn unrepaired(&mut self, number: usize, goal: &mut SessionGoal) -> Option<String> {
@@ -223,8 +263,8 @@ impl World {
         goal.repaired |= defect.is_none();
         goal.tidy |= stragglers.is_empty() || may_lose;
         let untidy = (!goal.tidy).then(|| format!("{stragglers:?} still keep the session"));
-        let silent =
-            (applied < goal.effect && !may_lose).then(|| format!("the sink is still at effect {applied}"));
+        let silent = (applied < goal.effect && !may_lose && !goal.is_stopped)
+            .then(|| format!("the sink is still at effect {applied}"));
         defect.filter(|_| !goal.repaired).or(untidy).or(silent)
     }
 }

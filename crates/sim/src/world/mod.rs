@@ -1,6 +1,8 @@
 //! Everything in one run, and the loop that moves it on.
 
 mod course;
+mod keeping;
+mod session;
 
 use std::time::Duration;
 
@@ -11,17 +13,17 @@ use statite_protocol::{Action, ClientId, Digest, HostId, SessionId};
 use statite_sky::Sky;
 
 use self::course::Stage;
+use self::session::Session;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms};
 use crate::faults::{self, FaultEvent, Faults};
 use crate::forger::Forger;
 use crate::host::{Clock, Host, HostEvent, Request};
+use crate::incidents::{IncidentEvent, Pending};
 use crate::network::{End, Network, Topic};
-use crate::oracle::Oracle;
-use crate::plan::{Finale, Plan, Weather};
+use crate::plan::{Plan, Weather};
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
-use crate::sink::Sink;
-use crate::terminal::{Terminal, TerminalEvent};
+use crate::terminal::{Conduct, Terminal, TerminalEvent};
 use crate::trace::{Trace, tell};
 
 /// More events than this within one inspection mean that messages are breeding.
@@ -42,19 +44,11 @@ pub(crate) enum Event {
     },
     Sink(Request),
     Fault(FaultEvent),
+    Incident(IncidentEvent),
     Begin,
     SkyMoves,
     OperatorMoves,
     Inspect,
-}
-
-pub(crate) struct Session {
-    pub id: SessionId,
-    pub first_terminal: usize,
-    pub oracle: Oracle,
-    pub sink: Sink,
-    /// Set once the session has been asked to end.
-    pub finale: Option<Finale>,
 }
 
 pub struct World {
@@ -67,6 +61,7 @@ pub struct World {
     pub(crate) terminals: Vec<Terminal>,
     pub(crate) sessions: Vec<Session>,
     pub(crate) faults: Faults,
+    pub(crate) incidents: Pending,
     pub(crate) forger: Option<Forger>,
     pub(crate) trace: Trace,
     pub(crate) tally: Tally,
@@ -114,6 +109,7 @@ impl World {
             terminals: Vec::new(),
             sessions: Vec::new(),
             faults,
+            incidents: Pending::default(),
             forger: None,
             trace,
             tally: Tally::default(),
@@ -133,7 +129,8 @@ impl World {
             self.tell_statuses();
         }
         self.tally.add("events", self.events);
-        self.tally.add("inputs acknowledged", self.terminals.iter().map(|t| t.acknowledged.0).sum());
+        let honest = self.terminals.iter().filter(|t| t.conduct <= Conduct::Guest);
+        self.tally.add("inputs acknowledged", honest.map(|t| t.acknowledged.0).sum());
         self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
         self.tally.add(
             "recoveries that lost an unseen tail",
@@ -167,6 +164,7 @@ impl World {
                 Event::Terminal { terminal, event } => self.on_terminal_event(terminal, event)?,
                 Event::Sink(request) => self.on_request(request)?,
                 Event::Fault(event) => self.on_fault_event(event)?,
+                Event::Incident(event) => self.on_incident_event(event)?,
                 Event::Begin => self.begin()?,
                 Event::SkyMoves => self.follow_sky()?,
                 Event::OperatorMoves => self.move_something()?,
@@ -181,25 +179,15 @@ impl World {
         self.sky.hosts().try_for_each(|host| self.start(host))?;
         for number in 0..self.plan.sessions {
             let charter = self.draw_charter(number)?;
-            let (oracle, sink) = (Oracle::new(self.plan.forgets), Sink::default());
-            self.sessions.push(Session {
-                id: charter.id(),
-                first_terminal: self.terminals.len(),
-                oracle,
-                sink,
-                finale: None,
-            });
+            self.sessions.push(Session::new(&charter, self.terminals.len(), &self.plan));
             for founder in charter.founders {
                 self.operate(founder.host(), Operation::Found(charter.clone()))?;
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
                 let (joins, clock) = (self.dice.span(Duration::ZERO, latest), Clock::draw(&mut self.dice));
-                self.agenda.at(
-                    joins,
-                    Event::Terminal { terminal: self.terminals.len(), event: TerminalEvent::Offer },
-                );
-                self.terminals.push(Terminal::new(number, ClientId(client), &self.plan, clock, joins));
+                let names = (self.terminals.len(), number, ClientId(client));
+                self.start_terminal(Terminal::new(names, Conduct::Regular, &self.plan, clock, joins));
             }
         }
         Ok(())

@@ -1,14 +1,17 @@
 //! A client on the ground: the real [`Client`], an application that offers inputs on a schedule, and
 //! the checks of what that application is told and when.
 
-use std::collections::VecDeque;
+mod impostors;
+mod refusals;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{HostMessage, Reason, Refusal};
+use statite_protocol::wire::{ClientMessage, HostMessage, Refusal};
 use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, Digest, Ending, HostId, Input, Seq, Start, Term,
+    Client, ClientEvent, ClientId, ClientSettings, Digest, Holder, HostId, Input, Seq, Start, Term,
 };
 
 use crate::agenda::Alarm;
@@ -16,14 +19,31 @@ use crate::app;
 use crate::dice::{ms, us};
 use crate::host::{Clock, HostEvent};
 use crate::network::{End, Topic};
-use crate::plan::{Finale, Plan, Weather};
+use crate::plan::{Plan, Weather};
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
 use crate::world::{Event, World};
 
+const MOST_CONNECTED: usize = 16;
 const RESUMPTION: Duration = ms(2_000);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
 const NEARLY_A_BRAKE: usize = 4032 << 10;
+
+/// A nonce is the terminal's number, and above that how often it has restarted.
+const NONCE_STEP: u64 = 32;
+/// Those who come during a run offer inputs this much less often, since a plan's load leaves little room.
+const LIGHTER: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Conduct {
+    /// One of the plan's clients, which stay to the end.
+    Regular,
+    Guest,
+    /// It has opened a token that another process uses.
+    Twin,
+    /// It has made up its record, and must never be served.
+    Liar,
+}
 
 #[derive(Debug)]
 pub enum TerminalEvent {
@@ -43,10 +63,20 @@ struct Saved {
 }
 
 pub struct Terminal {
+    pub index: usize,
     pub session: usize,
     pub id: ClientId,
+    pub conduct: Conduct,
+    pub has_left: bool,
+    /// It has been told that the session goes on without it.
+    is_removed: bool,
+    /// The kind of its inputs, and of the next few if they are different.
+    ordinary: u8,
+    pub specials: VecDeque<u8>,
+    /// The inputs that it has been told the app failed on.
+    failed: BTreeSet<Seq>,
     client: Client,
-    restarts: u64,
+    pub restarts: u64,
     clock: Clock,
     alarm: Alarm,
     /// The inputs after `acknowledged`, each with the time when it was offered.
@@ -73,11 +103,24 @@ pub struct Terminal {
 }
 
 impl Terminal {
-    pub fn new(session: usize, id: ClientId, plan: &Plan, clock: Clock, joins: Duration) -> Self {
+    pub fn new(
+        (index, session, id): (usize, usize, ClientId),
+        conduct: Conduct,
+        plan: &Plan,
+        clock: Clock,
+        joins: Duration,
+    ) -> Self {
         Self {
+            index,
             session,
             id,
-            client: Client::new(Start::Fresh, plan.client_settings.clone(), 0, clock.read(joins)),
+            conduct,
+            has_left: false,
+            is_removed: false,
+            ordinary: app::ORDINARY,
+            specials: VecDeque::new(),
+            failed: BTreeSet::new(),
+            client: Client::new(Start::Fresh, plan.client_settings.clone(), index as u64, clock.read(joins)),
             restarts: 0,
             clock,
             alarm: Alarm::default(),
@@ -107,7 +150,16 @@ impl Terminal {
         self.refusal.as_ref().is_some_and(|refusal| !refusal.can_reopen())
     }
 
-    fn save(&mut self) {
+    pub fn wants_service(&self) -> bool {
+        !self.has_left && !self.is_finished() && self.conduct != Conduct::Liar
+    }
+
+    fn unacknowledged_through(&self, through: Seq) -> impl Iterator<Item = (Seq, &Bytes)> {
+        let numbers = (self.acknowledged.next().0..=through.0).map(Seq);
+        numbers.zip(self.unacknowledged.iter().map(|(_, payload)| payload))
+    }
+
+    pub fn save(&mut self) {
         let Self { acknowledged, delivered, digest, .. } = *self;
         self.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
         self.client.confirm(delivered);
@@ -122,15 +174,29 @@ impl Terminal {
         (self.acknowledged, self.delivered, self.digest) =
             (self.saved.acknowledged, self.saved.delivered, self.saved.digest);
         self.saved.inputs.drain(..).rev().for_each(|input| self.unacknowledged.push_front(input));
+        self.reopen(plan, when);
+    }
 
+    /// A new process takes over from exactly where this one is.
+    fn reopen(&mut self, plan: &Plan, when: Duration) {
+        let Self { acknowledged, delivered, digest, .. } = *self;
+        self.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
+        self.failed.clear();
         self.restarts += 1;
         let start =
             Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
         let settings = ClientSettings { buffer_bytes: usize::MAX, ..plan.client_settings.clone() };
-        self.client = Client::new(start, settings, self.restarts, self.clock.read(when));
-        self.unacknowledged.iter().for_each(|(_, payload)| _ = self.client.offer(payload.clone()));
+        let nonce = self.restarts * NONCE_STEP + self.index as u64;
+        self.client = Client::new(start, settings, nonce, self.clock.read(when));
+        self.offer_again();
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
         (self.unsaved_bytes, self.congested) = (0, false);
+    }
+
+    fn offer_again(&mut self) {
+        let accepted = self.unacknowledged.iter().take_while(|(_, it)| self.client.offer(it.clone()).is_ok());
+        let accepted = accepted.count();
+        self.unacknowledged.truncate(accepted);
     }
 
     pub fn excuse(&mut self, now: Duration, until: Duration) {
@@ -163,8 +229,21 @@ impl Terminal {
 impl World {
     /// Whether every input must be acknowledged within two seconds, with no refusal.
     fn is_gentle(&self, terminal: usize) -> bool {
-        let ending = self.sessions[self.terminals[terminal].session].finale.is_some();
-        self.plan.weather <= Weather::Single && self.plan.always_standby && !ending
+        let terminal = &self.terminals[terminal];
+        let session = &self.sessions[terminal.session];
+        let is_crowded = self.terminals.len() > MOST_CONNECTED;
+        let is_troubled = session.finale.is_some() || session.is_upset || is_crowded;
+        let has_its_token =
+            terminal.conduct != Conduct::Liar && !session.shared_tokens.contains(&terminal.id);
+        self.plan.weather <= Weather::Single
+            && self.plan.always_standby
+            && !is_troubled
+            && has_its_token
+            && !terminal.is_removed
+    }
+
+    pub(crate) fn is_liar(&self, holder: Holder) -> bool {
+        self.terminals.get((holder.nonce % NONCE_STEP) as usize).is_some_and(|it| it.conduct == Conduct::Liar)
     }
 
     pub(crate) fn on_terminal_event(&mut self, index: usize, event: TerminalEvent) -> Checked {
@@ -172,6 +251,7 @@ impl World {
         let terminal = &mut self.terminals[index];
         let awake = terminal.asleep_until <= now;
         match event {
+            _ if terminal.has_left => return Ok(()),
             TerminalEvent::Wake if !terminal.alarm.rings(now) => return Ok(()),
             TerminalEvent::Wake => {}
             TerminalEvent::Offer => self.offer(index),
@@ -190,40 +270,52 @@ impl World {
             terminal.save();
         }
         let burst = self.dice.pick(&[1, 1, 1, 1, 1, 1, 2, 8]);
+        let pace = self.plan.input_gap * if terminal.conduct == Conduct::Regular { 1 } else { LIGHTER };
         for _ in 0..burst {
-            let kind = if terminal.poisons { app::POISON } else { app::ORDINARY };
-            let payload =
-                app::input(terminal.offered().next(), self.dice.below(self.plan.longest_input), kind);
-            if terminal.client.offer(payload.clone()).is_ok() {
-                let now = self.agenda.now();
-                terminal.unacknowledged.push_back((now, payload));
-                if now < terminal.excused_until {
-                    // On a host of half speed, beside the session's steady load.
-                    terminal.backlog_work += self.plan.turn_cost * 3;
-                }
+            let terminal = &mut self.terminals[index];
+            let usual = if terminal.poisons { app::POISON } else { terminal.ordinary };
+            let (kind, length) =
+                (terminal.specials.pop_front().unwrap_or(usual), self.dice.below(self.plan.longest_input));
+            self.offer_one(index, length, kind);
+        }
+        let gap = self.dice.span(Duration::ZERO, pace * 2 * burst).min(self.plan.input_gap * 16);
+        self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
+    }
+
+    pub(crate) fn offer_one(&mut self, index: usize, length: usize, kind: u8) {
+        let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
+        let payload = app::input(terminal.offered().next(), length, kind);
+        if terminal.client.offer(payload.clone()).is_ok() {
+            terminal.unacknowledged.push_back((now, payload));
+            if now < terminal.excused_until {
+                // On a host of half speed, beside the session's steady load.
+                terminal.backlog_work += self.plan.turn_cost * 3;
             }
         }
-        let gap = self.dice.span(Duration::ZERO, self.plan.input_gap * 2 * burst);
-        self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
+    }
+
+    pub(crate) fn tell_host(&mut self, index: usize, host: HostId, message: ClientMessage) {
+        let terminal = &self.terminals[index];
+        let (session, client) = (self.sessions[terminal.session].id, terminal.id);
+        self.post(End::Terminal(index), End::Host(host), Topic::Other, message, |message| Event::Host {
+            host,
+            life: None,
+            event: HostEvent::Input(Input::Client { session, client, message }),
+        });
     }
 
     pub(crate) fn poll_terminal(&mut self, index: usize) -> Checked {
         let now = self.agenda.now();
         let terminal = &mut self.terminals[index];
+        if terminal.has_left {
+            return Ok(());
+        }
         let mut wake = Some(terminal.asleep_until);
         if terminal.asleep_until <= now {
-            let (client, session, mut sent) = (terminal.id, self.sessions[terminal.session].id, Vec::new());
+            let mut sent = Vec::new();
             terminal.client.set_hosts_in_range(self.network.in_range());
             terminal.client.poll(terminal.clock.read(now), &mut sent);
-            for (host, message) in sent {
-                self.post(End::Terminal(index), End::Host(host), Topic::Other, message, |message| {
-                    Event::Host {
-                        host,
-                        life: None,
-                        event: HostEvent::Input(Input::Client { session, client, message }),
-                    }
-                });
-            }
+            sent.into_iter().for_each(|(host, message)| self.tell_host(index, host, message));
             self.check_wait(index)?;
             while let Some(event) = self.terminals[index].client.next_event() {
                 self.on_client_event(index, event)?;
@@ -255,6 +347,9 @@ impl World {
             self.tally.longest_wait = self.tally.longest_wait.max(waited);
         }
         let silence = terminal.waited(now, Duration::ZERO).min(now.saturating_sub(terminal.answered_at));
+        // A client that leaves a burst unconfirmed has been told so, and only it can end the wait.
+        let has_burst = self.sessions[terminal.session].has_burst;
+        let silence = if has_burst { silence - terminal.withheld_since(now - silence, now) } else { silence };
         let told = terminal.refusal.is_some();
         ensure!(
             told || silence <= RESUMPTION,
@@ -269,7 +364,8 @@ impl World {
             tell!(self, Story, "client {index}: {event:?}");
         }
         let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
-        let oracle = &mut self.sessions[terminal.session].oracle;
+        let session = &mut self.sessions[terminal.session];
+        let oracle = &mut session.oracle;
         match event {
             ClientEvent::Moved { term, .. } => {
                 ensure!(
@@ -277,6 +373,16 @@ impl World {
                     OneEmitter,
                     "client {index} went from term {} to {term}",
                     terminal.term
+                );
+                ensure!(
+                    terminal.conduct != Conduct::Liar,
+                    HonestRefusal,
+                    "client {index} is served on a false record"
+                );
+                ensure!(
+                    !terminal.is_removed || oracle.may_lose,
+                    HonestRefusal,
+                    "client {index} is served after its removal"
                 );
                 terminal.term = term;
             }
@@ -288,7 +394,15 @@ impl World {
                     "client {index} had {} acknowledged, and now {through}",
                     terminal.acknowledged
                 );
-                oracle.acknowledged(terminal.id, terminal.term, through)?;
+                oracle.acknowledged((index, terminal.id), terminal.term, through)?;
+                for (number, payload) in terminal.unacknowledged_through(through) {
+                    let failed = oracle.holds(terminal.id, terminal.term, number, payload)?;
+                    ensure!(
+                        failed == terminal.failed.contains(&number),
+                        NoDivergence,
+                        "client {index} has the wrong word on whether the app failed on its input {number}"
+                    );
+                }
                 terminal
                     .saved
                     .inputs
@@ -302,40 +416,20 @@ impl World {
                     "client {index} got output {number} after {}",
                     terminal.delivered
                 );
-                oracle.delivered(terminal.id, terminal.term, number, &payload)?;
+                oracle.delivered((index, terminal.id), terminal.term, number, &payload)?;
                 (terminal.delivered, terminal.digest) = (number, terminal.digest.chain(&payload));
+                // Its inputs wait until it has taken the burst, and it has been told so.
+                if session.has_burst && terminal.congested {
+                    terminal.answered_at = now;
+                }
                 terminal.unsaved_bytes += payload.len();
                 self.fingerprint = self.fingerprint.chain(&payload);
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
-            ClientEvent::Failed(failed) => {
-                ensure!(terminal.poisons, HonestRefusal, "client {index} was told, untruly, of {failed:?}")
-            }
+            ClientEvent::Failed(failed) => _ = terminal.failed.insert(failed.number),
             ClientEvent::Reopened => (terminal.refusal, terminal.answered_at) = (None, now),
             ClientEvent::Congested(congested) => terminal.congested = congested,
         }
-        Ok(())
-    }
-
-    fn on_refusal(&mut self, index: usize, refusal: Refusal) -> Checked {
-        let terminal = &self.terminals[index];
-        let session = &self.sessions[terminal.session];
-        let reason = &refusal.reason;
-        let (truthful, kind) = match reason {
-            Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
-            Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
-            Reason::Ended(Ending::Closed) => (session.finale == Some(Finale::Close), "refusals: closed"),
-            Reason::Suspended(_) => (session.finale == Some(Finale::Trap), "refusals: trapped"),
-            Reason::Ended(Ending::Lost) | Reason::Disputed { .. } | Reason::OutOfStep { .. } => {
-                (session.oracle.may_lose, "refusals: lost")
-            }
-            Reason::Removed(_) | Reason::Displaced { .. } | Reason::TooManyClients => (false, ""),
-        };
-        ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
-        let excused = self.agenda.now() < terminal.excused_until + ms(500);
-        ensure!(excused || !self.is_gentle(index), RefusalIsRare, "client {index} was told that {reason}");
-        self.tally.count(kind);
-        self.terminals[index].refusal = Some(refusal);
         Ok(())
     }
 }

@@ -1,0 +1,235 @@
+//! What clients, the app and the operator do to a session, beside the faults of its hosts and links.
+//! None of it may cost anything that was acknowledged.
+
+mod draw;
+
+use std::time::Duration;
+
+use statite_protocol::wire::ClientMessage;
+use statite_protocol::{ClientId, HostId, Notice, SessionId};
+
+pub use self::draw::{Incident, Incidents, Lie, Operator};
+use self::draw::{What, When};
+use crate::app::{self, Hazard, Target};
+use crate::dice::ms;
+use crate::faults::Phase;
+use crate::host::{Clock, Damage};
+use crate::network::{End, Ends, Meddling, Rule};
+use crate::plan::Finale;
+use crate::report::Checked;
+use crate::terminal::{Conduct, Terminal, TerminalEvent};
+use crate::trace::tell;
+use crate::world::{Event, World};
+
+/// The network tells no more than 31 apart, and each session needs one for its last check.
+const MOST_TERMINALS: usize = 28;
+/// Together they ask for more output than the 32 MiB at which a client is removed.
+const BURST_INPUTS: u32 = 80;
+const REVIVAL_TRIES: u32 = 30;
+const BETWEEN_TRIES: Duration = ms(500);
+/// Enough for a revived crew to try all that it can on the real one.
+const REVIVAL_LASTS: Duration = ms(10_000);
+
+#[derive(Debug)]
+pub enum IncidentEvent {
+    Begin(Incident),
+    Leave { terminal: usize },
+    Revive { session: usize, tries: u32 },
+}
+
+#[derive(Debug, Default)]
+pub struct Pending {
+    /// Those that wait for a phase.
+    waiting: Vec<Incident>,
+    /// When the last of the others is over.
+    pub over_at: Duration,
+}
+
+/// Turns that are to fail, on whichever host runs them.
+#[derive(Clone, Copy, Debug)]
+pub struct Armed {
+    pub hazard: Hazard,
+    pub turns: u32,
+    pub until: Duration,
+}
+
+impl World {
+    pub(crate) fn schedule_incidents(&mut self) {
+        for incident in self.plan.incidents.list.clone() {
+            match incident.when {
+                When::After(delay) => self.schedule_incident(delay, incident),
+                When::During(_) => self.incidents.waiting.push(incident),
+            }
+        }
+    }
+
+    pub(crate) fn cancel_incidents(&mut self) {
+        self.incidents.waiting.clear();
+    }
+
+    pub(crate) fn trigger_incidents(&mut self, session: SessionId, notice: &Notice) {
+        let Some(now) = Phase::of(notice).map(When::During) else { return };
+        let is_due = |it: &mut Incident| it.when == now && self.sessions[it.session].id == session;
+        for incident in self.incidents.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
+            self.schedule_incident(Duration::ZERO, incident);
+        }
+    }
+
+    fn schedule_incident(&mut self, delay: Duration, incident: Incident) {
+        self.incidents.over_at = self.incidents.over_at.max(self.agenda.now() + delay + incident.lasts);
+        self.agenda.after(delay, Event::Incident(IncidentEvent::Begin(incident)));
+    }
+
+    pub(crate) fn on_incident_event(&mut self, event: IncidentEvent) -> Checked {
+        match event {
+            IncidentEvent::Begin(incident) => self.begin_incident(incident),
+            IncidentEvent::Revive { session, tries } => self.revive(session, tries),
+            IncidentEvent::Leave { terminal } => {
+                tell!(self, Story, "client {terminal} leaves");
+                self.maybe_say_goodbye(terminal);
+                self.terminals[terminal].has_left = true;
+                Ok(())
+            }
+        }
+    }
+
+    fn begin_incident(&mut self, Incident { session, what, lasts, .. }: Incident) -> Checked {
+        let (now, victim) = (self.agenda.now(), self.pick_client(session));
+        let until = now + lasts;
+        tell!(self, Story, "INCIDENT {what:?} near client {victim} for {lasts:.3?}");
+        self.tally.count(what.name());
+        match what {
+            What::Visit { guests } => (0..guests).for_each(|_| self.visit(session, lasts)),
+            What::Absence => return self.send_away(victim, until),
+            What::Lie { about, has_joined } => {
+                let mut liar = self.newcomer(session, Conduct::Liar);
+                liar.lie(&self.plan, has_joined.then(|| &self.terminals[victim]), about);
+                self.admit_terminal(liar, Some(until));
+            }
+            What::Twin { fresh, same_bytes, stays } => {
+                let mut twin = self.newcomer(session, Conduct::Twin);
+                twin.imitate(&self.plan, &self.terminals[victim], fresh, same_bytes);
+                self.sessions[session].shared_tokens.insert(twin.id);
+                self.admit_terminal(twin, (!stays).then_some(until));
+            }
+            What::Poison { inputs } => {
+                self.terminals[victim].specials.extend((0..inputs).map(|_| app::POISON))
+            }
+            What::Hazard { hazard, turns } => {
+                self.sessions[session].armed = Some(Armed { hazard, turns, until });
+                if hazard.target == Target::Join {
+                    self.visit(session, lasts);
+                }
+            }
+            What::Burst { broadcast } => return self.burst(victim, broadcast, until.min(now + ms(300))),
+            What::Revival => return self.revive(session, REVIVAL_TRIES),
+            What::Close { force, sink_is_down } => {
+                if sink_is_down {
+                    let (from, to) = (Ends::HOSTS, Ends::SINK);
+                    self.network.impose(Rule { from, to, meddling: Meddling::Cut, only: None, until });
+                }
+                let session = &mut self.sessions[session];
+                session.finale = Some(Finale::Close);
+                // Effects pile up first.
+                session.closes = Some((now + lasts / 2, force));
+            }
+        }
+        Ok(())
+    }
+
+    /// One of a session's clients that are there and mean to be served.
+    fn pick_client(&mut self, session: usize) -> usize {
+        let is_eligible =
+            |it: &Terminal| it.session == session && it.conduct != Conduct::Liar && !it.has_left;
+        let eligible: Vec<_> =
+            self.terminals.iter().filter(|it| is_eligible(it)).map(|it| it.index).collect();
+        self.dice.pick(&eligible)
+    }
+
+    /// A process with a token that nobody has used.
+    pub(crate) fn newcomer(&mut self, session: usize, conduct: Conduct) -> Terminal {
+        let (index, clock) = (self.terminals.len(), Clock::draw(&mut self.dice));
+        let id = ClientId(100 + index as u32);
+        Terminal::new((index, session, id), conduct, &self.plan, clock, self.agenda.now())
+    }
+
+    fn visit(&mut self, session: usize, longest: Duration) {
+        let (guest, stays) = (self.newcomer(session, Conduct::Guest), self.dice.span(longest / 2, longest));
+        self.admit_terminal(guest, Some(self.agenda.now() + stays));
+    }
+
+    fn admit_terminal(&mut self, terminal: Terminal, leaves: Option<Duration>) {
+        if terminal.index >= MOST_TERMINALS {
+            return;
+        }
+        if let Some(leaves) = leaves {
+            self.agenda.at(leaves, Event::Incident(IncidentEvent::Leave { terminal: terminal.index }));
+        }
+        self.start_terminal(terminal);
+    }
+
+    pub(crate) fn start_terminal(&mut self, terminal: Terminal) {
+        let Terminal { index, id, session, acknowledged, delivered, conduct, .. } = terminal;
+        tell!(self, Story, "client {index} starts as a {conduct:?} with the token of {id:?}");
+        if conduct != Conduct::Liar {
+            self.sessions[session].oracle.remembers_only((index, id), acknowledged, delivered);
+        }
+        self.agenda
+            .at(terminal.asleep_until, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
+        self.terminals.push(terminal);
+    }
+
+    fn send_away(&mut self, index: usize, until: Duration) -> Checked {
+        self.maybe_say_goodbye(index);
+        let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
+        let back = terminal.asleep_until.max(until);
+        terminal.excuse(now, back);
+        terminal.restart(&self.plan, back);
+        let oracle = &mut self.sessions[terminal.session].oracle;
+        oracle.remembers_only((index, terminal.id), terminal.acknowledged, terminal.delivered);
+        self.poll_terminal(index)
+    }
+
+    /// A process may close its connections, or just vanish.
+    fn maybe_say_goodbye(&mut self, index: usize) {
+        if self.dice.percent(50) {
+            let hosts: Vec<HostId> = self.network.in_range().to_vec();
+            hosts.into_iter().for_each(|host| self.tell_host(index, host, ClientMessage::Goodbye));
+        }
+    }
+
+    fn revive(&mut self, session: usize, tries: u32) -> Checked {
+        let (now, founders) = (self.agenda.now(), self.sessions[session].founders);
+        let survey = self.survey(self.sessions[session].id);
+        let is_free = |&host: &HostId| self.running(host).is_some() && survey.0.iter().all(|it| it.0 != host);
+        if !founders.iter().all(is_free) {
+            if let Some(tries) = tries.checked_sub(1) {
+                self.incidents.over_at = self.incidents.over_at.max(now + 2 * BETWEEN_TRIES);
+                self.agenda.after(BETWEEN_TRIES, Event::Incident(IncidentEvent::Revive { session, tries }));
+            }
+            return Ok(());
+        }
+        tell!(self, Story, "the first disks of {founders:?} are put back");
+        self.tally.count("old crews revived");
+        self.incidents.over_at = self.incidents.over_at.max(now + REVIVAL_LASTS);
+        self.sessions[session].oracle.may_lose = true;
+        founders.into_iter().try_for_each(|host| {
+            self.kill(host, true)?;
+            self.hosts[host.0 as usize].disk.damage(Damage::Ancient, &mut self.dice);
+            self.start(host)
+        })
+    }
+
+    fn burst(&mut self, index: usize, broadcast: bool, until: Duration) -> Checked {
+        let session = &mut self.sessions[self.terminals[index].session];
+        (session.is_upset, session.has_burst) = (true, true);
+        let id = session.id;
+        if let Some(&(source, _)) = self.survey(id).source() {
+            let (from, to) = (Ends::HOSTS, Ends::of([End::Host(source)]));
+            self.network.impose(Rule { from, to, meddling: Meddling::Hold, only: None, until });
+        }
+        let kind = if broadcast { app::LOUD_TO_ALL } else { app::LOUD };
+        (0..BURST_INPUTS).for_each(|_| self.offer_one(index, 0, kind));
+        self.poll_terminal(index)
+    }
+}

@@ -1,0 +1,96 @@
+//! Whether what a client is told of a refusal is true.
+
+use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::{Ending, Removal};
+
+use super::{Conduct, MOST_CONNECTED, Terminal};
+use crate::dice::ms;
+use crate::plan::Weather;
+use crate::report::{Checked, ensure};
+use crate::world::World;
+
+impl World {
+    pub(super) fn on_refusal(&mut self, index: usize, refusal: Refusal) -> Checked {
+        let (terminal, reason) = (&self.terminals[index], &refusal.reason);
+        let (truthful, kind) = self.judge_reason(terminal, reason);
+        ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
+        let excused =
+            self.agenda.now() < terminal.excused_until + ms(500) || matches!(reason, Reason::Removed(_));
+        ensure!(excused || !self.is_gentle(index), RefusalIsRare, "client {index} was told that {reason}");
+        if terminal.conduct != Conduct::Liar {
+            self.check_what_is_saved(terminal, &refusal)?;
+        }
+        self.tally.count(kind);
+        let terminal = &mut self.terminals[index];
+        terminal.is_removed |= matches!(reason, Reason::Removed(_));
+        terminal.refusal = Some(refusal);
+        Ok(())
+    }
+
+    fn judge_reason(&self, terminal: &Terminal, reason: &Reason) -> (bool, &'static str) {
+        let session = &self.sessions[terminal.session];
+        let (oracle, orders) = (&session.oracle, &session.oracle.orders);
+        let mut others = self.terminals.iter().filter(|it| it.session == terminal.session);
+        let is_shared = session.shared_tokens.contains(&terminal.id);
+        let is_wrong = oracle.may_lose || terminal.conduct == Conduct::Liar;
+        match reason {
+            Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
+            Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
+            Reason::Suspended(_) => (session.was_suspended, "refusals: suspended"),
+            Reason::Disputed { .. } => {
+                (oracle.may_lose || others.any(|it| it.conduct == Conduct::Liar), "refusals: disputed")
+            }
+            Reason::TooManyClients => (others.count() > MOST_CONNECTED, "refusals: too many clients"),
+            Reason::Ended(Ending::Closed) => (orders.closed, "refusals: closed"),
+            Reason::Ended(Ending::Lost) => (is_wrong, "refusals: lost"),
+            Reason::OutOfStep { .. } => (is_wrong || is_shared, "refusals: out of step"),
+            Reason::Displaced { .. } => (is_wrong || is_shared, "refusals: displaced"),
+            Reason::Removed(Removal::Barred) => (orders.barred.contains(&terminal.id), "refusals: barred"),
+            Reason::Removed(Removal::Expired) => {
+                (session.may_have_expired(terminal.id, &self.plan, self.agenda.now()), "refusals: expired")
+            }
+            Reason::Removed(Removal::FellBehind) => {
+                (session.has_burst && !self.is_prompt(terminal), "refusals: fell behind")
+            }
+        }
+    }
+
+    /// Whether nothing has kept a client from taking and confirming its outputs as they were sent.
+    fn is_prompt(&self, terminal: &Terminal) -> bool {
+        let is_shared = self.sessions[terminal.session].shared_tokens.contains(&terminal.id);
+        let is_undisturbed = self.plan.weather == Weather::Calm && terminal.excused_until.is_zero();
+        let is_quick = self.plan.client_settings.confirm_on_delivery && self.plan.always_standby;
+        terminal.conduct == Conduct::Regular && is_undisturbed && is_quick && !is_shared
+    }
+
+    /// What a refusal calls saved is as good as acknowledged. A close owes a client that is there everything.
+    fn check_what_is_saved(&self, terminal: &Terminal, refusal: &Refusal) -> Checked {
+        let (index, oracle) = (terminal.index, &self.sessions[terminal.session].oracle);
+        if oracle.may_lose {
+            return Ok(());
+        }
+        let saved = refusal.saved_through;
+        ensure!(
+            (terminal.acknowledged..=terminal.offered()).contains(&saved),
+            HonestRefusal,
+            "client {index} was told that its inputs are saved to {saved}, with {} acknowledged and {} offered",
+            terminal.acknowledged,
+            terminal.offered()
+        );
+        for (number, payload) in terminal.unacknowledged_through(saved) {
+            oracle.holds(terminal.id, terminal.term, number, payload)?;
+        }
+        if refusal.reason == Reason::Ended(Ending::Closed)
+            && !oracle.orders.forced
+            && self.is_prompt(terminal)
+        {
+            let (delivered, outputs) = (terminal.delivered, oracle.outputs(terminal.id));
+            ensure!(
+                delivered >= outputs,
+                OnlyAnOperatorDiscards,
+                "the session closed when client {index} had {delivered} of its {outputs} outputs"
+            );
+        }
+        Ok(())
+    }
+}

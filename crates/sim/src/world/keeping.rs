@@ -1,0 +1,124 @@
+//! Promise 15, and what a session that has stopped running turns still owes.
+
+use statite_protocol::wire::{self, Reason, State, Tombstone};
+use statite_protocol::{Closure, HostId, Position, SessionId};
+
+use super::{Session, World};
+use crate::incidents::Operator;
+use crate::plan::Finale;
+use crate::report::{Checked, ensure};
+use crate::terminal::{Conduct, Terminal};
+
+impl World {
+    /// Until an operator's close has gone through, some disks hold the whole history and a state to replay it on.
+    pub(super) fn check_nothing_is_discarded(&mut self, number: usize) -> Checked {
+        let Session { id, ref oracle, .. } = self.sessions[number];
+        // A revived crew damages none of the real one's disks, but an operator may take its side.
+        let is_overruled = oracle.orders.closed || oracle.orders.resumes > 0 || oracle.rollbacks() > 0;
+        if oracle.may_lose && (self.faults.damaged_disks > 1 || is_overruled) {
+            return Ok(());
+        }
+        // History grows only by what is emitted, and a session that has stopped emits little.
+        if let Some((source, status)) = self.survey(id).source()
+            && !self.sessions[number].oracle.may_lose
+        {
+            let log = self.host(*source).disk.written_end(id);
+            self.sessions[number].oracle.committed(*source, log, status.committed)?;
+        }
+        let oracle = &self.sessions[number].oracle;
+        let end = oracle.end();
+        let logs = self.hosts.iter().filter_map(|host| host.disk.durable_log(id));
+        let earliest = logs.filter(|&(_, last)| oracle.contains_history(last)).map(|(start, _)| start).min();
+        let has_state = |start| self.hosts.iter().any(|host| host.disk.can_replay_from(id, start));
+        ensure!(
+            end == Position::GENESIS
+                || oracle.closure() == Closure::Closed
+                || earliest.is_some_and(has_state),
+            OnlyAnOperatorDiscards,
+            "no disks are left to rebuild the session at {end} from; the earliest log starts at {earliest:?}"
+        );
+        Ok(())
+    }
+
+    /// A host deletes its copy of a session.
+    pub(crate) fn check_retirement(&mut self, host: HostId, id: SessionId, tombstone: &[u8]) -> Checked {
+        let is_the_end = wire::decode::<Tombstone>(tombstone).is_ok_and(|it| it.ending.is_some());
+        ensure!(
+            !is_the_end || self.session(id)?.oracle.orders.closed,
+            OnlyAnOperatorDiscards,
+            "host {} deletes a session that nobody closed",
+            host.0
+        );
+        Ok(())
+    }
+
+    /// A source reports that the session is closed, which is what an operator waits for.
+    pub(crate) fn check_close(&mut self, host: HostId, id: SessionId) -> Checked {
+        let log = self.host(host).disk.written_end(id);
+        self.tally.count("closes");
+        let session = self.session(id)?;
+        session.oracle.closed(host, log)?;
+        let (applied, effects) = (session.sink.applied(), session.oracle.effects());
+        ensure!(
+            applied >= effects || session.oracle.orders.forced,
+            OnlyAnOperatorDiscards,
+            "the session closed with {applied} of its {effects} effects applied"
+        );
+        Ok(())
+    }
+
+    /// Whether the session has reason to wait for an operator, who will not come. `None` while no source can say.
+    pub(super) fn stays_suspended(&mut self, number: usize) -> Option<bool> {
+        let has_liar = self.terminals.iter().any(|it| it.session == number && it.conduct == Conduct::Liar);
+        let is_doubtful = has_liar || self.sessions[number].oracle.may_lose;
+        let waits = match self.state(number)?.1 {
+            State::Suspended { .. } => self.sessions[number].was_suspended,
+            State::Disputed(_) => is_doubtful,
+            State::Unconfirmed { awaits_service: false, .. } => self.may_lack_witnesses(number),
+            State::Closing { unconfirmed: true, .. } => is_doubtful || self.may_lack_witnesses(number),
+            _ => false,
+        };
+        Some(waits && self.plan.incidents.operator == Operator::Absent)
+    }
+
+    /// Whether every client that could confirm a recovery may have been removed, displaced or told of a close.
+    pub(crate) fn may_lack_witnesses(&self, number: usize) -> bool {
+        let (session, now) = (&self.sessions[number], self.agenda.now());
+        let first = self.terminals[session.first_terminal].id;
+        let is_barred = session.oracle.orders.barred.contains(&first);
+        let is_removed = is_barred || session.has_burst || session.may_have_expired(first, &self.plan, now);
+        is_removed || session.oracle.orders.closed || session.shared_tokens.contains(&first)
+    }
+
+    /// What a suspended or closing session has yet to do, though nothing is in its way.
+    pub(super) fn owed(&mut self, number: usize, is_stopped: bool) -> Option<String> {
+        let is_unconfirmed = is_stopped && !matches!(self.state(number), Some((_, State::Suspended { .. })));
+        let session = &self.sessions[number];
+        let oracle = &session.oracle;
+        if oracle.may_lose || is_unconfirmed {
+            return None;
+        }
+        if session.finale == Some(Finale::Close) {
+            return (oracle.closure() != Closure::Closed).then(|| "the session has not closed".into());
+        }
+        if !oracle.is_suspended() {
+            return None;
+        }
+        let lacks_something = |it: &&Terminal| {
+            let is_told = it.refusal.as_ref().is_some_and(|it| matches!(it.reason, Reason::Suspended(_)));
+            // A new process is acknowledged only what it has repeated, and it sends nothing during a suspension.
+            let knows_inputs = it.restarts > 0 || it.acknowledged >= oracle.inputs(it.id);
+            let has_all = knows_inputs && it.delivered >= oracle.outputs(it.id);
+            !is_told || (!has_all && !session.shared_tokens.contains(&it.id))
+        };
+        let mut waiting = self.terminals.iter().filter(|it| it.session == number && it.wants_service());
+        let (applied, effects) = (session.sink.applied(), oracle.effects());
+        let client = waiting.find(lacks_something).map(|it| {
+            format!(
+                "client {} lacks something of a suspended session; its refusal is {:?}",
+                it.index, it.refusal
+            )
+        });
+        client.or_else(|| (applied < effects).then(|| format!("{applied} of {effects} effects are applied")))
+    }
+}
