@@ -5,7 +5,10 @@ mod examples;
 mod keyboard;
 mod tutorial;
 
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::path::Path;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use statite_client::{ClientEvent, Cluster, Options, Session};
@@ -38,6 +41,35 @@ fn up_serves_many_clients_and_operators_at_once_and_leaves_no_key_behind() {
 
     assert_eq!(up.interrupt(), Some(0));
     assert!(!fleet.join("cluster.key").exists() && fleet.join("report.html").exists());
+}
+
+#[test]
+fn the_console_says_what_a_suspended_session_waits_for() {
+    let mut keyboard = Keyboard::new();
+    let mut up = keyboard.start("statite up scenarios/dev.toml --dir fleet --console 127.0.0.1:0");
+    let announced = up.await_line("http://");
+    let address = announced.split("http://").nth(1).unwrap().split('/').next().unwrap();
+    let module = r#"(module (memory (export "memory") 1)
+        (func (export "statite_input") (param i32 i32))
+        (func (export "statite_start") (param i32) unreachable))"#;
+    fs::write(keyboard.directory().join("bad.wasm"), wat::parse_str(module).unwrap()).unwrap();
+    fs::write(keyboard.directory().join("statite.toml"), "name = 'bad'\nmodule = 'bad.wasm'").unwrap();
+    keyboard.run("statite session create job --cluster fleet/cluster.toml");
+
+    let give_up = Instant::now() + PATIENCE;
+    let halt = loop {
+        let mut stream = TcpStream::connect(address).unwrap();
+        write!(stream, "GET /view HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+        let answer = io::read_to_string(stream).unwrap();
+        let view: serde_json::Value = serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+        if view["sessions"][0]["halt"][0] == "suspended" {
+            break view["sessions"][0]["halt"][1].to_string();
+        }
+        assert!(Instant::now() < give_up, "{view}");
+        thread::sleep(Duration::from_millis(100));
+    };
+    assert!(halt.contains("the app failed on the start"), "{halt}");
+    assert_eq!(up.interrupt(), Some(0));
 }
 
 #[test]

@@ -58,10 +58,6 @@ impl Operator {
         let nearby = self.look_again(session).filter(|it| it.source().is_some());
         nearby.or_else(|| self.survey().ok()?.get(session.id()))
     }
-
-    pub fn session_on(&mut self, host: HostId, session: SessionId) -> Option<SessionStatus> {
-        self.status_of(&[host]).pop()?.ok()?.sessions.into_iter().find(|held| held.session == session)
-    }
 }
 
 impl Survey {

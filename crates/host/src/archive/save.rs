@@ -40,7 +40,7 @@ impl Archive {
         self.prepare_directory()?;
         let (mut session, mut outcome) = (session.clone(), Err(ArchiveError::NoHolder));
         for _ in 0..ATTEMPTS {
-            let (through, confirmed) = newest_end(operator, &session);
+            let (through, confirmed) = newest_end(operator, &mut session);
             session = operator.look_again(&session).unwrap_or(session);
             for plan in plans(&session, through, confirmed) {
                 outcome = self.copy(operator, plan).inspect_err(|_| self.remove_files());
@@ -141,26 +141,26 @@ impl Archive {
 
 /// The end of the most advanced log, and whether a source has committed it. Anything short of that
 /// end could lack an acknowledged input, since news of a commit comes later than the entry.
-fn newest_end(operator: &mut Operator, session: &Sighting) -> (Position, bool) {
-    let Some(source) = session.source() else {
-        let ends = session.holders.iter().map(|(_, held)| held.log_end);
-        return (ends.max().expect("a sighting has a holder"), false);
-    };
-    let (first, give_up) = (session.status(), Instant::now() + COMMIT_TIME);
-    let mut latest = Some(first.clone());
-    while let Some(status) = latest.filter(|status| status.term == first.term && Instant::now() < give_up) {
-        if status.committed >= first.log_end.index {
-            return (first.log_end, true);
+fn newest_end(operator: &mut Operator, session: &mut Sighting) -> (Position, bool) {
+    let (mut asked, give_up) = (session.status().clone(), Instant::now() + COMMIT_TIME);
+    let had_source = session.source().is_some();
+    while had_source && Instant::now() < give_up {
+        // After a handover, only the next source can tell.
+        if session.status().term != asked.term {
+            asked = session.status().clone();
+        }
+        if let Some(source) = session.source().filter(|_| session.status().committed >= asked.log_end.index) {
+            // A log that was recovered from disks may be old, however firmly it is committed.
+            let trace = operator.inspect(source, session.id());
+            return (asked.log_end, matches!(trace, Ok(Trace::Held { confirmed: true, .. })));
         }
         thread::sleep(POLL_INTERVAL);
-        latest = operator.session_on(source, session.id());
+        if let Some(newer) = operator.look_again(session).filter(|newer| newer.source().is_some()) {
+            *session = newer;
+        }
     }
-    // After a handover, the next source can tell.
-    let next = operator.look_again(session).filter(|next| next.source().is_some());
-    match next.filter(|next| next.status().term > first.term) {
-        Some(next) => newest_end(operator, &next),
-        None => (first.log_end, false),
-    }
+    let ends = session.holders.iter().map(|(_, held)| held.log_end);
+    (ends.max().expect("a sighting has a holder"), false)
 }
 
 /// The ways to get a base and the log from there to `through`, best first. They spare the source.

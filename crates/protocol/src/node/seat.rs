@@ -369,7 +369,7 @@ impl Seat {
             lag: copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
             needs: *needs,
             clients: visitors.len(),
-            state: state::of(&self.member, self.source.as_ref().is_some_and(Source::awaits_service)),
+            state: state::of(ctx, &self.member, self.source.as_ref()),
             unanswered_effects: self.member.ledger().map_or(0, Ledger::unanswered_effects),
         }
     }

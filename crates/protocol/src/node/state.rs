@@ -1,13 +1,15 @@
 //! A session's state, as an operator is told it.
 
 use crate::Closure;
+use crate::context::Context;
 use crate::member::Member;
+use crate::source::Source;
 use crate::wire::State;
 
 /// Enough for an operator to know whom to ask.
 const CLIENTS_NAMED: usize = 64;
 
-pub(super) fn of(member: &Member, awaits_service: bool) -> Option<State> {
+pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Option<State> {
     let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
@@ -22,13 +24,14 @@ pub(super) fn of(member: &Member, awaits_service: bool) -> Option<State> {
         }
         _ if unconfirmed => {
             let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
-            State::Unconfirmed { clients, awaits_service }
+            State::Unconfirmed { clients, awaits_service: source.is_some_and(Source::awaits_service) }
         }
         (Closure::Open, Some(suspension)) => State::Suspended {
             position: suspension.position,
             event: suspension.failure.event.to_string(),
             why: suspension.failure.why.clone(),
         },
+        (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) => State::Serving,
     })
 }

@@ -221,6 +221,10 @@ impl Source {
         self.service.as_ref().is_some_and(Service::awaits_service)
     }
 
+    pub fn is_out_of_range(&self, ctx: &Context) -> bool {
+        self.placement.has_advice() && !self.placement.is_in_range(ctx.host.id, ctx.now)
+    }
+
     pub fn role(&self, now: Time) -> Role {
         let next = self.placement.next(now);
         let (successor, fence_after) = (next.map(|next| next.to), next.map(|next| next.after));
@@ -301,7 +305,7 @@ impl Source {
         let load =
             self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
         // A slow host in range serves better than a fast one out of it.
-        let is_stranded = self.placement.has_advice() && !self.placement.is_in_range(ctx.host.id, ctx.now);
+        let is_stranded = self.is_out_of_range(ctx);
         if is_stranded {
             self.placement.forgive(Shunned::TooSlow);
         }

@@ -119,6 +119,8 @@ impl SessionStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum State {
     Serving,
+    /// It would serve, but its source is not in range of its site. It waits for a host that is.
+    OutOfRange,
     /// The app failed on `event`, in the entry at `position`. It waits for an operator.
     Suspended {
         position: Position,
@@ -148,12 +150,22 @@ pub enum State {
 }
 
 impl State {
-    pub const NAMES: [&str; 8] =
-        ["serving", "suspended", "disputed", "unconfirmed", "recovering", "lost", "closing", "closed"];
+    pub const NAMES: [&str; 9] = [
+        "serving",
+        "out-of-range",
+        "suspended",
+        "disputed",
+        "unconfirmed",
+        "recovering",
+        "lost",
+        "closing",
+        "closed",
+    ];
 
     pub fn name(&self) -> &'static str {
         match self {
             Self::Serving => "serving",
+            Self::OutOfRange => "out-of-range",
             Self::Suspended { .. } => "suspended",
             Self::Disputed(_) => "disputed",
             Self::Unconfirmed { .. } => "unconfirmed",

@@ -1,6 +1,6 @@
 //! Moving the crew, and letting old log and old members go.
 
-use statite_protocol::wire::{MemberMessage, PeerBody, Request, Response};
+use statite_protocol::wire::{MemberMessage, PeerBody, Request, Response, State};
 use statite_protocol::{Index, Notice, Position};
 
 use crate::stage::{Disk, Fate, Stage};
@@ -209,4 +209,14 @@ fn a_seeding_outlasts_trimming_and_a_change_of_term() {
     stage.run_until("host 3 leads", |stage| stage.source() == Some(3));
     stage.expect_service();
     assert_eq!(stage.refusals, []);
+}
+
+#[test]
+fn a_source_that_no_client_can_reach_does_not_say_that_it_serves() {
+    let mut stage = Stage::serving();
+    let state = |stage: &mut Stage| stage.source().and_then(|source| stage.status(source)?.state);
+    stage.out_of_range = (0..6).collect();
+    stage.run_until("it is out of range", |stage| state(stage) == Some(State::OutOfRange));
+    stage.out_of_range.clear();
+    stage.run_until("it serves", |stage| state(stage) == Some(State::Serving));
 }

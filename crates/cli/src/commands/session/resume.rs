@@ -80,7 +80,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
 
     let is_running = !awaits_confirmation(&session)
-        && matches!(session.state(), Some(State::Serving | State::Closing { .. } | State::Closed));
+        && matches!(
+            session.state(),
+            Some(State::Serving | State::OutOfRange | State::Closing { .. } | State::Closed)
+        );
     let text = match &needs {
         Some(flags) => {
             format!("Nothing was changed. To accept this, run `statite session resume {name} {flags}`")
