@@ -17,7 +17,7 @@ use super::lease::Lease;
 use super::log::Log;
 use super::translate;
 use crate::context::Context;
-use crate::wire::{self, Duty, MemberMessage, RaftMessage};
+use crate::wire::{self, Duty, MemberMessage, RaftMessage, Tombstone};
 use crate::{
     Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
     Position, SessionId, StoredLog, Term, Ticket, Time, Write,
@@ -41,6 +41,8 @@ pub(crate) struct Papers {
     pub member: MemberId,
     pub newest_crew: Crew,
     pub committed_crew: Position,
+    /// The session is closed, so nothing is left to recover.
+    pub tombstone: Option<Tombstone>,
 }
 
 impl Papers {
@@ -66,6 +68,7 @@ pub(crate) struct Consensus {
     gathering: Gathering,
     /// The newest and the committed crew, as the papers on disk have them.
     on_paper: Option<(Position, Position)>,
+    tombstone: Option<Tombstone>,
 }
 
 impl Consensus {
@@ -88,8 +91,18 @@ impl Consensus {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&config, Log::new(log, crew), &logger).expect("the crew is well formed");
         let (lease, unsynced, held, gathering) = Default::default();
-        let mut consensus =
-            Self { me, charter, raft, lease, unsynced, unsynced_bytes: 0, held, gathering, on_paper: None };
+        let mut consensus = Self {
+            me,
+            charter,
+            raft,
+            lease,
+            unsynced,
+            unsynced_bytes: 0,
+            held,
+            gathering,
+            on_paper: None,
+            tombstone: None,
+        };
         consensus.write_papers(ctx);
         consensus
     }
@@ -367,7 +380,23 @@ impl Consensus {
 
     pub fn papers(&self) -> Papers {
         let (newest_crew, committed_crew) = (self.log().newest_crew().clone(), self.crew().since);
-        Papers { charter: self.charter.clone(), member: self.me, newest_crew, committed_crew }
+        Papers {
+            charter: self.charter.clone(),
+            member: self.me,
+            newest_crew,
+            committed_crew,
+            tombstone: self.tombstone.clone(),
+        }
+    }
+
+    pub fn knows_closed(&self) -> bool {
+        self.tombstone.is_some()
+    }
+
+    /// Only a live copy can read a close from the log, and a restart or a loss of the majority takes that away.
+    pub fn record_closed(&mut self, ctx: &mut Context, tombstone: Tombstone) {
+        (self.tombstone, self.on_paper) = (Some(tombstone), None);
+        self.write_papers(ctx);
     }
 
     fn write_papers(&mut self, ctx: &mut Context) {

@@ -21,8 +21,10 @@ pub(crate) use damage::Damage;
 pub(crate) use projection::Projection;
 
 use crate::context::Context;
-use crate::wire::Hello;
-use crate::{Action, ClientId, HostId, Index, Ledger, Needs, Order, Origin, Position, Term, Time};
+use crate::wire::{Ending, Hello, Tombstone};
+use crate::{
+    Action, ClientId, Closure, HostId, Index, Ledger, Needs, Order, Origin, Position, Progress, Term, Time,
+};
 
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
@@ -88,6 +90,14 @@ impl Member {
     /// The committed ledger, if there is a copy to read it from.
     pub fn ledger(&self) -> Option<&Ledger> {
         Some(self.copy.as_ref()?.committed_ledger(&self.consensus)?.0)
+    }
+
+    /// What this member will leave behind, once the session's close is committed.
+    pub fn tombstone(&self) -> Option<Tombstone> {
+        let ledger = self.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
+        // A recovered log that nobody confirmed may show less than was acknowledged.
+        let progress = self.is_confirmed().then(|| Progress::totals(ledger));
+        Some(Tombstone { crew: self.consensus.crew().clone(), ending: Some(Ending::Closed), progress })
     }
 
     pub fn drop_copy(&mut self, ctx: &mut Context) {

@@ -69,6 +69,9 @@ impl Remnant {
     }
 
     pub fn poll(&mut self, ctx: &mut Context) -> Option<Finding> {
+        if let Some(tombstone) = self.papers.tombstone.clone() {
+            return Some(Finding::Ended(tombstone));
+        }
         if self.copy.take_if(|(_, until)| ctx.is_due(*until)).is_some() {
             ctx.act(Action::DropCopy { session: ctx.session });
         }

@@ -238,6 +238,11 @@ impl Seat {
 
         let near = matches!(self.duty, Duty::Successor { near: true, .. });
         self.member.advance(ctx, near || self.source.is_some() || self.arrived.is_some());
+        if !self.member.consensus.knows_closed()
+            && let Some(tombstone) = self.member.tombstone()
+        {
+            self.member.consensus.record_closed(ctx, tombstone);
+        }
         let exit = self.lead(ctx, tick).or_else(|| self.enquire(ctx));
         self.follow_raft(ctx, None);
 

@@ -31,8 +31,8 @@ use crate::wire::{
     Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone,
 };
 use crate::{
-    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Progress, Ran,
-    ServiceAnswer, Shunned, Term, Time, Usage,
+    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned,
+    Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -412,11 +412,6 @@ impl Source {
             ctx.notice(Notice::Ended(Ending::Closed));
             ctx.now
         });
-        let crew = member.consensus.crew();
-        // A recovered log that nobody confirmed may show less than was acknowledged.
-        let progress = || member.ledger().filter(|_| member.is_confirmed()).map(Progress::totals);
-        let tombstone =
-            || Tombstone { crew: crew.clone(), ending: Some(Ending::Closed), progress: progress() };
-        (ctx.now >= ended_at + LINGER).then(tombstone)
+        (ctx.now >= ended_at + LINGER).then(|| member.tombstone())?
     }
 }

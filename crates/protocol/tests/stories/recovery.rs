@@ -1,6 +1,6 @@
 //! Restarts with current, old and empty disks.
 
-use statite_protocol::wire::{Reason, Refusal, Role};
+use statite_protocol::wire::{Reason, Refusal, Request, Role};
 use statite_protocol::{Ending, Notice};
 
 use crate::stage::{Disk, Fate, Stage};
@@ -212,4 +212,22 @@ fn a_learner_that_kept_its_base_waits_for_the_first_copy_too() {
     stage.hosts.iter_mut().for_each(|host| host.copy_stalled = false);
     stage.expect_service();
     stage.run_until("host 3 has loaded", |stage| stage.hosts[3].copy.is_some());
+}
+
+/// A closed session stays for some seconds. If its crew lost its majority then, the survivor once kept it for
+/// ever as one that was lost, data, name and all.
+#[test]
+fn a_closed_session_is_deleted_even_if_its_crew_is_lost_before_it_has_disbanded() {
+    for survivor_restarts in [false, true] {
+        let mut stage = Stage::serving();
+        stage.operate(0, Request::Close { session: stage.charter.id(), force: true });
+        stage.run_until("host 2 knows", |stage| stage.status(2).is_some_and(|status| status.is_closed()));
+        stage.run(200);
+        [0, 1].into_iter().for_each(|host| stage.restart_with(host, Disk::default()));
+        if survivor_restarts {
+            stage.kill(2);
+            stage.start(2);
+        }
+        stage.run_until("host 2 deletes it", |stage| stage.status(2).is_none());
+    }
 }
