@@ -65,6 +65,12 @@ fn a_restored_session_keeps_its_state_and_its_effects_keys_through_moves_wipes_a
     let state = client.ask("E?");
     assert_eq!((state.count, state.sum), (12, saved.sum));
     eventually("effects go on", || service.applied(&id) == [7, 8, 12]);
+
+    // Four is fewer than the app has made, and still more than this session has.
+    service.apply_unlogged(&id);
+    fleet.cut_power();
+    assert!(fleet.await_state("job", "disputed").contains("the outside service has applied"));
+    assert!(fleet.failure(2, "session resume job --accept-loss").contains("would reuse keys"));
 }
 
 #[test]

@@ -52,6 +52,11 @@ impl Service {
         self.state.lock().failure = status;
     }
 
+    /// Applies an effect that no log holds, as if the disks that had it were lost.
+    pub fn apply_unlogged(&self, session: &str) {
+        self.state.lock().sessions.get_mut(session).unwrap().bodies.push(vec![0; 8]);
+    }
+
     /// The counts that the probe sent under this session's keys, from number 1 on.
     #[track_caller]
     pub fn applied(&self, session: &str) -> Vec<u64> {
