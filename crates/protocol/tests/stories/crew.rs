@@ -1,7 +1,9 @@
 //! Moving the crew, and letting old log and old members go.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{MemberMessage, PeerBody, Request, Response, State};
-use statite_protocol::{Index, Notice, Position};
+use statite_protocol::{HostId, Index, Needs, Node, Notice, Position, Settings, Time};
 
 use crate::stage::{Disk, Fate, Stage};
 
@@ -219,4 +221,18 @@ fn a_source_that_no_client_can_reach_does_not_say_that_it_serves() {
     stage.run_until("it is out of range", |stage| state(stage) == Some(State::OutOfRange));
     stage.out_of_range.clear();
     stage.run_until("it serves", |stage| state(stage) == Some(State::Serving));
+}
+
+/// Uploading a restored session's base can take longer than a reservation lasts.
+#[test]
+fn a_reservation_lasts_for_as_long_as_it_is_renewed() {
+    let mut node = Node::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO);
+    let mut ask = |second, request| node.operate(Time::at(Duration::from_secs(second)), request);
+    let reserve = || Request::Reserve(Needs::default());
+    let Response::Reserved(member) = ask(0, reserve()) else { panic!("the host has room") };
+    for (second, is_held) in [(20, true), (40, true), (80, false)] {
+        // Lapsed reservations are dropped when another is made.
+        ask(second, reserve());
+        assert_eq!(ask(second, Request::Renew(member)) == Response::Done, is_held, "after {second} s");
+    }
 }

@@ -1,0 +1,56 @@
+# Restoring a saved session
+
+A restored session is founded from an ordinary base, which the operator's machine makes by replaying the save and uploads to the three founders.
+Its clients start afresh, and its effects keep the keys of whichever session made them.
+
+## The problem
+
+A save could only be replayed. It also copied a follower's log as far as that follower's commit index, which trails the acknowledgements, and which a
+restarted host does not have at all. So a save was least complete just when it was most needed.
+
+A save now goes to the end of the most advanced log, and waits until the source has committed that. Under `smoke`'s load, 53 saves in a row spanned ten terms and a
+killed and wiped source. All 53 replayed, and one said that it was unconfirmed.
+
+## Where the state goes
+
+| Option | For | Against |
+|---|---|---|
+| Name the state by hash in the charter, and ship it as a bundle | No new calls | A bundle may have 256 MiB, which the reference state alone fills. Hosts never delete bundles, so a closed session's memory would stay on them. It would be fetched without pacing |
+| Put the state in the log, as the first entries | Durable by the usual rule | Every session on a host shares one log, and waits for its syncs |
+| **Start the log after a base** | After founding, nothing is special: bases are moved, repaired and deleted as ever | One upload path, and a reservation that must be renewed meanwhile |
+
+Only the last was built. The others were ruled out by reading, and have no numbers.
+
+| Incompressible state | `session restore` | `session save` of that base |
+|---|---|---|
+| 256 MiB | 3.4 s | 1.9 s |
+| 512 MiB | 6.4 s | 3.9 s |
+
+These are single runs of a debug build, with four hosts on loopback and a load average of about 55 on 32 cores. The state's digest was the same before and after.
+No base was left on any host 12 s after the sessions were closed. Both directions send 1 MiB for each round trip, so over a real link they are bound by its delay.
+
+## Effects
+
+The app goes on counting where it was, since those numbers are in its memory. The charter lists each ancestor with the last effect that it had made, and the host turns
+the app's number into a session and a number within it. The ledger's digest skips inherited effects, so the service's position can still be compared with it.
+
+An inherited effect cannot go under the new session's term, which begins at 2: a service that rejects stale terms has seen higher ones from the original. Nor
+is the term at the save enough, since the original may have moved since. So it goes under 2⁵³ − 1. That also shuts the original out of such a service for good.
+
+## Clients
+
+Keeping their accounts would let a client continue its numbers, but only one that saw nothing after the save. Every other would be refused as out of step, and its number wasted.
+Starting afresh treats all alike. The price is that outputs which nobody collected are not sent again.
+
+## When the original has stopped
+
+One host's word is enough if it comes from a committed log that needs no confirmation: the session is suspended, or closed. Anything else (lost, disputed, closed by force
+without a source) can be said by old disks while the session lives elsewhere. Then every host must answer, or the operator must take the responsibility.
+
+## What went wrong
+
+- The first base was at first put at entry 1 of term 0, so that the first source would have term 1 as in any other session. Members drop messages that name such a position,
+  and nothing ever committed. It is now in term 1, and the rules that asked for term 1 ask whether a term is the session's first.
+- A save from a recovered session called itself confirmed because a source had committed it. A recovered log can be committed and old.
+- The test that wipes a restored session's hosts also wiped two of the original's, in the seconds for which a closed session stays. The survivor kept it as
+  *lost*, for ever and under the same name. Members now write a committed close into their metadata, and delete the session when they find that there.
