@@ -124,3 +124,56 @@ impl Crew {
             && self.electors().all(|m| !self.learners.contains(&m))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, charter, crew, joint_crew, member, members, restarted};
+
+    #[test]
+    fn other_founders_make_another_session() {
+        let retried = Charter { founders: [member(0), member(1), restarted(2)], ..charter() };
+        assert_ne!(retried.id(), charter().id());
+    }
+
+    #[test]
+    fn a_joint_crew_needs_a_majority_of_each_half() {
+        let joint = joint_crew(at(1, 1));
+        assert_eq!(joint.electors().collect::<Vec<_>>(), members(&[0, 1, 3, 2]));
+        let suffice = |hosts: &[u32]| joint.majority(|it| members(hosts).contains(&it));
+        assert!(suffice(&[0, 1]) && suffice(&[0, 2, 3]));
+        assert!(!suffice(&[0, 2]) && !suffice(&[0, 3]) && !suffice(&[2, 3]));
+    }
+
+    #[test]
+    fn half_is_no_majority() {
+        let four = crew(at(1, 1), &[0, 1, 2, 3]);
+        assert!(!four.majority(|it| it.host().0 < 2) && four.majority(|it| it.host().0 < 3));
+    }
+
+    #[test]
+    fn a_crew_that_raft_would_refuse_is_not_well_formed() {
+        let good = Crew { learners: members(&[4]), ..joint_crew(at(1, 1)) };
+        assert!(good.is_well_formed());
+        for bad in [
+            Crew { voters: Vec::new(), ..good.clone() },
+            Crew { learners: vec![MemberId(0)], ..good.clone() },
+            Crew { voters: members(&[0, 1, 1]), ..good.clone() },
+            Crew { outgoing: members(&[0, 2, 2]), ..good.clone() },
+            Crew { learners: members(&[4, 4]), ..good.clone() },
+            Crew { learners: members(&[2]), ..good.clone() },
+        ] {
+            assert!(!bad.is_well_formed(), "{bad:?}");
+        }
+    }
+
+    #[test]
+    fn a_recovery_lacks_what_was_committed_after_its_log_and_before_its_term() {
+        let recovered = Crew { refounded: Term(9), recovered_end: at(2, 5), ..crew(at(9, 6), &[0, 1, 2]) };
+        let lacks = [at(2, 4), at(2, 5), at(2, 6), at(8, 1), at(9, 6), at(10, 7)];
+        assert_eq!(
+            lacks.map(|it| recovered.was_recovered_without(it)),
+            [false, false, true, true, false, false]
+        );
+    }
+}

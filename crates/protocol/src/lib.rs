@@ -7,6 +7,8 @@ mod client;
 mod context;
 mod crew;
 mod disk;
+#[cfg(test)]
+mod fixtures;
 mod ids;
 mod io;
 mod ledger;

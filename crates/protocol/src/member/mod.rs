@@ -10,6 +10,8 @@ mod lease;
 mod log;
 mod meter;
 mod projection;
+#[cfg(test)]
+mod tests;
 mod translate;
 
 use std::collections::BTreeMap;

@@ -8,6 +8,8 @@ mod operate;
 mod remnant;
 mod seat;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -7,6 +7,7 @@ mod crew;
 mod damage;
 mod effects;
 mod fence;
+mod late_reports;
 mod lease;
 mod recovery;
 mod slow_hosts;

@@ -231,3 +231,16 @@ fn a_closed_session_is_deleted_even_if_its_crew_is_lost_before_it_has_disbanded(
         stage.run_until("host 2 deletes it", |stage| stage.status(2).is_none());
     }
 }
+
+/// The wait for the other hosts may be long, and the copy holds as much memory as the app.
+#[test]
+fn a_survivors_copy_is_kept_for_ten_seconds_only() {
+    let mut stage = Stage::serving();
+    stage.restart_with(0, Disk::default());
+    stage.restart_with(1, Disk::default());
+    stage.run_until("host 2 is sealed", |stage| stage.noticed(2, |notice| *notice == Notice::Sealed));
+    stage.run(9000);
+    assert!(stage.hosts[2].copy.is_some());
+    stage.run(2000);
+    assert!(stage.hosts[2].copy.is_none());
+}

@@ -1,0 +1,66 @@
+//! Short ways to write the values that unit tests need.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{
+    Charter, Crew, Entry, EntryKind, HostId, Index, MemberId, Position, StoredLog, Term, Time, wire,
+};
+
+pub fn ms(milliseconds: u64) -> Time {
+    Time::at(Duration::from_millis(milliseconds))
+}
+
+pub fn at(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}
+
+/// The first identity of this host.
+pub fn member(host: u32) -> MemberId {
+    MemberId::new(HostId(host), 0)
+}
+
+/// The identity that this host takes after a restart.
+pub fn restarted(host: u32) -> MemberId {
+    MemberId::new(HostId(host), u64::MAX)
+}
+
+pub fn members(hosts: &[u32]) -> Vec<MemberId> {
+    hosts.iter().copied().map(member).collect()
+}
+
+/// Founded on hosts 0, 1 and 2.
+pub fn charter() -> Charter {
+    Charter {
+        name: "test".into(),
+        site: "farm".parse().unwrap(),
+        bundle: [0; 32],
+        args: Bytes::new(),
+        founders: [0, 1, 2].map(member),
+        ancestors: Vec::new(),
+    }
+}
+
+pub fn crew(since: Position, voters: &[u32]) -> Crew {
+    Crew { since, voters: members(voters), ..Crew::founding(&charter()) }
+}
+
+/// Host 3 is replacing host 2.
+pub fn joint_crew(since: Position) -> Crew {
+    Crew { outgoing: members(&[0, 1, 2]), ..crew(since, &[0, 1, 3]) }
+}
+
+pub fn entry(position: Position, bytes: usize) -> Entry {
+    Entry { position, kind: EntryKind::Turns, data: vec![0; bytes].into() }
+}
+
+pub fn crew_entry(crew: &Crew) -> Entry {
+    Entry { position: crew.since, kind: EntryKind::Crew, data: wire::encode(crew) }
+}
+
+/// The entries after `start` up to `end`, all in the term of `end`.
+pub fn outline(start: Position, end: Position) -> StoredLog {
+    let first = Position { term: end.term, index: start.index.next() };
+    StoredLog { start, term_starts: (start != end).then_some(first).into_iter().collect(), last: end.index }
+}

@@ -1,0 +1,139 @@
+use std::sync::Arc;
+
+use super::{Alone, invite, welcome};
+use crate::fixtures::{at, charter, crew, member, ms, restarted};
+use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
+use crate::{Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Term};
+
+/// Which of these reservations a host with `limits` makes, one after another.
+fn reserves<const N: usize>(limits: Limits, needs: [(f32, u64); N]) -> [bool; N] {
+    let mut node = Alone::empty().node;
+    node.host.settings.limits = limits;
+    needs.map(|(cores, state_bytes)| {
+        matches!(node.operate(ms(0), Request::Reserve(Needs { cores, state_bytes })), Response::Reserved(_))
+    })
+}
+
+#[test]
+fn a_host_promises_sessions_up_to_each_of_its_limits_and_no_further() {
+    let none = Limits::default();
+    let fits = [true, true, false];
+    assert_eq!(reserves(Limits { cores: 2.0, ..none }, [(1.5, 0), (0.5, 0), (0.25, 0)]), fits);
+    assert_eq!(reserves(Limits { memory_bytes: 125, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
+    assert_eq!(reserves(Limits { disk_bytes: 250, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
+    assert_eq!(reserves(Limits { base_disk_bytes: 200, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
+    assert_eq!(reserves(Limits { log_disk_bytes: 64 << 20, ..none }, [(0.0, 1); 3]), fits);
+}
+
+#[test]
+fn a_host_that_is_short_of_something_declines() {
+    let mut alone = Alone::empty();
+    alone.node.set_disk_failing(true);
+    assert_eq!(alone.hear(1, invite(crew(at(1, 1), &[1, 2, 3]))), [PeerBody::Decline]);
+}
+
+/// Two votes on one host would make one disk a majority.
+#[test]
+fn a_session_is_founded_only_on_three_hosts_and_under_a_reserved_identity() {
+    let mut alone = Alone::empty();
+    let joining = alone.accept();
+    let Response::Reserved(me) = alone.node.operate(ms(0), Request::Reserve(Needs::default())) else {
+        panic!("it has no limits")
+    };
+    let mut founds = |founders| {
+        alone.node.operate(ms(0), Request::Found(Charter { founders, ..charter() })) == Response::Done
+    };
+    assert!(!founds([me, member(1), restarted(1)]));
+    assert!(!founds([joining, member(1), member(2)]));
+    assert!(founds([me, member(1), member(2)]) && founds([me, member(1), member(2)]));
+    assert!(!founds([me, member(1), member(3)]), "an identity is used once");
+}
+
+#[test]
+fn a_member_gives_up_its_identity_only_for_a_newer_crew_without_it_and_with_its_log_synced() {
+    let (mut alone, me) = Alone::joined();
+    let without = |since| invite(crew(since, &[1, 2, 3]));
+    assert_eq!(alone.hear(1, without(at(2, 21))), []);
+    alone.sync();
+    assert_eq!(alone.hear(1, without(at(2, 19))), []);
+    assert_eq!(alone.hear(1, invite(Crew { since: at(2, 21), ..welcome(me).crew })), []);
+    assert!(matches!(alone.hear(1, without(at(2, 21)))[..], [PeerBody::Accept(new)] if new != me));
+    assert!(alone.node.seats.is_empty());
+}
+
+/// Joining would overwrite what may be the only copy of acknowledged inputs.
+#[test]
+fn a_host_that_holds_more_than_was_recovered_declines_until_the_recovery_is_confirmed() {
+    let declines = |recovered_end, confirmed| {
+        let crew = Box::new(Crew { refounded: Term(9), recovered_end, ..crew(at(9, 2), &[1, 2, 3]) });
+        let invite = PeerBody::Invite { needs: Needs::default(), crew, confirmed };
+        Alone::restarted(at(1, 9), &[]).hear(1, invite) == [PeerBody::Decline]
+    };
+    assert!(declines(at(1, 1), false) && !declines(at(1, 1), true) && !declines(at(1, 2), false));
+}
+
+#[test]
+fn a_welcome_seats_only_an_identity_that_was_offered_in_a_sound_crew_of_that_session() {
+    let me = Alone::empty().accept();
+    let good = welcome(me);
+    let with = |crew| Welcome { crew, ..good.clone() };
+    let other = Arc::new(Charter { name: "other".into(), ..charter() });
+    for bad in [
+        welcome(restarted(0)),
+        with(Crew { learners: Vec::new(), ..good.crew.clone() }),
+        with(Crew { voters: Vec::new(), ..good.crew.clone() }),
+        with(Crew { since: at(0, 20), ..good.crew.clone() }),
+        Welcome { start: at(0, 20), ..good.clone() },
+        Welcome { charter: other.clone(), ..good.clone() },
+    ] {
+        let mut alone = Alone::empty();
+        assert_eq!(alone.accept(), me);
+        assert!(!alone.is_seated_by(1, bad.clone()), "{bad:?}");
+        assert!(alone.is_seated_by(1, good.clone()));
+    }
+
+    let mut alone = Alone::empty();
+    alone.accept();
+    let body = PeerBody::Welcome(Box::new(Welcome { charter: other.clone(), ..good }));
+    alone.handle(Input::Peer { from: HostId(1), message: PeerMessage { session: other.id(), body } });
+    assert!(alone.node.seats.is_empty(), "the offer was for another session");
+}
+
+#[test]
+fn a_welcome_that_is_older_than_the_log_on_disk_is_ignored() {
+    let seats = |end| {
+        let mut alone = Alone::restarted(end, &[]);
+        let me = alone.accept();
+        alone.is_seated_by(1, welcome(me))
+    };
+    assert_eq!([at(2, 19), at(2, 20), at(3, 10)].map(seats), [true, true, false]);
+}
+
+#[test]
+fn a_log_on_disk_is_kept_if_the_crews_log_can_continue_it() {
+    let begins = |last, bases: &[_]| {
+        let mut alone = Alone::restarted(at(1, last), bases);
+        let me = alone.accept();
+        assert!(alone.is_seated_by(1, welcome(me)));
+        alone.node.seats[&charter().id()].member.consensus.log().outline.start.index
+    };
+    assert_eq!([begins(5, &[at(1, 3)]), begins(4, &[at(1, 3)])], [Index(3), Index(20)]);
+    assert_eq!([begins(20, &[]), begins(19, &[])], [Index(3), Index(20)], "it has no base to replay from");
+}
+
+/// A recovery goes ahead once every host has said so, since each takes only one seat.
+#[test]
+fn a_host_tells_a_recovery_that_it_is_seated_only_if_it_is_and_in_that_crew() {
+    let mut alone = Alone::empty();
+    let me = alone.accept();
+    let mut told = |from, member: MemberId, refounded| {
+        let crew = Crew { refounded: Term(refounded), ..welcome(member).crew };
+        match alone.hear(from, PeerBody::Welcome(Box::new(Welcome { crew, ..welcome(member) })))[..] {
+            [PeerBody::Member { to, message: MemberMessage::Seated, .. }] => Some(to),
+            [] => None,
+            ref other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([told(2, me, 2), told(2, me, 2)], [Some(member(2)); 2]);
+    assert_eq!([told(2, restarted(0), 2), told(2, me, 1), told(4, me, 2)], [None; 3]);
+}

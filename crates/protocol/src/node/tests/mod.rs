@@ -1,0 +1,102 @@
+//! One node, on host 0, given messages that a story could not easily make another host send.
+
+mod admission;
+mod inquest;
+mod offers;
+mod routing;
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::fixtures::{at, charter, crew, member, ms, outline};
+use crate::member::Papers;
+use crate::wire::{self, PeerBody, PeerMessage, Welcome};
+use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Settings, Stored, StoredLog};
+
+fn papers(newest_crew: Crew) -> Papers {
+    Papers { charter: Arc::new(charter()), member: member(0), committed_crew: newest_crew.since, newest_crew }
+}
+
+fn stored(papers: &Papers, log: StoredLog, bases: &[Position]) -> Stored {
+    Stored::Member { session: charter().id(), papers: wire::encode(papers), log, bases: bases.to_vec() }
+}
+
+/// Makes `member` a learner of a crew that began at 20@2. A fresh log would start there.
+fn welcome(member: MemberId) -> Welcome {
+    let crew = Crew { learners: vec![member], ..crew(at(2, 20), &[1, 2, 3]) };
+    Welcome { member, charter: Arc::new(charter()), crew, start: at(2, 20), continues_from: Index(5) }
+}
+
+fn invite(crew: Crew) -> PeerBody {
+    PeerBody::Invite { needs: Needs::default(), crew: Box::new(crew), confirmed: true }
+}
+
+struct Alone {
+    node: Node,
+    now: u64,
+    /// All that it did on the last input.
+    actions: Vec<Action>,
+}
+
+impl Alone {
+    fn starting_with(stored: Vec<Stored>) -> Self {
+        Self {
+            node: Node::new(HostId(0), Settings::default(), 0, stored, ms(0)),
+            now: 0,
+            actions: Vec::new(),
+        }
+    }
+
+    fn empty() -> Self {
+        Self::starting_with(Vec::new())
+    }
+
+    /// Restarted with a log from 3@1 to `end`, and these bases.
+    fn restarted(end: Position, bases: &[Position]) -> Self {
+        let papers = papers(crew(at(1, 2), &[0, 1, 2]));
+        Self::starting_with(vec![stored(&papers, outline(at(1, 3), end), bases)])
+    }
+
+    /// A learner by [`welcome`], whose writes are not synced yet.
+    fn joined() -> (Self, MemberId) {
+        let mut alone = Self::empty();
+        let me = alone.accept();
+        assert!(alone.is_seated_by(1, welcome(me)));
+        (alone, me)
+    }
+
+    /// Returns what it sent, apart from its own enquiries.
+    fn handle(&mut self, input: Input) -> Vec<PeerBody> {
+        self.actions.clear();
+        self.node.handle(ms(self.now), input);
+        self.node.poll(ms(self.now), &mut self.actions);
+        let sent = self.actions.iter().filter_map(|action| match action {
+            Action::Send { message, .. } => Some(message.body.clone()),
+            _ => None,
+        });
+        sent.filter(|body| !matches!(body, PeerBody::Enquire(_))).collect()
+    }
+
+    fn hear(&mut self, from: u32, body: PeerBody) -> Vec<PeerBody> {
+        self.handle(Input::Peer {
+            from: HostId(from),
+            message: PeerMessage { session: charter().id(), body },
+        })
+    }
+
+    fn sync(&mut self) {
+        self.handle(Input::Synced(crate::Ticket(u64::MAX)));
+    }
+
+    fn accept(&mut self) -> MemberId {
+        match self.hear(1, invite(crew(at(2, 19), &[1, 2, 3])))[..] {
+            [PeerBody::Accept(member)] => member,
+            ref other => panic!("{other:?}"),
+        }
+    }
+
+    fn is_seated_by(&mut self, from: u32, welcome: Welcome) -> bool {
+        self.hear(from, PeerBody::Welcome(Box::new(welcome)));
+        !self.node.seats.is_empty()
+    }
+}

@@ -1,0 +1,124 @@
+//! Which inputs reach a session, and what a host says of one that it has no seat in.
+
+use raft::eraftpb::MessageType::MsgHeartbeat;
+
+use super::{Alone, papers, stored};
+use crate::fixtures::{at, charter, crew, member, ms, restarted};
+use crate::member::Papers;
+use crate::wire::{
+    ClientMessage, Enquiry, Hello, Holding, HostMessage, MemberMessage, PeerBody, RaftMessage, Reason,
+    Standing, Tombstone,
+};
+use crate::{Action, Charter, ClientId, Ending, Input, MemberId, Position, StoredLog, Term, Time};
+
+fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
+    PeerBody::Release {
+        member,
+        tombstone: Box::new(Tombstone { crew: crew(at(2, 30), &[1, 2, 3]), ending, progress: None }),
+    }
+}
+
+fn holding(alone: &mut Alone, about: Position) -> Holding {
+    let enquiry = Enquiry { round: 7, member: member(1), alive: false, committed: about, about };
+    match &alone.hear(1, PeerBody::Enquire(enquiry))[..] {
+        [PeerBody::Standing(standing)] if standing.round == 7 => standing.holding.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn refusal(alone: &mut Alone) -> Option<Reason> {
+    let message = ClientMessage::Hello(Hello::default());
+    alone.handle(Input::Client { session: charter().id(), client: ClientId(0), message });
+    alone.actions.iter().find_map(|action| match action {
+        Action::Reply { message: HostMessage::Refused { refusal, .. }, .. } => Some(refusal.reason.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_disk_of_another_session_or_host_or_with_a_malformed_crew_counts_as_empty() {
+    let good = || papers(crew(at(1, 2), &[0, 1, 2]));
+    let is_read = |papers: Papers| {
+        !Alone::starting_with(vec![stored(&papers, StoredLog::default(), &[])]).node.remnants.is_empty()
+    };
+    assert!(is_read(good()));
+    assert!(!is_read(Papers { charter: Charter { name: "other".into(), ..charter() }.into(), ..good() }));
+    assert!(!is_read(Papers { member: member(1), ..good() }));
+    assert!(!is_read(papers(crew(at(1, 2), &[]))));
+}
+
+#[test]
+fn a_restarted_host_claims_no_base_from_before_entries_that_it_cannot_read() {
+    let mut alone = Alone::restarted(at(1, 9), &[at(1, 3)]);
+    alone.handle(Input::LogDamaged { session: charter().id(), through: at(1, 5) });
+    assert!(matches!(holding(&mut alone, at(1, 2)), Holding::Remnant { has_base: false, .. }));
+}
+
+/// An answer under a new identity to a message for an old one would be a vote from a disk that may be old.
+#[test]
+fn a_member_hears_only_what_is_addressed_to_its_identity_by_the_senders_own() {
+    let (mut alone, me) = Alone::joined();
+    let mut is_answered = |sender, to| {
+        let heartbeat = RaftMessage { kind: MsgHeartbeat as u8, term: Term(2), ..RaftMessage::default() };
+        let body = PeerBody::Member { from: member(1), to, message: MemberMessage::Raft(heartbeat) };
+        !alone.hear(sender, body).is_empty()
+    };
+    assert!(is_answered(1, me) && !is_answered(2, me) && !is_answered(1, restarted(0)));
+}
+
+#[test]
+fn a_release_deletes_only_the_data_of_the_identity_that_it_names() {
+    let (mut alone, me) = Alone::joined();
+    alone.hear(1, release(restarted(0), None));
+    assert_eq!(alone.node.identity(charter().id()), Some(me));
+    alone.hear(1, release(me, None));
+    assert_eq!(alone.node.identity(charter().id()), None);
+}
+
+/// A host that is in the asker's crew and was released before that knows nothing of the asker's log.
+#[test]
+fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
+    let shows = |ending, about| {
+        let mut alone = Alone::restarted(at(1, 9), &[]);
+        alone.hear(1, release(member(0), ending));
+        matches!(holding(&mut alone, about), Holding::Retired(_))
+    };
+    assert_eq!([at(2, 29), at(2, 30), at(2, 31)].map(|about| shows(None, about)), [true, false, false]);
+    assert!(shows(Some(Ending::Closed), at(2, 31)));
+}
+
+#[test]
+fn a_restarted_host_claims_a_base_only_if_its_log_continues_from_it() {
+    let has_base = |base| match holding(&mut Alone::restarted(at(1, 9), &[base]), at(1, 2)) {
+        Holding::Remnant { has_base, .. } => has_base,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([at(1, 2), at(1, 3), at(2, 5), at(1, 10)].map(has_base), [false, true, false, false]);
+}
+
+#[test]
+fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_leader() {
+    assert_eq!(refusal(&mut Alone::empty()), None);
+    let mut alone = Alone::restarted(at(1, 9), &[]);
+    assert_eq!(refusal(&mut alone), Some(Reason::Recovering));
+    let round = alone.actions.iter().find_map(|action| match action {
+        Action::Send { message, .. } => match &message.body {
+            PeerBody::Enquire(enquiry) => Some(enquiry.round),
+            _ => None,
+        },
+        _ => None,
+    });
+    let (crew, leader) = (crew(at(1, 2), &[0, 1, 2]), Some(member(1).host()));
+    let holding = Holding::Seat { member: member(1), crew, leader };
+    alone.hear(1, PeerBody::Standing(Box::new(Standing { round: round.unwrap(), holding })));
+    assert_eq!(refusal(&mut alone), None);
+}
+
+#[test]
+fn a_node_asks_to_be_polled_at_its_next_tick_or_enquiry() {
+    assert_eq!(Alone::empty().node.deadline(), Time::NEVER);
+    assert_eq!(Alone::joined().0.node.deadline(), ms(25));
+    let mut alone = Alone::restarted(at(1, 9), &[]);
+    alone.sync();
+    assert_eq!(alone.node.deadline(), ms(100));
+}

@@ -1,0 +1,34 @@
+//! Answers from a host's own threads that come after what they answer has gone.
+
+use bytes::Bytes;
+use statite_protocol::{CopyId, CopyReport, Input, Seq, ServiceAnswer, Term};
+
+use crate::stage::Stage;
+
+#[test]
+fn a_report_from_a_copy_that_was_discarded_does_not_touch_its_replacement() {
+    let mut stage = Stage::serving();
+    let (session, copy) = (stage.charter.id(), stage.hosts[1].copy_id);
+    let report = CopyReport::Failed("it was dropped".into());
+    stage.hosts[1].inbox.push_back(Input::Copy { session, copy: CopyId(copy.0 - 1), report });
+    stage.run(500);
+    assert_eq!(stage.hosts[1].copy_id, copy);
+}
+
+/// After a recovery, the effect with that number may be another one.
+#[test]
+fn an_answer_to_a_call_of_an_earlier_term_is_not_logged() {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.sink_away) = ("effect", true);
+    stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
+    for _ in 0..200 {
+        let answer = ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() };
+        stage.hosts[0].inbox.push_front(Input::Service {
+            session: stage.charter.id(),
+            term: Term(0),
+            answer,
+        });
+        stage.run(1);
+    }
+    assert_eq!(stage.applied.len(), 1);
+}
