@@ -1,6 +1,8 @@
 //! Mutation testing of the protocol's safety code. journal/mutation.md explains each survivor.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -11,9 +13,10 @@ use crate::{repository, shell};
 const PACKAGE: &str = "statite-protocol";
 const SOURCES: &str = "crates/protocol/src";
 /// Consensus, lease and fence; recovery; the ledger, and emitting.
-const SAFETY_CODE: [&str; 17] = [
+const SAFETY_CODE: &[&str] = &[
     "crew.rs",
     "member/consensus.rs",
+    "member/damage.rs",
     "member/fence.rs",
     "member/lease.rs",
     "member/log.rs",
@@ -24,15 +27,43 @@ const SAFETY_CODE: [&str; 17] = [
     "node/offers.rs",
     "node/remnant.rs",
     "backlog.rs",
-    "ledger.rs",
+    "ledger/account.rs",
+    "ledger/clients.rs",
+    "ledger/mod.rs",
+    "ledger/outbox.rs",
+    "ledger/step.rs",
     "machine.rs",
+    "source/confirmation.rs",
+    "source/connections.rs",
     "source/effects.rs",
     "source/gate.rs",
     "source/service.rs",
+    "source/testimony.rs",
 ];
 const LEAST_CAUGHT_PERCENT: usize = 95;
 /// A mutant may loop, and allocate as it goes.
 const MEMORY_KIB: u64 = 6 << 20;
+
+struct Suite {
+    /// For `cargo test`.
+    arguments: &'static [&'static str],
+    /// A mutant that hangs the tests for this long counts as caught.
+    timeout_s: u32,
+}
+
+/// These are quick to run unoptimised, and so to build. Only their survivors go on to the stories.
+const UNIT_TESTS: Suite = Suite {
+    arguments: &["--lib", "--config=profile.dev.package.statite-protocol.opt-level=0"],
+    timeout_s: 60,
+};
+const STORIES: Suite = Suite { arguments: &["--test=stories"], timeout_s: 180 };
+
+/// The names of the mutants that compiled.
+#[derive(Default)]
+struct Results {
+    caught: BTreeSet<String>,
+    missed: BTreeSet<String>,
+}
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -51,7 +82,7 @@ pub struct Options {
 
 pub fn run(Options { mut files, jobs, only, again }: Options) -> Result<()> {
     if files.is_empty() {
-        files = SAFETY_CODE.map(String::from).into();
+        files = SAFETY_CODE.iter().map(ToString::to_string).collect();
     }
     for file in &files {
         ensure!(repository().join(SOURCES).join(file).is_file(), "there is no file {file} in {SOURCES}");
@@ -60,24 +91,18 @@ pub fn run(Options { mut files, jobs, only, again }: Options) -> Result<()> {
         .context("cargo-mutants is missing: run `cargo install --locked cargo-mutants`")?;
 
     let scratch = repository().join("target/mutants");
-    let mut filters: Vec<_> = files.iter().map(|file| format!("--file={SOURCES}/{file}")).collect();
-    filters.extend(only.map(|pattern| format!("--re={pattern}")));
-    if again {
-        let survivors = fs::read_to_string(scratch.join("missed.txt")).unwrap_or_default();
-        ensure!(!survivors.is_empty(), "no mutant survived the last run, or there was none");
-        filters.extend(survivors.lines().map(|name| format!("--re=^{}$", escape(name))));
-    }
+    let files: Vec<_> = files.iter().map(|file| format!("--file={SOURCES}/{file}")).collect();
+    let patterns = if again { exactly(&read(&scratch.join("missed.txt"))) } else { Vec::from_iter(only) };
+    ensure!(!again || !patterns.is_empty(), "no mutant survived the last run, or there was none");
 
     let trees = copy_and_build(&scratch, jobs)?;
-    let shards: Result<Vec<_>> =
-        trees.iter().enumerate().map(|(shard, tree)| start(tree, shard, jobs, &filters)).collect();
-    let statuses: Vec<_> = shards?.iter_mut().map(Child::wait).collect();
-    for (status, tree) in statuses.into_iter().zip(&trees) {
-        // It exits with 2 if a mutant survived, and with 3 if one hung.
-        let finished = matches!(status?.code(), Some(0 | 2 | 3));
-        ensure!(finished, "`cargo mutants` failed: see {}/mutants.log", tree.display());
+    let mut results = test(&trees, &UNIT_TESTS, &files, &patterns)?;
+    if !results.missed.is_empty() {
+        println!("{} mutants survived the unit tests, and now meet the stories", results.missed.len());
+        let stories = test(&trees, &STORIES, &files, &exactly(&results.missed))?;
+        results.caught.extend(results.missed.extract_if(.., |name| !stories.missed.contains(name)));
     }
-    judge(&scratch, &trees, again)
+    judge(&scratch, &results, again)
 }
 
 /// One copy of the repository for each job. Left to itself, `cargo mutants` would compile every
@@ -90,7 +115,13 @@ fn copy_and_build(scratch: &Path, jobs: usize) -> Result<Vec<PathBuf>> {
         shell(tree, "(cd ../../.. && git ls-files -co --exclude-standard | tar -cT -) | tar -xm")?;
         if job == 0 {
             // This is also the check that the tests pass without a mutant.
-            shell(tree, &format!("RUST_TEST_THREADS={jobs} cargo test -q -j {jobs} -p {PACKAGE} --tests"))?;
+            for suite in [UNIT_TESTS, STORIES] {
+                let arguments = suite.arguments.join(" ");
+                shell(
+                    tree,
+                    &format!("RUST_TEST_THREADS={jobs} cargo test -q -j {jobs} -p {PACKAGE} {arguments}"),
+                )?;
+            }
         } else {
             shell(tree, "rm -rf target && cp -pR ../0/target .")?;
         }
@@ -98,45 +129,62 @@ fn copy_and_build(scratch: &Path, jobs: usize) -> Result<Vec<PathBuf>> {
     Ok(trees)
 }
 
-fn start(tree: &Path, shard: usize, jobs: usize, filters: &[String]) -> Result<Child> {
-    Command::new("sh")
-        .args(["-c", &format!("ulimit -v {MEMORY_KIB} && exec cargo mutants \"$@\""), "sh"])
-        .args(["--package", PACKAGE, "--cargo-arg=--tests", "--in-place", "--baseline=skip"])
-        .args(["--timeout=120", "--jobserver-tasks=1", "--sharding=round-robin"])
-        .arg(format!("--shard={shard}/{jobs}"))
-        .args(filters)
-        .env("RUST_TEST_THREADS", "1")
-        .env("RUST_BACKTRACE", "0")
-        .current_dir(tree)
-        // Several progress bars would overwrite each other.
-        .stderr(File::create(tree.join("mutants.log"))?)
-        .spawn()
-        .context("cannot start `sh`")
+/// Shares out the mutants in `files` whose names match one of `patterns`, or all if there are none.
+fn test(trees: &[PathBuf], suite: &Suite, files: &[String], patterns: &[String]) -> Result<Results> {
+    let start = |(shard, tree): (usize, &PathBuf)| {
+        Command::new("sh")
+            .args(["-c", &format!("ulimit -v {MEMORY_KIB} && exec cargo mutants \"$@\""), "sh"])
+            .args(["--package", PACKAGE, "--in-place", "--baseline=skip", "--jobserver-tasks=1"])
+            .args(["--sharding=round-robin", &format!("--shard={shard}/{}", trees.len())])
+            .args(suite.arguments.iter().map(|argument| format!("--cargo-arg={argument}")))
+            .arg(format!("--timeout={}", suite.timeout_s))
+            .args(files)
+            .args(patterns.iter().map(|pattern| format!("--re={pattern}")))
+            .env("RUST_TEST_THREADS", "1")
+            .env("RUST_BACKTRACE", "0")
+            .current_dir(tree)
+            // Several progress bars would overwrite each other.
+            .stderr(File::create(tree.join("mutants.log"))?)
+            .spawn()
+    };
+    let shards: io::Result<Vec<_>> = trees.iter().enumerate().map(start).collect();
+    let statuses: Vec<_> = shards.context("cannot start `sh`")?.iter_mut().map(Child::wait).collect();
+
+    let mut results = Results::default();
+    for (status, tree) in statuses.into_iter().zip(trees) {
+        // It exits with 2 if a mutant survived, and with 3 if one hung.
+        let finished = matches!(status?.code(), Some(0 | 2 | 3));
+        ensure!(finished, "`cargo mutants` failed: see {}/mutants.log", tree.display());
+        let list = |name| read(&tree.join("mutants.out").join(name));
+        results.caught.extend(list("caught.txt").into_iter().chain(list("timeout.txt")));
+        results.missed.extend(list("missed.txt"));
+    }
+    Ok(results)
 }
 
-/// Joins the jobs' lists of mutants, and counts them.
-fn judge(scratch: &Path, trees: &[PathBuf], again: bool) -> Result<()> {
-    let join = |list: &str| {
-        let read = |tree: &PathBuf| fs::read_to_string(tree.join("mutants.out").join(list));
-        let text: String = trees.iter().flat_map(read).collect();
-        let mut lines: Vec<_> = text.split_inclusive('\n').collect();
-        lines.sort_unstable();
-        fs::write(scratch.join(list), lines.concat()).map(|()| lines.len())
-    };
-    let (survived, hung) = (join("missed.txt")?, join("timeout.txt")?);
-    let caught = join("caught.txt")? + hung;
-    let viable = caught + survived;
+fn judge(scratch: &Path, Results { caught, missed }: &Results, again: bool) -> Result<()> {
+    for (file, names) in [("caught.txt", caught), ("missed.txt", missed)] {
+        fs::write(scratch.join(file), names.iter().map(|name| format!("{name}\n")).collect::<String>())?;
+    }
+    let (caught, viable) = (caught.len(), caught.len() + missed.len());
     ensure!(viable > 0, "no viable mutant was tested");
-    println!("{caught} of {viable} viable mutants were caught, {hung} by hanging; see {}", scratch.display());
+    println!(
+        "{caught} of {viable} viable mutants were caught; the rest are in {}/missed.txt",
+        scratch.display()
+    );
     ensure!(
         again || caught * 100 >= viable * LEAST_CAUGHT_PERCENT,
-        "that is less than {LEAST_CAUGHT_PERCENT}%: add tests for the mutants in missed.txt"
+        "that is less than {LEAST_CAUGHT_PERCENT}%: add tests for them"
     );
     Ok(())
 }
 
-/// A regular expression that matches `text`.
-fn escape(text: &str) -> String {
-    let escaped = |c: char| r"\.+*?()|[]{}^$".contains(c).then_some('\\').into_iter().chain([c]);
-    text.chars().flat_map(escaped).collect()
+fn read(list: &Path) -> BTreeSet<String> {
+    fs::read_to_string(list).unwrap_or_default().lines().map(String::from).collect()
+}
+
+/// Regular expressions that match these names and no others.
+fn exactly(names: &BTreeSet<String>) -> Vec<String> {
+    let escape = |c: char| r"\.+*?()|[]{}^$".contains(c).then_some('\\').into_iter().chain([c]);
+    names.iter().map(|name| format!("^{}$", name.chars().flat_map(escape).collect::<String>())).collect()
 }
