@@ -168,8 +168,18 @@ mod tests {
     }
 
     #[test]
+    fn the_oldest_gaps_are_merged_and_none_is_forgotten() {
+        let mut crew = crew(at(1, 1), &[0, 1, 2]);
+        for term in [10, 20, 30, 40, 50] {
+            crew.gaps = crew.gaps_after_recovery(at(term - 5, 1), Term(term));
+        }
+        let gaps: Vec<_> = crew.gaps.iter().map(|(end, term)| (end.term.0, term.0)).collect();
+        assert_eq!(gaps, [(5, 20), (25, 30), (35, 40), (45, 50)]);
+    }
+
+    #[test]
     fn a_recovery_lacks_what_was_committed_after_its_log_and_before_its_term() {
-        let recovered = Crew { refounded: Term(9), recovered_end: at(2, 5), ..crew(at(9, 6), &[0, 1, 2]) };
+        let recovered = Crew { gaps: vec![(at(2, 5), Term(9))], ..crew(at(9, 6), &[0, 1, 2]) };
         let lacks = [at(2, 4), at(2, 5), at(2, 6), at(8, 1), at(9, 6), at(10, 7)];
         assert_eq!(
             lacks.map(|it| recovered.was_recovered_without(it)),

@@ -66,6 +66,17 @@ fn the_successor_joins_a_minute_early_and_the_standby_stays() {
     assert!((secs(30.0)..secs(59.0)).contains(&due.seed_within[0].1), "{due:?}");
 }
 
+/// The simulator kept a member with 78 ms left and let go one with 4 s, and then killed the source.
+#[test]
+fn of_two_members_that_both_set_too_soon_the_one_that_sets_later_stays() {
+    for (sooner, later) in [(0, 3), (3, 0)] {
+        let sky = written("", &[(sooner, -100, 101), (later, -100, 108), (1, -10, 140), (2, 115, 400)]);
+        for salt in 0..10 {
+            assert_eq!(sky.advise(&Situation { salt, ..on(1, [0, 3]) }, secs(100.0)).crew, hosts([2, later]));
+        }
+    }
+}
+
 #[test]
 fn fences_are_spread_over_the_overlap_and_hold_still() {
     let sky = ordinary();

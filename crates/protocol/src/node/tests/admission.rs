@@ -65,7 +65,7 @@ fn a_member_gives_up_its_identity_only_for_a_newer_crew_without_it_and_with_its_
 #[test]
 fn a_host_that_holds_more_than_was_recovered_declines_until_the_recovery_is_confirmed() {
     let declines = |recovered_end, confirmed| {
-        let crew = Box::new(Crew { refounded: Term(9), recovered_end, ..crew(at(9, 2), &[1, 2, 3]) });
+        let crew = Box::new(Crew { gaps: vec![(recovered_end, Term(9))], ..crew(at(9, 2), &[1, 2, 3]) });
         let invite = PeerBody::Invite { needs: Needs::default(), crew, confirmed };
         Alone::restarted(at(1, 9), &[]).hear(1, invite) == [PeerBody::Decline]
     };

@@ -166,7 +166,7 @@ fn a_member_also_gives_up_when_everyone_has_answered_for_two_seconds_and_nobody_
 fn the_host_with_the_most_advanced_log_recovers_the_crew_under_fresh_identities() {
     let finding = Asker::new(three(), false).finds([disk(1, at(1, 8), true), nothing(2)]);
     let Some(Finding::Refound(crew)) = finding else { panic!("it did not recover the crew") };
-    assert_eq!((crew.since, crew.recovered_end), (at(crew.refounded.0, 10), at(1, 9)));
+    assert_eq!((crew.since, crew.gaps), (at(crew.refounded.0, 10), vec![(at(1, 9), crew.refounded)]));
     assert!(crew.refounded.0 > 1_000_000 && crew.voters[0] != member(0));
     assert_eq!(crew.voters[1..], [restarted(1), restarted(2)]);
 }
