@@ -14,7 +14,13 @@ use crate::wire::{self, PeerBody, PeerMessage, Welcome};
 use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Settings, Stored, StoredLog};
 
 fn papers(newest_crew: Crew) -> Papers {
-    Papers { charter: Arc::new(charter()), member: member(0), committed_crew: newest_crew.since, newest_crew }
+    Papers {
+        charter: Arc::new(charter()),
+        member: member(0),
+        committed_crew: newest_crew.since,
+        newest_crew,
+        tombstone: None,
+    }
 }
 
 fn stored(papers: &Papers, log: StoredLog, bases: &[Position]) -> Stored {
