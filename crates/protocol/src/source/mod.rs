@@ -48,7 +48,8 @@ const LINGER: Duration = Duration::from_secs(10);
 pub(crate) struct Source {
     pub term: Term,
     since: Time,
-    /// The end of the log when this term began. Nothing is emitted from an earlier ledger.
+    /// The end of the log when this term began, or when its last service was lost. Nothing is emitted from an
+    /// earlier ledger, which may lack inputs that have been run and that the present service never saw.
     inherited: Index,
     roster: Roster,
     placement: Placement,
@@ -138,7 +139,8 @@ impl Source {
     /// or carries on here once the copy has been built again.
     fn on_unfinished_turn(&mut self, ctx: &mut Context, member: &mut Member, note: Note) {
         member.drop_copy(ctx);
-        (self.service, self.review) = (None, true);
+        self.drop_service(member);
+        self.review = true;
         let (failure, blamed, suspends) = match note {
             Note::Failed { failure, suspends } => (failure, true, suspends),
             Note::Attempted { failure, .. } => (failure, false, false),
@@ -247,6 +249,10 @@ impl Source {
         self.service.map_or_else(Vec::new, Service::into_unrun_inputs)
     }
 
+    fn drop_service(&mut self, member: &Member) {
+        (self.service, self.inherited) = (None, member.consensus.end().index);
+    }
+
     /// Opens the service if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
         if self
@@ -254,7 +260,7 @@ impl Source {
             .as_ref()
             .is_some_and(|service| member.copy.as_ref().is_none_or(|c| c.id != service.copy))
         {
-            self.service = None;
+            self.drop_service(member);
         }
         if self.service.is_none()
             && let Some(copy) = member.copy.as_ref().filter(|copy| copy.is_at(member.consensus.end()))
