@@ -106,7 +106,7 @@ impl Confirmation {
         let mut vouching = 0;
         for (&client, visitor) in visitors.iter().filter(|(_, it)| it.hello.is_final(self.refounded)) {
             // A newcomer has seen nothing, and nor has a process that lost the client's state.
-            let remembers = clients.get(client).is_some_and(|it| visitor.hello.can_continue(clients, it));
+            let remembers = clients.get(client).is_some_and(|it| visitor.hello.remembers(clients, it));
             vouching += usize::from(remembers);
             if remembers || clients.iter().len() == 0 {
                 self.vouched_at.get_or_insert(ctx.now);

@@ -1,7 +1,7 @@
 //! A client's hello, compared with the ledger.
 
 use crate::wire::Hello;
-use crate::{Account, ClientId, Clients, Digest, Seq, Term};
+use crate::{Account, ClientId, Clients, Digest, Holder, Seq, Term};
 
 impl Hello {
     /// An output from before a recovery may still be on its way, though the log has lost it. So a hello
@@ -27,6 +27,13 @@ impl Hello {
         !is_used
             && self.outputs >= clients.outputs(account).settled()
             && self.acknowledged >= account.forgotten_inputs()
+    }
+
+    /// Whether this process knows what the client has been told. One that began afresh does not know what an
+    /// earlier holder sent, and nor may a log that was read from old disks.
+    pub(super) fn remembers(&self, clients: &Clients, account: &Account) -> bool {
+        let is_first = account.holder == Holder::default() || account.holder.nonce == self.holder.nonce;
+        (is_first || !self.fresh) && self.can_continue(clients, account)
     }
 
     /// How far this process's inputs are saved. Later ones in the ledger may be another holder's.
