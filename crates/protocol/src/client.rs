@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::stream::{Inbound, LossGauge, Outbound};
 use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Received, Refusal};
-use crate::{Digest, Ending, FailedInput, Holder, HostId, MAX_PAYLOAD, Seq, Term, Time};
+use crate::{Digest, Ending, FailedInput, Holder, HostId, MAX_PAYLOAD, Removal, Seq, Term, Time};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without service, every host in range is asked.
@@ -462,6 +462,8 @@ impl Client {
         if self.refusal.as_ref().is_none_or(is_news) {
             refusal.saved_through = match refusal.reason {
                 Reason::Disputed { held } => held.min(self.acknowledged),
+                // An operator bars a client in order to carry on without what it saw.
+                Reason::Removed(Removal::Barred) => refusal.saved_through.min(self.acknowledged),
                 // The session may hold another process's inputs under the numbers after these.
                 Reason::Displaced { .. } | Reason::OutOfStep { .. } => self.acknowledged,
                 _ => refusal.saved_through.max(self.acknowledged),
