@@ -134,3 +134,49 @@ impl From<Backlog> for Portable {
         Self { settled: backlog.settled, digest: backlog.digest, inherited: backlog.inherited, items }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(items: &[&str]) -> Backlog {
+        let mut backlog = Backlog::default();
+        items.iter().for_each(|item| backlog.push(item.as_bytes()));
+        backlog
+    }
+
+    #[test]
+    fn backlogs_are_equal_by_their_numbers_digests_and_items() {
+        let after_one = |items, change: fn(&mut Backlog, Seq)| {
+            let mut backlog = of(items);
+            change(&mut backlog, Seq(1));
+            backlog
+        };
+        let discarded = after_one(&["a", "rest"], Backlog::discard);
+        assert_eq!(discarded, after_one(&["laid out otherwise", "rest"], Backlog::discard));
+        assert_ne!(discarded, after_one(&["a", "other"], Backlog::discard));
+        assert_ne!(discarded, after_one(&["a", "rest"], Backlog::settle));
+        assert_ne!(discarded, of(&["rest"]));
+    }
+
+    #[test]
+    fn the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back() {
+        let mut backlog = Backlog::default();
+        (0..8).for_each(|byte| backlog.push(&[byte; SLACK]));
+        backlog.discard(Seq(4));
+        assert_eq!(backlog.buffer.len(), 8 * SLACK);
+        backlog.discard(Seq(5));
+        assert_eq!((backlog.buffer.len(), backlog.buffer.capacity()), (3 * SLACK, 7 * SLACK));
+        assert_eq!(backlog.get(Seq(6)), Some(&[5; SLACK][..]));
+    }
+
+    #[test]
+    fn the_digest_of_a_restored_stream_leaves_out_the_items_that_it_inherited() {
+        let mut original = of(&["answered", "inherited"]);
+        original.settle(Seq(1));
+        let mut restored = original.emptied_for_restore();
+        ["inherited", "own"].iter().for_each(|item| restored.push(item.as_bytes()));
+        assert!(restored.accounts_for(Seq(2), Some(Digest::default())));
+        assert!(restored.accounts_for(Seq(3), Some(Digest::default().chain(b"own"))));
+    }
+}

@@ -192,7 +192,7 @@ impl Clients {
         }
     }
 
-    fn weight(&self) -> usize {
+    pub(super) fn weight(&self) -> usize {
         self.own_weight.saturating_add(self.broadcasts.weight())
     }
 

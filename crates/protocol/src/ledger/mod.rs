@@ -8,6 +8,8 @@ mod account;
 mod clients;
 mod outbox;
 mod step;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;

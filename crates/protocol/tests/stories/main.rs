@@ -3,12 +3,19 @@
 //! The simulator finds faults that nobody thought of. These stories pin down the ones that somebody
 //! did, by holding exactly the message, sync or base that matters.
 
+mod absence;
+mod bursts;
+mod closing;
 mod crew;
 mod damage;
+mod disputes;
 mod effects;
+mod failures;
 mod fence;
 mod late_reports;
 mod lease;
+mod machine;
 mod recovery;
 mod slow_hosts;
 mod stage;
+mod tokens;

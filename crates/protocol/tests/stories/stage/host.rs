@@ -6,35 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use statite_protocol::*;
 
-/// Folds every event into a hash and answers each input with it, so that outputs show any lost,
-/// repeated or reordered turn.
-#[derive(Clone, Default)]
-pub struct Tally(pub Digest);
-
-impl App for Tally {
-    fn record(&mut self, event: &Event, _: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
-        self.replay(event, &[], emitted)
-    }
-
-    fn replay(&mut self, event: &Event, _: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
-        if let Event::Input { client, payload } = event {
-            self.0 = self.0.chain(payload);
-            emitted.push(Emission::Output { to: Some(*client), payload: self.0.to_string().into() });
-            if payload.starts_with(b"effect") {
-                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }));
-            }
-        }
-        Ok(())
-    }
-
-    fn next_timer(&self) -> Option<(u64, Duration)> {
-        None
-    }
-
-    fn digest_slice(&self, _: u64) -> u64 {
-        self.0.0
-    }
-}
+use super::app::{Defect, Tally};
 
 pub type Base = (Tally, Bookmark);
 
@@ -101,6 +73,7 @@ pub struct Host {
     pub turn_cost: Duration,
     /// How many milliseconds a base takes to get here once it has been cut.
     pub transfer: u64,
+    pub defect: Option<Defect>,
     pub inbox: VecDeque<Input>,
     pub copy: Option<Machine<Tally>>,
     pub copy_id: CopyId,
@@ -144,10 +117,12 @@ impl Host {
             && let Some(copy) = &mut self.copy
             && let Some(order) = self.orders.pop_front()
         {
+            copy.app.defect = self.defect;
             let usage = |turns| Usage { busy: self.turn_cost * turns, ..Usage::default() };
             let (busy, report) = match order {
                 Order::Run(batch) => {
                     let ran = copy.run(batch);
+                    self.copy.take_if(|_| ran.outcome.unfinished_turn().is_some());
                     let usage = usage(ran.outcome.turns);
                     (usage.busy, CopyReport::Ran { ran, usage })
                 }

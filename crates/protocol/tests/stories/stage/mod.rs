@@ -2,8 +2,12 @@
 //!
 //! The client sends an input every other millisecond. Every output is checked as it is delivered,
 //! and every emission against the rule of one emitter, so each story checks those as well.
+//! A story that needs more of its clients starts processes of its own instead.
 
+mod app;
+mod clients;
 mod host;
+mod operator;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,12 +18,14 @@ use statite_protocol::wire::*;
 use statite_protocol::*;
 use statite_sky::{Advice, Move, Situation};
 
+pub use self::app::{Defect, EXPIRY, MIB, Tally};
+pub use self::clients::{Pid, Process};
 pub use self::host::Disk;
 use self::host::Host;
 
 /// Every link takes this many milliseconds.
 pub const HOP: u64 = 4;
-const CLIENT: ClientId = ClientId(1);
+const CLIENT: ClientId = ClientId(0);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
@@ -33,6 +39,9 @@ enum Packet {
     Peer(usize, usize, PeerMessage),
     Up(usize, ClientMessage),
     Down(usize, HostMessage),
+    /// Between a host and the processes that hold this token.
+    From(ClientId, usize, ClientMessage),
+    To(ClientId, usize, HostMessage),
 }
 
 type Meddler = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;
@@ -67,7 +76,9 @@ pub struct Stage {
     pub notices: Vec<(usize, Notice)>,
     pub calls: Vec<(usize, Seq)>,
     pub applied: Vec<Bytes>,
+    pub processes: Vec<Process>,
 
+    running: Vec<Pid>,
     client: Client,
     expected: VecDeque<(u64, Digest)>,
     history: Digest,
@@ -118,6 +129,8 @@ impl Stage {
             notices: Vec::new(),
             calls: Vec::new(),
             applied: Vec::new(),
+            processes: Vec::new(),
+            running: Vec::new(),
             client: Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO),
             expected: VecDeque::new(),
             history: Digest::default(),
@@ -251,6 +264,11 @@ impl Stage {
         while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
             let (to, input) = match packet {
                 Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
+                Packet::From(client, to, message) => (to, Input::Client { session, client, message }),
+                Packet::To(client, from, message) => {
+                    self.deliver(from, client, &message);
+                    continue;
+                }
                 Packet::Up(to, _) if self.deaf == Some(to) => continue,
                 Packet::Down(from, _) if self.mute == Some(from) => continue,
                 Packet::Up(to, message) => (to, Input::Client { session, client: CLIENT, message }),
@@ -266,6 +284,7 @@ impl Stage {
         if !self.client_away {
             self.step_client();
         }
+        self.step_processes();
         for number in 0..self.hosts.len() {
             let host = &mut self.hosts[number];
             let mut actions = Vec::new();
@@ -342,7 +361,7 @@ impl Stage {
                 Fate::Hold => self.held.push(Packet::Peer(from, to.0 as usize, message)),
                 Fate::Lose => {}
             },
-            Action::Reply { message, not_after, .. } => {
+            Action::Reply { client, message, not_after, .. } => {
                 if let HostMessage::Emit(Emit { term, .. }) = message {
                     let is_sole =
                         |&(_, host, last): &(_, _, Term)| term > last || (term == last && host == from);
@@ -353,7 +372,9 @@ impl Stage {
                     self.emissions.push((self.now, from, term));
                     self.leases.push((from, not_after.since(Time::ZERO).as_millis() as u64));
                 }
-                if !self.client_away {
+                if client != CLIENT {
+                    self.in_flight.push_back((self.now + HOP, Packet::To(client, from, message)));
+                } else if !self.client_away {
                     self.in_flight.push_back((self.now + HOP, Packet::Down(from, message)));
                 }
             }
@@ -415,8 +436,9 @@ impl Stage {
         let usable = |host: &HostId| *host != situation.source && !situation.avoid.contains(host);
         let crew: Vec<_> =
             self.wanted.iter().map(|&host| HostId(host as u32)).filter(usable).take(2).collect();
+        let relief = crew.first().copied().filter(|_| situation.avoid.contains(&situation.source));
         let successor =
-            situation.pinned.or(self.wanted_source.map(|host| HostId(host as u32))).filter(usable);
+            situation.pinned.or(self.wanted_source.map(|host| HostId(host as u32))).filter(usable).or(relief);
         let in_range = (0..6).filter(|host| !self.out_of_range.contains(host));
         Advice {
             donors: Vec::new(),

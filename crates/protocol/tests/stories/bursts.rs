@@ -1,0 +1,106 @@
+//! More output than a client may hold. One that confirms promptly is never removed for it.
+
+use statite_protocol::wire::Reason;
+use statite_protocol::{ClientId, Event, Removal};
+
+use crate::stage::Stage;
+
+fn inputs_run(stage: &mut Stage) -> usize {
+    stage.history().iter().filter(|(event, _)| matches!(event, Event::Input { .. })).count()
+}
+
+#[test]
+fn a_burst_while_the_followers_stall_waits_for_its_sender() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.stall_followers(true);
+    stage.send_many(pid, "flood", 40);
+    stage.run(300);
+    assert!((4..=6).contains(&inputs_run(&mut stage)));
+    stage.stall_followers(false);
+    stage.expect_exact_service(pid);
+    assert_eq!(stage.processes[pid].refusals, []);
+}
+
+/// Each sender keeps within its own limit, and the listener's link is no faster than one of theirs.
+#[test]
+fn a_burst_of_broadcasts_waits_for_another_client_that_is_prompt() {
+    let mut stage = Stage::without_clients();
+    let [sender, listener] = [1, 2].map(|client| stage.join(client));
+    stage.stall_followers(true);
+    stage.send_many(sender, "shout", 50);
+    stage.run(300);
+    stage.stall_followers(false);
+    while !stage.processes[sender].is_saved() {
+        for (cut_off, milliseconds) in [(true, 400), (false, 40)] {
+            stage.processes[listener].cut_off = cut_off;
+            stage.run(milliseconds);
+        }
+        assert!(stage.now < 120_000 && stage.processes[listener].refusals.is_empty());
+    }
+    stage.expect_exact_service(listener);
+}
+
+#[test]
+fn a_client_that_stops_confirming_holds_up_only_its_own_inputs() {
+    let mut stage = Stage::without_clients();
+    let [hoarder, other] = [1, 2].map(|client| stage.join(client));
+    stage.processes[hoarder].hoards = true;
+    stage.send_many(hoarder, "flood", 10);
+    stage.run(3000);
+    assert!(stage.processes[hoarder].congested && inputs_run(&mut stage) <= 6);
+    stage.send_many(other, "input", 10);
+    stage.expect_exact_service(other);
+    stage.processes[hoarder].hoards = false;
+    stage.expect_exact_service(hoarder);
+    stage.run(500);
+    assert!(!stage.processes[hoarder].congested);
+}
+
+#[test]
+fn a_client_that_takes_no_broadcasts_is_removed_so_that_the_others_can_go_on() {
+    for is_cut_off in [false, true] {
+        let mut stage = Stage::without_clients();
+        let [sender, slow] = [1, 2].map(|client| stage.join(client));
+        (stage.processes[slow].hoards, stage.processes[slow].cut_off) = (true, is_cut_off);
+        stage.send_many(sender, "shout", 34);
+        stage.settle(sender);
+        stage.processes[slow].cut_off = false;
+        assert_eq!(stage.final_refusal(slow).reason, Reason::Removed(Removal::FellBehind));
+    }
+}
+
+/// Its last inputs and its removal are in the log, and the committed ledger shows neither.
+#[test]
+fn a_source_that_rebuilds_its_copy_does_not_run_a_removed_clients_inputs_again() {
+    let mut stage = Stage::without_clients();
+    let [sender, slow] = [1, 2].map(|client| stage.join(client));
+    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = true);
+    stage.processes[slow].cut_off = true;
+    stage.send_many(sender, "shout", 31);
+    stage.expect_exact_service(sender);
+    stage.run(600);
+    stage.stall_followers(true);
+    stage.send(sender, "shout");
+    stage.send(sender, "trap");
+    stage.run_until("the client is removed", |stage| stage.ledger().clients.departed(ClientId(2)).is_some());
+    let emitted = stage.emissions.len();
+    (stage.processes[slow].cut_off, stage.processes[slow].hoards) = (false, true);
+    stage.run(300);
+    assert_eq!(stage.emissions.len(), emitted, "a client was served from a ledger that is out of date");
+    stage.stall_followers(false);
+    assert_eq!(stage.final_refusal(slow).reason, Reason::Removed(Removal::FellBehind));
+}
+
+#[test]
+fn inputs_that_cannot_be_run_yet_are_pushed_back_and_none_is_lost() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.hosts[0].copy_stalled = true;
+    (0..60).for_each(|byte| stage.send(pid, vec![byte; 60_000]));
+    stage.run(200);
+    assert!(stage.processes[pid].congested);
+    stage.hosts[0].copy_stalled = false;
+    stage.expect_exact_service(pid);
+    assert!(!stage.processes[pid].congested);
+}

@@ -1,0 +1,126 @@
+//! An operator's close, which deletes nothing until all that is owed has been delivered.
+
+use statite_protocol::wire::{Reason, Refusal, Response, Resume, State};
+use statite_protocol::{ClientId, Ending, Event, Seq, Start};
+
+use crate::stage::{Pid, Stage};
+
+const CLOSED: Reason = Reason::Ended(Ending::Closed);
+
+fn with_twenty_effects_owed() -> (Stage, Pid) {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.sink_away = true;
+    stage.send_many(pid, "effect", 20);
+    stage.settle(pid);
+    (stage, pid)
+}
+
+fn is_closing(state: &State) -> bool {
+    matches!(state, State::Closing { .. })
+}
+
+fn expect_deletion(stage: &mut Stage) {
+    stage.run_until("every host has deleted the session", |stage| stage.is_deleted());
+}
+
+#[test]
+fn a_close_waits_for_the_sink_through_a_handover_and_a_kill() {
+    let (mut stage, pid) = with_twenty_effects_owed();
+    stage.close(false);
+    assert_eq!(stage.final_refusal(pid), Refusal { reason: CLOSED, saved_through: Seq(20) });
+    stage.move_to(1);
+    stage.run(1000);
+    stage.restart_source();
+    stage.run(12_000);
+    assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: false }));
+    assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
+
+    stage.sink_away = false;
+    stage.await_state(|state| *state == State::Closed);
+    assert_eq!(stage.applied, stage.processes[pid].inputs);
+    assert!(!stage.history().iter().any(|it| matches!(it, (Event::Answer { .. }, true))));
+    expect_deletion(&mut stage);
+}
+
+#[test]
+fn a_suspended_session_delivers_its_effects_before_it_closes() {
+    let (mut stage, pid) = with_twenty_effects_owed();
+    stage.send_many(pid, "trap", 3);
+    stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    stage.close(false);
+    assert_eq!(stage.final_refusal(pid), Refusal { reason: CLOSED, saved_through: Seq(23) });
+    let newcomer = stage.open(2, Start::Fresh);
+    assert_eq!(stage.final_refusal(newcomer).reason, CLOSED);
+    stage.sink_away = false;
+    expect_deletion(&mut stage);
+    assert_eq!(stage.applied.len(), 20);
+}
+
+#[test]
+fn a_forced_close_abandons_what_is_owed() {
+    let (mut stage, _) = with_twenty_effects_owed();
+    stage.close(false);
+    stage.await_state(is_closing);
+    stage.close(true);
+    stage.await_state(|state| *state == State::Closed);
+    stage.sink_away = false;
+    expect_deletion(&mut stage);
+    assert_eq!(stage.applied.len(), 1);
+}
+
+#[test]
+fn a_close_runs_no_more_inputs_and_tells_the_client_exactly_how_far_it_got() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    while stage.processes[pid].refusal().is_none() {
+        stage.send_many(pid, "effect", 1);
+        stage.run(1);
+        if stage.processes[pid].inputs.len() == 50 {
+            stage.close(false);
+        }
+    }
+    expect_deletion(&mut stage);
+    let process = &stage.processes[pid];
+    let saved = process.refusal().unwrap().saved_through.0 as usize;
+    assert!((40..=50).contains(&saved), "{saved}");
+    assert_eq!((&stage.applied[..], process.outputs.len()), (&process.inputs[..saved], saved));
+}
+
+#[test]
+fn a_close_waits_for_a_connected_client_to_have_its_outputs_but_not_for_an_absent_one() {
+    let mut stage = Stage::without_clients();
+    let [connected, absent] = [1, 2].map(|client| stage.join(client));
+    stage.quit(absent);
+    stage.send_many(connected, "shout", 3);
+    stage.settle(connected);
+    stage.close(false);
+    let waiting = State::Closing { clients: vec![ClientId(1)], unconfirmed: false };
+    stage.await_state(|state| *state == waiting);
+    stage.await_state(|state| *state == State::Closed);
+    assert_eq!(stage.processes[connected].outputs.len(), 3 * 17);
+    assert_eq!(stage.final_refusal(connected).reason, CLOSED);
+}
+
+/// Its effects may be of a history that the service has seen otherwise.
+#[test]
+fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
+    for force in [false, true] {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        stage.processes[pid].cut_off = true;
+        stage.cut_power();
+        stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+        stage.close(false);
+        stage.run(12_000);
+        assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+        if force {
+            stage.close(true);
+            stage.await_state(|state| *state == State::Closed);
+        }
+        stage.processes[pid].cut_off = false;
+        assert_eq!(stage.final_refusal(pid).reason, CLOSED);
+        assert!(!stage.is_deleted());
+        expect_deletion(&mut stage);
+    }
+}

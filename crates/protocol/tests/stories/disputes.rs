@@ -1,0 +1,270 @@
+//! A recovered log that a client contradicts, or that nobody is left to confirm.
+
+use statite_protocol::wire::{Reason, Refusal, Response, Resume, State};
+use statite_protocol::{ClientId, Digest, Dispute, Ending, Notice, Objection, Removal, Seq, Start};
+
+use crate::stage::{Disk, Fate, Pid, Stage};
+
+/// Clients that have each had five inputs served, and have confirmed the outputs.
+fn used_by<const N: usize>() -> (Stage, [Pid; N]) {
+    let mut stage = Stage::without_clients();
+    let pids = std::array::from_fn(|client| stage.join(client as u32 + 1));
+    pids.into_iter().for_each(|pid| stage.send_many(pid, "input", 5));
+    stage.run(600);
+    (stage, pids)
+}
+
+fn barring(clients: &[u32]) -> Resume {
+    Resume { accept_loss: true, bar: clients.iter().copied().map(ClientId).collect(), without_service: false }
+}
+
+fn dispute(stage: &mut Stage) -> Dispute {
+    let State::Disputed(dispute) = stage.await_state(|state| matches!(state, State::Disputed(_))) else {
+        unreachable!()
+    };
+    dispute
+}
+
+const fn at(acknowledged: u64, outputs: u64, digest: Option<Digest>) -> Start {
+    Start::At { acknowledged: Seq(acknowledged), outputs: Seq(outputs), digest }
+}
+
+/// Client 2 has joined, and client 3 never has.
+const WRONG: [(u32, Start); 6] = [
+    (2, at(5, 5, Some(Digest(1)))),
+    (2, at(6, 5, None)),
+    (2, at(5, 6, None)),
+    (3, at(0, 0, Some(Digest(1)))),
+    (3, at(1, 0, None)),
+    (3, at(0, 1, None)),
+];
+
+#[test]
+fn a_wrong_resume_at_any_other_time_is_refused_and_disturbs_nobody() {
+    let (mut stage, pids) = used_by::<2>();
+    for (client, start) in WRONG {
+        let wrong = stage.open(client, start);
+        assert!(matches!(stage.final_refusal(wrong).reason, Reason::OutOfStep { .. }));
+    }
+    for pid in pids {
+        stage.send(pid, "after");
+        stage.expect_exact_service(pid);
+    }
+}
+
+#[test]
+fn a_wrong_resume_during_recovery_deletes_nothing_and_holds_the_session_until_its_client_is_barred() {
+    for (client, start) in WRONG {
+        let (mut stage, [honest, replaced]) = used_by();
+        stage.quit(replaced);
+        stage.cut_power();
+        let wrong = stage.open(client, start);
+        stage.send(honest, "after");
+        let before = dispute(&mut stage);
+        assert!(before.clients.keys().eq([&ClientId(client)]) && before.service.is_none());
+
+        // The objection outlives both the client and the source that heard it.
+        stage.quit(wrong);
+        stage.run(1000);
+        stage.restart_source();
+        stage.run(11_000);
+        assert_eq!(dispute(&mut stage), before);
+        let refusal = Refusal { reason: Reason::Disputed { held: Seq(5) }, saved_through: Seq(5) };
+        assert_eq!(stage.processes[honest].refusal(), Some(&refusal));
+
+        for resume in [barring(&[]), barring(&[9]), Resume { accept_loss: false, ..barring(&[client]) }] {
+            assert!(matches!(stage.resume(resume), Response::Refused(_)));
+        }
+        assert_eq!(stage.resume(barring(&[client])), Response::Done);
+        stage.expect_exact_service(honest);
+
+        // A client that is barred has no say in the next recovery.
+        stage.cut_power();
+        let wrong = stage.open(client, start);
+        assert_eq!(stage.final_refusal(wrong).reason, Reason::Removed(Removal::Barred));
+        stage.send(honest, "again");
+        stage.expect_exact_service(honest);
+    }
+}
+
+#[test]
+fn a_client_that_is_barred_for_having_seen_more_is_told_how_much_is_left() {
+    let (mut stage, [pid]) = used_by();
+    let old = stage.disks();
+    stage.send_many(pid, "input", 3);
+    stage.expect_exact_service(pid);
+    stage.restart_with_disks(old);
+    let objection = Objection {
+        inputs_acknowledged: Seq(8),
+        inputs_held: Seq(5),
+        outputs_seen: Seq(8),
+        outputs_held: Seq(5),
+    };
+    assert_eq!(dispute(&mut stage).clients, [(ClientId(1), objection)].into());
+    stage.resume(barring(&[1]));
+    let refusal = Refusal { reason: Reason::Removed(Removal::Barred), saved_through: Seq(5) };
+    assert_eq!(stage.final_refusal(pid), refusal);
+}
+
+#[test]
+fn an_objection_that_comes_after_the_operators_word_needs_another() {
+    let (mut stage, [pid]) = used_by();
+    stage.quit(pid);
+    stage.sink_away = true;
+    stage.cut_power();
+    assert_eq!(stage.resume(barring(&[])), Response::Done);
+    stage.open(2, at(1, 1, None));
+    dispute(&mut stage);
+    stage.sink_away = false;
+    stage.run(1000);
+    dispute(&mut stage);
+    stage.resume(barring(&[2]));
+    stage.await_state(|state| *state == State::Serving);
+}
+
+#[test]
+fn one_clients_word_waits_a_moment_for_the_others_and_one_that_is_later_is_refused_alone() {
+    for (delay, is_in_time) in [(0, true), (1000, false)] {
+        let (mut stage, [behind, ahead]) = used_by();
+        let old = stage.disks();
+        stage.send(ahead, "lost");
+        stage.expect_exact_service(ahead);
+        stage.processes[ahead].cut_off = true;
+        stage.restart_with_disks(old);
+        stage.await_state(|state| matches!(state, State::Unconfirmed { awaits_service: true, .. }));
+        stage.run(100 + delay);
+        stage.processes[ahead].cut_off = false;
+        if is_in_time {
+            dispute(&mut stage);
+        } else {
+            assert_eq!(stage.final_refusal(ahead).reason, Reason::Ended(Ending::Lost));
+            stage.send(behind, "after");
+            stage.expect_exact_service(behind);
+        }
+    }
+}
+
+/// Neither a new client nor a new process with the old token knows what the old one saw.
+#[test]
+fn after_a_headset_is_replaced_a_recovery_says_whom_it_waits_for_and_an_operator_can_end_the_wait() {
+    for inputs in [5, 0] {
+        let mut stage = Stage::without_clients();
+        let old = stage.join(1);
+        stage.send_many(old, "input", inputs);
+        stage.run(600);
+        stage.quit(old);
+        stage.cut_power();
+        let [_, new] = [1, 2].map(|client| stage.open(client, Start::Fresh));
+        stage.send(new, "first");
+        stage.run(5000);
+        let waiting = State::Unconfirmed { clients: vec![ClientId(1)], awaits_service: false };
+        assert_eq!(
+            (stage.state(), stage.processes[new].reason()),
+            (Some(waiting), Some(&Reason::Recovering))
+        );
+        assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
+        assert_eq!(stage.resume(barring(&[])), Response::Done);
+        stage.expect_exact_service(new);
+    }
+}
+
+#[test]
+fn a_client_that_was_never_served_confirms_a_log_that_holds_no_more_than_its_joining() {
+    for delay in (0..50).step_by(4) {
+        let mut stage = Stage::without_clients();
+        let pid = stage.open(1, Start::Fresh);
+        stage.send(pid, "first");
+        stage.run(delay);
+        stage.cut_power();
+        stage.expect_exact_service(pid);
+    }
+}
+
+#[test]
+fn a_recovery_waits_for_a_silent_service_until_an_operator_does_without_it() {
+    let (mut stage, [pid]) = used_by();
+    stage.sink_away = true;
+    stage.cut_power();
+    stage.run(2000);
+    assert_eq!(stage.resume(barring(&[])), Response::Done);
+    stage.run(2000);
+    assert_eq!(stage.state(), Some(State::Unconfirmed { clients: vec![ClientId(1)], awaits_service: true }));
+    stage.resume(Resume { without_service: true, ..barring(&[]) });
+    stage.send(pid, "after");
+    stage.expect_exact_service(pid);
+}
+
+fn refoundings(stage: &Stage) -> usize {
+    stage.notices.iter().filter(|(_, notice)| matches!(notice, Notice::Refounded { .. })).count()
+}
+
+/// The session lives on hosts 3, 4 and 5. The founders have come back `restarts` times from disks that
+/// were copied before it left, and have lost their tombstones with that.
+fn with_an_old_crew_revived(restarts: usize) -> (Stage, Pid) {
+    let (mut stage, [pid]) = used_by();
+    let mut disks: [Disk; 3] = stage.disks();
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    stage.send_many(pid, "input", 5);
+    stage.expect_exact_service(pid);
+    stage.processes[pid].cut_off = true;
+    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    for _ in 0..restarts {
+        let before = refoundings(&stage);
+        stage.restart_with_disks(disks);
+        stage.run_until("the old crew is refounded", |stage| refoundings(stage) > before);
+        stage.run(500);
+        disks = stage.disks();
+    }
+    (stage, pid)
+}
+
+/// The sky advises the old crew to move to the very hosts that hold the real one.
+#[test]
+fn a_crew_that_old_disks_revived_neither_overwrites_nor_releases_the_real_members() {
+    for (restarts, are_restarted) in [(1, false), (1, true), (2, false), (2, true), (6, false)] {
+        let (mut stage, pid) = with_an_old_crew_revived(restarts);
+        stage.heal();
+        if are_restarted {
+            // Without its third host, the real crew cannot be recovered yet.
+            (3..6).for_each(|host| stage.kill(host));
+            (3..5).for_each(|host| stage.start(host));
+        }
+        stage.run(3000);
+        (0..3).for_each(|host| stage.kill(host));
+        if are_restarted {
+            stage.start(5);
+        }
+        stage.processes[pid].cut_off = false;
+        stage.send(pid, "after");
+        stage.expect_exact_service(pid);
+    }
+}
+
+/// One real member's host is among those with old disks, so the others hear of the revived crew from it.
+#[test]
+fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {
+    for restarts in [1, 2] {
+        let (mut stage, [pid]) = used_by();
+        let mut disks = stage.disks();
+        stage.wanted = vec![2, 3, 4];
+        stage.move_to(3);
+        stage.run_until("two founders have retired", |stage| stage.disks()[..2].iter().all(Disk::is_retired));
+        stage.send_many(pid, "input", 5);
+        stage.expect_exact_service(pid);
+        stage.quit(pid);
+        (3..5).for_each(|host| stage.kill(host));
+        stage.wanted = vec![0, 1, 2];
+        for _ in 0..restarts {
+            stage.restart_with_disks(disks);
+            stage.run(2000);
+            disks = stage.disks();
+        }
+        assert_eq!(refoundings(&stage), restarts);
+        let log = stage.hosts[3].disk.entries.clone();
+        (3..5).for_each(|host| stage.start(host));
+        stage.run(5000);
+        assert!(!log.is_empty() && stage.hosts[3].disk.entries == log);
+    }
+}

@@ -1,0 +1,88 @@
+//! The app that every story runs. An input's first word says what else it does beside being answered.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::*;
+
+/// What one `flood` or `shout` emits.
+pub const MIB: usize = 1 << 20;
+pub const EXPIRY: Duration = Duration::from_secs(10);
+
+/// Events on which the app fails.
+#[derive(Clone, Copy)]
+pub struct Defect {
+    pub on: fn(&Event) -> bool,
+    pub depends_on_host: bool,
+}
+
+/// Folds every input into a hash and answers it with that, so that outputs show any lost, repeated or
+/// reordered turn.
+#[derive(Clone, Default)]
+pub struct Tally {
+    digest: Digest,
+    has_timer: bool,
+    /// Every event that was used up, and whether its turn finished.
+    pub history: Vec<(Event, bool)>,
+    /// Set by the host before it runs a batch.
+    pub defect: Option<Defect>,
+}
+
+impl App for Tally {
+    fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        // A turn that fails has already changed the state and emitted.
+        self.replay(event, &[], emitted)?;
+        let defect = self.defect.filter(|defect| (defect.on)(event));
+        if defect.is_some() || matches!(event, Event::Input { payload, .. } if payload.starts_with(b"trap")) {
+            tape.extend_from_slice(b"tape");
+            let depends_on_host = defect.is_some_and(|defect| defect.depends_on_host);
+            return Err(Trap { why: "it trapped".into(), depends_on_host });
+        }
+        Ok(())
+    }
+
+    fn replay(&mut self, event: &Event, _: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.use_up(event, true);
+        let Event::Input { client, payload } = event else { return Ok(()) };
+        self.digest = self.digest.chain(payload);
+        emitted.push(Emission::Output { to: Some(*client), payload: self.digest.to_string().into() });
+        let mib = |to| {
+            let payload = Bytes::from(vec![self.digest.0 as u8; MAX_PAYLOAD]);
+            std::iter::repeat_n(Emission::Output { to, payload }, MIB / MAX_PAYLOAD)
+        };
+        match payload.split(|&byte| byte == b' ').next() {
+            Some(b"effect") => {
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+            }
+            Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
+            Some(b"flood") => emitted.extend(mib(Some(*client))),
+            Some(b"shout") => emitted.extend(mib(None)),
+            Some(b"timer") => self.has_timer = true,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn discard(&mut self, event: &Event) {
+        self.use_up(event, false);
+    }
+
+    fn policy(&self) -> Policy {
+        Policy { client_expiry: EXPIRY, ..Policy::default() }
+    }
+
+    fn next_timer(&self) -> Option<(u64, Duration)> {
+        self.has_timer.then_some((1, Duration::ZERO))
+    }
+
+    fn digest_slice(&self, _: u64) -> u64 {
+        self.digest.0
+    }
+}
+
+impl Tally {
+    fn use_up(&mut self, event: &Event, finished: bool) {
+        self.has_timer &= !matches!(event, Event::Timer { .. });
+        self.history.push((event.clone(), finished));
+    }
+}

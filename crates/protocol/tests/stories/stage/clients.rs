@@ -1,0 +1,219 @@
+//! Client processes that do only what the story says. Several may share a token.
+
+use bytes::Bytes;
+use statite_protocol::wire::*;
+use statite_protocol::*;
+
+use super::app::Tally;
+use super::{HOP, Packet, Stage};
+
+/// One of [`Stage::processes`].
+pub type Pid = usize;
+
+pub struct Process {
+    pub id: ClientId,
+    /// It neither sends nor receives.
+    pub cut_off: bool,
+    /// It takes outputs and does not confirm them.
+    pub hoards: bool,
+    /// These two include what it resumed from.
+    pub inputs: Vec<Bytes>,
+    pub outputs: Vec<Digest>,
+    pub acknowledged: usize,
+    pub failed: Vec<u64>,
+    pub refusals: Vec<Refusal>,
+    pub congested: bool,
+    /// Whether a source has ever answered it.
+    pub admitted: bool,
+    client: Client,
+}
+
+impl Process {
+    /// The refusal that is in force.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.client.refusal()
+    }
+
+    pub fn reason(&self) -> Option<&Reason> {
+        self.refusal().map(|refusal| &refusal.reason)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.admitted && self.acknowledged == self.inputs.len()
+    }
+
+    /// What a process that carries on after this one's first `inputs` and `outputs` would say.
+    pub fn point(&self, inputs: usize, outputs: usize) -> Start {
+        let digest = Some(self.outputs[..outputs].last().copied().unwrap_or_default());
+        Start::At { acknowledged: Seq(inputs as u64), outputs: Seq(outputs as u64), digest }
+    }
+
+    fn step(&mut self, now: Time) -> Vec<(HostId, ClientMessage)> {
+        while let Some(event) = self.client.next_event() {
+            match event {
+                ClientEvent::Moved { .. } => self.admitted = true,
+                ClientEvent::Failed(failed) => self.failed.push(failed.number.0),
+                ClientEvent::Acknowledged(through) => self.acknowledged = through.0 as usize,
+                ClientEvent::Output { payload, .. } => {
+                    self.outputs.push(self.outputs.last().copied().unwrap_or_default().chain(&payload))
+                }
+                ClientEvent::Congested(congested) => self.congested = congested,
+                ClientEvent::Refused(refusal) => self.refusals.push(refusal),
+                ClientEvent::Reopened => {}
+            }
+        }
+        if !self.hoards {
+            self.client.confirm(Seq(self.outputs.len() as u64));
+        }
+        let mut out = Vec::new();
+        self.client.poll(now, &mut out);
+        out
+    }
+}
+
+impl Stage {
+    /// Host 0 is serving, and no client has joined.
+    pub fn without_clients() -> Self {
+        let mut stage = Self::founded();
+        stage.client_away = true;
+        stage.run(1000);
+        stage
+    }
+
+    /// Starts a process, and does not wait for it.
+    pub fn open(&mut self, client: u32, start: Start) -> Pid {
+        let pid = self.processes.len();
+        let settings = ClientSettings { confirm_on_delivery: false, ..ClientSettings::default() };
+        let mut library = Client::new(start, settings, pid as u64 + 1, self.time());
+        library.set_hosts_in_range(&[0, 1, 2, 3, 4, 5].map(HostId));
+        let (inputs, outputs, acknowledged, failed, refusals, congested, admitted) = Default::default();
+        let (id, cut_off, hoards) = (ClientId(client), false, false);
+        self.processes.push(Process {
+            id,
+            cut_off,
+            hoards,
+            inputs,
+            outputs,
+            acknowledged,
+            failed,
+            refusals,
+            congested,
+            admitted,
+            client: library,
+        });
+        self.running.push(pid);
+        pid
+    }
+
+    /// Starts a fresh process, and waits until it is served.
+    #[track_caller]
+    pub fn join(&mut self, client: u32) -> Pid {
+        let pid = self.open(client, Start::Fresh);
+        self.settle(pid);
+        pid
+    }
+
+    /// Starts a process that carries on after `earlier`'s first `inputs` and `outputs`.
+    pub fn reopen(&mut self, earlier: Pid, inputs: usize, outputs: usize) -> Pid {
+        let earlier = &self.processes[earlier];
+        let kept = (earlier.inputs[..inputs].to_vec(), earlier.outputs[..outputs].to_vec(), inputs);
+        let pid = self.open(earlier.id.0, earlier.point(inputs, outputs));
+        let process = &mut self.processes[pid];
+        (process.inputs, process.outputs, process.acknowledged) = kept;
+        pid
+    }
+
+    /// Ends a process, and lets the hosts know that its connections have closed.
+    pub fn quit(&mut self, pid: Pid) {
+        self.running.retain(|&other| other != pid);
+        self.say_goodbye(pid);
+    }
+
+    pub fn say_goodbye(&mut self, pid: Pid) {
+        let goodbye = |host| Packet::From(self.processes[pid].id, host, ClientMessage::Goodbye);
+        self.in_flight.extend((0..6).map(|host| (self.now + HOP, goodbye(host))));
+    }
+
+    pub fn send(&mut self, pid: Pid, payload: impl Into<Bytes>) {
+        let (process, payload) = (&mut self.processes[pid], payload.into());
+        process.client.offer(payload.clone()).expect("the process takes inputs");
+        process.inputs.push(payload);
+    }
+
+    /// Sends `count` inputs that begin with `word`, and differ from each other.
+    pub fn send_many(&mut self, pid: Pid, word: &str, count: usize) {
+        (0..count).for_each(|_| self.send(pid, format!("{word} {}", self.processes[pid].inputs.len() + 1)));
+    }
+
+    /// Waits until every input of this process is acknowledged.
+    #[track_caller]
+    pub fn settle(&mut self, pid: Pid) {
+        self.run_until("the process's inputs are saved", |stage| stage.processes[pid].is_saved());
+    }
+
+    /// Waits for a refusal that cannot reopen.
+    #[track_caller]
+    pub fn final_refusal(&mut self, pid: Pid) -> Refusal {
+        let last = |stage: &Self| stage.processes[pid].refusal().filter(|it| !it.can_reopen()).cloned();
+        self.run_until("the process is refused for good", |stage| last(stage).is_some());
+        last(self).unwrap()
+    }
+
+    /// Waits until the process has all that it is owed, and checks that against a run that never moved.
+    #[track_caller]
+    pub fn expect_exact_service(&mut self, pid: Pid) {
+        self.settle(pid);
+        let (process, history) = (self.processes[pid].id, self.history());
+        let (mut app, mut has_joined) = (Tally::default(), false);
+        let (mut inputs, mut failed, mut outputs) = (Vec::new(), Vec::new(), Vec::<Digest>::new());
+        for (event, finished) in history {
+            has_joined |= event == Event::Joined { client: process };
+            if let Event::Input { client, payload } = &event
+                && *client == process
+            {
+                inputs.push(payload.clone());
+                failed.extend((!finished).then_some(inputs.len() as u64));
+            }
+            let mut emitted = Vec::new();
+            if finished {
+                app.replay(&event, &[], &mut emitted).unwrap();
+            }
+            for emission in emitted {
+                if let Emission::Output { to, payload } = emission
+                    && to.map_or(has_joined, |to| to == process)
+                {
+                    outputs.push(outputs.last().copied().unwrap_or_default().chain(&payload));
+                }
+            }
+        }
+        self.run_until("the outputs have come", |stage| stage.processes[pid].outputs.len() >= outputs.len());
+        let process = &self.processes[pid];
+        assert_eq!((&process.inputs, &process.failed), (&inputs, &failed));
+        assert!(process.outputs.starts_with(&outputs), "the outputs are of another history");
+    }
+
+    /// A host knows only the token, so each process that holds it may hear what was meant for another.
+    pub(super) fn deliver(&mut self, from: usize, client: ClientId, message: &HostMessage) {
+        let now = self.time();
+        for &pid in &self.running {
+            let process = &mut self.processes[pid];
+            if process.id == client && !process.cut_off {
+                process.client.handle(now, HostId(from as u32), message.clone());
+            }
+        }
+    }
+
+    pub(super) fn step_processes(&mut self) {
+        // Of two hellos for one token that arrive together a host reads the last, which must not always be the same.
+        if self.now.is_multiple_of(100) {
+            self.running.reverse();
+        }
+        let now = self.time();
+        for &pid in &self.running {
+            let process = &mut self.processes[pid];
+            let sent = if process.cut_off { Vec::new() } else { process.step(now) };
+            let packet = |(to, message): (HostId, _)| Packet::From(process.id, to.0 as usize, message);
+            self.in_flight.extend(sent.into_iter().map(|it| (self.now + HOP, packet(it))));
+        }
+    }
+}

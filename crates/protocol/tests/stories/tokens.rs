@@ -1,0 +1,162 @@
+//! One token, opened by two processes. Neither may be told that the other's inputs are its own.
+
+use statite_protocol::wire::Reason;
+use statite_protocol::{Event, Seq, Start};
+
+use crate::stage::{Pid, Stage};
+
+const FAULTS: [fn(&mut Stage); 3] = [|_| {}, |stage| stage.move_to(1), |stage| stage.kill(0)];
+
+/// Every input that any process was told is saved is in the history, under its number.
+#[track_caller]
+fn expect_honest_acknowledgements(stage: &mut Stage) {
+    let payload = |(event, _)| if let Event::Input { payload, .. } = event { Some(payload) } else { None };
+    let history: Vec<_> = stage.history().into_iter().filter_map(payload).collect();
+    for process in &stage.processes {
+        let told = process.refusals.iter().map(|refusal| refusal.saved_through.0 as usize);
+        let saved = told.fold(process.acknowledged, usize::max).min(process.inputs.len());
+        assert!(history.starts_with(&process.inputs[..saved]), "{:?} {history:?}", process.inputs);
+    }
+}
+
+/// It has had `inputs` served, and confirmed none of the outputs.
+fn first_process(inputs: usize) -> (Stage, Pid) {
+    let mut stage = Stage::without_clients();
+    let first = stage.join(1);
+    stage.processes[first].hoards = true;
+    stage.send_many(first, "input", inputs);
+    stage.expect_exact_service(first);
+    (stage, first)
+}
+
+#[test]
+fn of_two_fresh_processes_exactly_one_is_served_however_they_race() {
+    for (fault, lead) in FAULTS.into_iter().flat_map(|fault| [0, 3, 12, 20, 28, 36, 60].map(|it| (fault, it)))
+    {
+        let mut stage = Stage::without_clients();
+        let first = stage.open(1, Start::Fresh);
+        stage.send_many(first, "first", 10);
+        stage.run(lead);
+        let second = stage.open(1, Start::Fresh);
+        stage.send_many(second, "second", 10);
+        fault(&mut stage);
+        stage.run(2000);
+        let served: Vec<_> =
+            [first, second].into_iter().filter(|&pid| stage.processes[pid].is_saved()).collect();
+        let [winner] = served[..] else { panic!("{served:?} were served, with a lead of {lead} ms") };
+        stage.expect_exact_service(winner);
+        assert_eq!(stage.final_refusal(first + second - winner).saved_through, Seq(0));
+        expect_honest_acknowledgements(&mut stage);
+        let joins = stage.history().into_iter().filter(|(event, _)| matches!(event, Event::Joined { .. }));
+        assert_eq!(joins.count(), 1);
+    }
+}
+
+#[test]
+fn a_fresh_process_is_refused_a_token_that_has_been_used_and_disturbs_nobody() {
+    for is_committed in [true, false] {
+        let (mut stage, first) = first_process(0);
+        stage.stall_followers(!is_committed);
+        stage.send(first, "first");
+        stage.run(30);
+        let second = stage.open(1, Start::Fresh);
+        stage.send(second, "second");
+        let refusal = stage.final_refusal(second);
+        assert_eq!((refusal.reason, refusal.saved_through), (Reason::OutOfStep { outputs: Seq(0) }, Seq(0)));
+        stage.stall_followers(false);
+        stage.send(first, "again");
+        stage.expect_exact_service(first);
+    }
+}
+
+#[test]
+fn a_process_that_repeats_the_same_bytes_takes_over_and_nothing_runs_twice() {
+    for (fault, delay) in FAULTS.into_iter().flat_map(|fault| [0, 14, 22, 30, 38].map(|it| (fault, it))) {
+        let (mut stage, first) = first_process(10);
+        let second = stage.reopen(first, 4, 2);
+        stage.send_many(second, "input", 12);
+        stage.run(delay);
+        fault(&mut stage);
+        stage.expect_exact_service(second);
+        assert!(matches!(stage.final_refusal(first).reason, Reason::Displaced { .. }));
+        expect_honest_acknowledgements(&mut stage);
+    }
+}
+
+#[test]
+fn a_process_that_repeats_other_bytes_is_refused_and_adds_nothing() {
+    for (fault, delay) in FAULTS.into_iter().flat_map(|fault| [0, 14, 22, 30, 38].map(|it| (fault, it))) {
+        let (mut stage, first) = first_process(10);
+        let second = stage.reopen(first, 4, 4);
+        stage.send_many(second, "input", 5);
+        stage.send(second, "other");
+        stage.send_many(second, "input", 5);
+        stage.run(delay);
+        fault(&mut stage);
+        assert!(matches!(stage.final_refusal(second).reason, Reason::OutOfStep { .. }));
+        expect_honest_acknowledgements(&mut stage);
+
+        let third = stage.reopen(first, 10, 10);
+        stage.send(third, "new");
+        stage.expect_exact_service(third);
+    }
+}
+
+/// The second has not sent those numbers yet, and may go on to give them other bytes.
+#[test]
+fn an_earlier_holders_inputs_are_not_reported_as_saved_when_the_session_closes() {
+    for delay in [0, 200] {
+        let (mut stage, first) = first_process(10);
+        stage.quit(first);
+        let second = stage.reopen(first, 4, 4);
+        stage.run(delay);
+        stage.close(false);
+        assert_eq!(stage.final_refusal(second).saved_through, Seq(4));
+    }
+}
+
+/// The first goes on sending while the second's claim waits to be committed.
+#[test]
+fn inputs_of_a_displaced_process_that_were_still_on_their_way_are_never_taken_for_the_new_holders() {
+    for fault in FAULTS {
+        let (mut stage, first) = first_process(10);
+        stage.stall_followers(true);
+        let second = stage.reopen(first, 10, 10);
+        stage.send_many(second, "second", 100);
+        for _ in 0..50 {
+            stage.send_many(first, "first", 1);
+            stage.run(1);
+        }
+        stage.stall_followers(false);
+        fault(&mut stage);
+        stage.run(2000);
+        expect_honest_acknowledgements(&mut stage);
+        assert!([first, second].iter().all(|&pid| !stage.processes[pid].is_saved()));
+    }
+}
+
+#[test]
+fn a_process_cannot_resume_from_before_the_outputs_that_were_confirmed() {
+    let (mut stage, first) = first_process(10);
+    stage.processes[first].hoards = false;
+    stage.run(600);
+    let second = stage.reopen(first, 10, 9);
+    assert_eq!(stage.final_refusal(second).reason, Reason::OutOfStep { outputs: Seq(10) });
+    stage.send(first, "undisturbed");
+    stage.expect_exact_service(first);
+}
+
+#[test]
+fn a_process_cannot_resume_from_inputs_too_old_to_be_compared() {
+    let (mut stage, first) = first_process(0);
+    stage.processes[first].hoards = false;
+    for inputs in [2000, 1] {
+        stage.send_many(first, "input", inputs);
+        stage.run(600);
+    }
+    let too_old = stage.reopen(first, 975, 2001);
+    assert!(matches!(stage.final_refusal(too_old).reason, Reason::OutOfStep { .. }));
+    let oldest = stage.reopen(first, 976, 2001);
+    stage.send_many(oldest, "input", 1100);
+    stage.expect_exact_service(oldest);
+}
