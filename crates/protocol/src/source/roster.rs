@@ -255,10 +255,15 @@ impl Roster {
         let mut bases: Vec<_> = self.bases(member).into_iter().map(|(_, base)| base).collect();
         bases.sort();
         let second_newest = bases.iter().rev().nth(1).copied().unwrap_or_default();
-        // A member that has been gone for long is not waited for. It would need a new base anyway.
-        let awaited =
-            self.followers.values().filter(|f| self.observed.since(f.advanced_at) < 30 * LOST_AFTER);
-        let ends = awaited.map(|follower| follower.matched).chain(self.left_off.map(|(end, _)| end));
+        // A member that has been gone for long is not waited for. It would need a new base anyway. Nor is a lost
+        // one while another is draining, perhaps for want of disk: the crew would stop if that one filled up too.
+        let now = self.observed;
+        let drains = |f: &Follower| f.current(now).is_some_and(|report| report.draining);
+        let another_drains = |lost: MemberId| self.iter().any(|(member, f)| member != lost && drains(f));
+        let awaited = self.iter().filter(|&(member, f)| {
+            now.since(f.advanced_at) < 30 * LOST_AFTER && !(f.is_lost(now) && another_drains(member))
+        });
+        let ends = awaited.map(|(_, follower)| follower.matched).chain(self.left_off.map(|(end, _)| end));
         ends.fold(second_newest, Index::min)
     }
 

@@ -1,4 +1,4 @@
-//! Entries that rot on a member's disk.
+//! Entries that rot on a member's disk, and disks that fill up.
 
 use statite_protocol::{Notice, Position};
 
@@ -87,4 +87,17 @@ fn a_log_that_nobody_can_read_is_refused_and_kept() {
         !stage.refusals.is_empty() && !stage.noticed(1, |notice| matches!(notice, Notice::Refounded { .. }))
     );
     assert_eq!(stage.hosts[1].disk.entries, kept);
+}
+
+/// The log normally waits half a minute for a silent member. By then the other follower's disk would be full.
+#[test]
+fn the_log_does_not_wait_for_a_lost_member_while_another_is_short_of_disk() {
+    for is_short in [false, true] {
+        let mut stage = Stage::serving();
+        stage.kill(2);
+        let left_off = stage.hosts[2].disk.entries.last().unwrap().position;
+        stage.hosts[1].node.as_mut().unwrap().set_disk_failing(is_short);
+        stage.run(15_000);
+        assert_eq!(stage.hosts[1].disk.start > left_off, is_short);
+    }
 }
