@@ -70,9 +70,8 @@ With sixteen hosts the disk is saturated: p50 1.9 ms and p99 3.5 ms with nothing
 - **Rot ends the log for every session**, not only for those in the damaged frame. Salvage would need a counter per
   session, for a case in which two other hosts hold the data.
 
-Two limits remain. A trim frees space only once it is durable, so a disk that is filled by the log alone needs
-help from outside. And an extent that rots while its host is running cannot be carried: it holds up reclaiming until
-its session trims it or leaves.
+Two limits remained, and have since been lifted: [a full disk](full-disks.md) could not free itself, and
+[an extent that rotted](rotten-entries.md) while its host was running held up reclaiming.
 
 ## Can the tests fail?
 
@@ -91,7 +90,7 @@ sectors, and reopen. They passed at once, so I planted five bugs, one at a time:
 
 Freeing space takes a record in the log, and a session is released only by a crew that can still commit. So when two of a crew's three disks are full, nothing can help, and [five sessions once stayed refused](fleet.md) for what was probably that reason.
 Freeing segments ahead of their record would risk acknowledged entries at the next power cut, and a reserve file only moves the cliff. The host now drains itself while 256 MiB are left, when its logs can still be trimmed and retired (`ed4ede5`). A disk that
-something else fills faster than that is still stuck until someone makes room.
+something else fills faster than that was still stuck until someone made room, which led to [a reserve after all](full-disks.md).
 
 ## A torn write that could drop the whole log
 
