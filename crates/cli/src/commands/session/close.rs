@@ -51,6 +51,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         Some(session) => {
             let next = match session.state() {
                 Some(State::Closing { .. }) => "It will close by itself then",
+                Some(State::Disputed(_)) => {
+                    "It can deliver what it owes once `session resume` has settled that"
+                }
                 _ => "It has not begun to close, so try again",
             };
             let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
