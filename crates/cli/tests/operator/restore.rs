@@ -33,6 +33,8 @@ fn a_restored_session_keeps_its_state_and_its_effects_keys_through_moves_wipes_a
     client.ask("E..");
     eventually("the original's effects are applied", || service.applied(&original) == [2, 3, 4, 5]);
     fleet.json("session close job");
+    // As after many recoveries, so that the restored session's own terms stay below the original's.
+    service.raise_term(&original, 1 << 40);
 
     let restored = fleet.json("session restore job --from saved");
     let (id, after) = (id_in(&restored), &restored["after_the_save"]);

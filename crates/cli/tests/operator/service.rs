@@ -57,6 +57,10 @@ impl Service {
         self.state.lock().sessions.get_mut(session).unwrap().bodies.push(vec![0; 8]);
     }
 
+    pub fn raise_term(&self, session: &str, term: u64) {
+        self.state.lock().sessions.get_mut(session).unwrap().term = term;
+    }
+
     /// The counts that the probe sent under this session's keys, from number 1 on.
     #[track_caller]
     pub fn applied(&self, session: &str) -> Vec<u64> {
