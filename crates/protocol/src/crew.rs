@@ -92,10 +92,18 @@ impl Crew {
         hosts
     }
 
-    /// Whether this crew was recovered without an entry that was `committed` before. It then came from old
-    /// disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
-    pub(crate) fn was_recovered_without(&self, committed: Position) -> bool {
-        self.gaps.iter().any(|&(end, refounded)| committed > end && committed.term < refounded)
+    /// The term of the last recovery before this position of the crew's log; zero if there was none.
+    pub(crate) fn recovery_before(&self, position: Position) -> Term {
+        self.gaps.iter().map(|&(_, term)| term).rfind(|&term| term <= position.term).unwrap_or_default()
+    }
+
+    /// Whether this crew was recovered without an entry that was `committed` after the given `recovery`. It then
+    /// came from old disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
+    ///
+    /// Two crews that both live can come to use the same terms, so only their recoveries tell them apart.
+    pub(crate) fn was_recovered_without(&self, committed: Position, recovery: Term) -> bool {
+        let is_known = recovery == Term(0) || self.gaps.iter().any(|&(_, term)| term == recovery);
+        !is_known || self.gaps.iter().any(|&(end, term)| term > recovery && committed > end)
     }
 
     /// Earlier gaps are kept, since a crew from old disks is no newer for having been recovered again.
@@ -182,8 +190,15 @@ mod tests {
         let recovered = Crew { gaps: vec![(at(2, 5), Term(9))], ..crew(at(9, 6), &[0, 1, 2]) };
         let lacks = [at(2, 4), at(2, 5), at(2, 6), at(8, 1), at(9, 6), at(10, 7)];
         assert_eq!(
-            lacks.map(|it| recovered.was_recovered_without(it)),
+            lacks.map(|it| recovered.was_recovered_without(it, recovered.recovery_before(it))),
             [false, false, true, true, false, false]
         );
+    }
+
+    #[test]
+    fn a_recovery_lacks_whatever_follows_another_crews_recovery_even_in_terms_that_it_uses_too() {
+        let recovered = Crew { gaps: vec![(at(2, 5), Term(9))], ..crew(at(12, 6), &[0, 1, 2]) };
+        assert!(recovered.was_recovered_without(at(12, 6), Term(11)));
+        assert!(recovered.was_recovered_without(at(12, 6), Term(0)));
     }
 }

@@ -88,9 +88,13 @@ impl Node {
         needs: Needs,
         (crew, confirmed): (&Crew, bool),
     ) {
-        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.committed_position());
-        let committed = seated.or_else(|| Some(self.remnants.get(&session)?.papers.committed_crew));
-        if !confirmed && committed.is_some_and(|committed| crew.was_recovered_without(committed)) {
+        let seated = self.seats.get(&session).map(|seat| &seat.member.consensus);
+        let stored = self.remnants.get(&session).map(|it| (it.papers.committed_crew, &it.papers.newest_crew));
+        let held = seated.map(|it| (it.committed_position(), it.crew())).or(stored);
+        let is_missing = |(committed, own): (_, &Crew)| {
+            crew.was_recovered_without(committed, own.recovery_before(committed))
+        };
+        if !confirmed && held.is_some_and(is_missing) {
             return self.host.at(now, session).send(from, PeerBody::Decline);
         }
         if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {

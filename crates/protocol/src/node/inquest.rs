@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::member::Papers;
 use crate::wire::{Enquiry, Holding, PeerBody, Standing, Tombstone};
-use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Time};
+use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and is asked after less often.
@@ -42,6 +42,7 @@ pub(super) struct Inquest {
     member: MemberId,
     alive: bool,
     committed: Position,
+    recovery: Term,
     crew: Crew,
     /// Rounds are readings of the clock plus this, which no earlier process will have used.
     nonce: u64,
@@ -60,6 +61,7 @@ impl Inquest {
             member: papers.member,
             alive,
             committed: papers.committed_crew,
+            recovery: papers.newest_crew.recovery_before(papers.committed_crew),
             crew: papers.newest_crew.clone(),
             nonce: ctx.host.random(),
             since: ctx.now,
@@ -131,6 +133,7 @@ impl Inquest {
             member: self.member,
             alive: self.alive,
             committed: self.committed,
+            recovery: self.recovery,
             about: self.crew.since,
         };
         let me = ctx.host.id;

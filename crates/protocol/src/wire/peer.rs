@@ -169,6 +169,8 @@ pub struct Enquiry {
     pub alive: bool,
     /// The newest crew that it knows to be committed.
     pub committed: Position,
+    /// The term of the last recovery before that; zero if there was none.
+    pub recovery: Term,
     /// The newest crew that it has heard of, whose hosts it is asking.
     pub about: Position,
 }
