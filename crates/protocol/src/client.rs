@@ -621,6 +621,27 @@ mod tests {
         assert!(is_refused_in_time(&answers));
     }
 
+    /// The simulator met this after a liar was barred. The client reported inputs as lost that had been
+    /// acknowledged since.
+    #[test]
+    fn a_dispute_is_not_reported_once_its_term_has_served() {
+        let at = |ms| Time::at(Duration::from_millis(ms));
+        let refusal = Refusal { reason: Reason::Disputed { held: Seq(0) }, saved_through: Seq(0) };
+        let disputed = HostMessage::Refused { term: Term(2), holder: emit(2, 0, 0).holder, refusal };
+        let served = HostMessage::Emit(emit(2, 1, 1));
+        for messages in [[disputed.clone(), served.clone()], [served, disputed]] {
+            let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+            client.set_hosts_in_range(&[HostId(0)]);
+            client.offer(Bytes::new()).unwrap();
+            messages.into_iter().for_each(|message| client.handle(at(1700), HostId(0), message));
+            client.poll(at(1800), &mut Vec::new());
+            assert_eq!(
+                client.refusal(),
+                Some(&Refusal { reason: Reason::Unreachable, saved_through: Seq(1) })
+            );
+        }
+    }
+
     /// The simulator met this in a client that came back with half a minute of inputs.
     #[test]
     fn steady_progress_through_a_backlog_is_service() {

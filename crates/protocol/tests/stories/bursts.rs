@@ -104,3 +104,25 @@ fn inputs_that_cannot_be_run_yet_are_pushed_back_and_none_is_lost() {
     stage.expect_exact_service(pid);
     assert!(!stage.processes[pid].congested);
 }
+
+/// Each new source gave the client that was behind a second's credit, and held up every turn for it. The
+/// others complained within that second, so the session moved again, without end.
+#[test]
+fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
+    for (is_cut_off, longest_wait) in [(true, 200), (false, 1300)] {
+        let mut stage = Stage::without_clients();
+        let [sender, slow] = [1, 2].map(|client| stage.join(client));
+        stage.processes[slow].hoards = true;
+        stage.send_many(sender, "shout", 20);
+        stage.expect_exact_service(sender);
+        stage.run(600);
+        stage.processes[slow].cut_off = is_cut_off;
+        stage.run(700);
+        stage.move_to(1);
+        let (moved_at, term) = (stage.now, stage.status(1).unwrap().term);
+        stage.send(sender, "after");
+        stage.settle(sender);
+        assert!(stage.now - moved_at < longest_wait, "the sender waited {} ms", stage.now - moved_at);
+        assert_eq!(stage.status(1).unwrap().term, term);
+    }
+}

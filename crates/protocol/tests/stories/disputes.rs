@@ -268,3 +268,51 @@ fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {
         assert!(!log.is_empty() && stage.hosts[3].disk.entries == log);
     }
 }
+
+/// The revived crew jumps past the client's term, and then looks newer than the real one in every way.
+#[test]
+fn a_revived_crew_that_has_passed_the_real_crews_term_still_leaves_its_members_alone() {
+    let (mut stage, [pid]) = used_by();
+    let old = stage.disks();
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    for _ in 0..2 {
+        (3..6).for_each(|host| stage.restart_with(host, stage.hosts[host].disk.clone()));
+        stage.send_many(pid, "input", 5);
+        stage.expect_exact_service(pid);
+    }
+    stage.processes[pid].cut_off = true;
+    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    stage.restart_with_disks(old);
+    stage.run(1000);
+    assert!(stage.source() >= Some(3));
+    stage.processes[pid].cut_off = false;
+    stage.run_until("the old crew has the latest term", |stage| stage.source().is_some_and(|host| host < 3));
+
+    // Its crew, too, must date from that term.
+    let follower = (stage.source().unwrap() + 1) % 3;
+    stage.wanted = vec![0, 1, 2];
+    stage.restart_with(follower, Disk::default());
+    stage.run(2000);
+    stage.wanted = vec![3, 4, 5];
+    stage.heal();
+    stage.run(8000);
+    (0..3).for_each(|host| stage.kill(host));
+    stage.send(pid, "after");
+    stage.expect_exact_service(pid);
+}
+
+#[test]
+fn a_close_that_a_dispute_holds_up_shows_whom_to_bar() {
+    let (mut stage, [honest]) = used_by();
+    stage.processes[honest].cut_off = true;
+    stage.cut_power();
+    stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+    stage.close(false);
+    stage.await_state(|state| matches!(state, State::Closing { .. }));
+    stage.open(2, at(1, 1, None));
+    assert!(dispute(&mut stage).clients.keys().eq([&ClientId(2)]));
+    assert_eq!(stage.resume(barring(&[2])), Response::Done);
+    stage.await_state(|state| *state == State::Closed);
+}
