@@ -56,14 +56,14 @@ impl World {
     }
 
     /// Whether nothing has kept a client from taking and confirming its outputs as they were sent.
-    fn is_prompt(&self, terminal: &Terminal) -> bool {
+    pub(crate) fn is_prompt(&self, terminal: &Terminal) -> bool {
         let is_shared = self.sessions[terminal.session].shared_tokens.contains(&terminal.id);
         let is_undisturbed = self.plan.weather == Weather::Calm && terminal.excused_until.is_zero();
         let is_quick = self.plan.client_settings.confirm_on_delivery && self.plan.always_standby;
         terminal.conduct == Conduct::Regular && is_undisturbed && is_quick && !is_shared
     }
 
-    /// What a refusal calls saved is as good as acknowledged. A close owes a client that is there everything.
+    /// What a refusal calls saved is as good as acknowledged.
     fn check_what_is_saved(&self, terminal: &Terminal, refusal: &Refusal) -> Checked {
         let (index, oracle) = (terminal.index, &self.sessions[terminal.session].oracle);
         if oracle.may_lose {
@@ -79,17 +79,6 @@ impl World {
         );
         for (number, payload) in terminal.unacknowledged_through(saved) {
             oracle.holds(terminal.id, terminal.term, number, payload)?;
-        }
-        if refusal.reason == Reason::Ended(Ending::Closed)
-            && !oracle.orders.forced
-            && self.is_prompt(terminal)
-        {
-            let (delivered, outputs) = (terminal.delivered, oracle.outputs(terminal.id));
-            ensure!(
-                delivered >= outputs,
-                OnlyAnOperatorDiscards,
-                "the session closed when client {index} had {delivered} of its {outputs} outputs"
-            );
         }
         Ok(())
     }

@@ -58,12 +58,25 @@ impl World {
         self.tally.count("closes");
         let session = self.session(id)?;
         session.oracle.closed(host, log)?;
+        if session.oracle.orders.forced {
+            return Ok(());
+        }
         let (applied, effects) = (session.sink.applied(), session.oracle.effects());
         ensure!(
-            applied >= effects || session.oracle.orders.forced,
+            applied >= effects,
             OnlyAnOperatorDiscards,
             "the session closed with {applied} of its {effects} effects applied"
         );
+        let is_connected =
+            |it: &&Terminal| self.sessions[it.session].id == id && !it.has_left && self.is_prompt(it);
+        for Terminal { index, id, session, delivered, .. } in self.terminals.iter().filter(is_connected) {
+            let outputs = self.sessions[*session].oracle.outputs(*id);
+            ensure!(
+                *delivered >= outputs,
+                OnlyAnOperatorDiscards,
+                "the session closed when client {index} had {delivered} of its {outputs} outputs"
+            );
+        }
         Ok(())
     }
 
