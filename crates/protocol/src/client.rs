@@ -586,6 +586,25 @@ mod tests {
         times.zip((1..).map(answer))
     }
 
+    /// The simulator met this after a recovery from old disks: outputs of the lost history came, or were let
+    /// through a hole, after the client had confirmed the recovered log.
+    #[test]
+    fn a_client_that_has_heard_of_a_recovery_delivers_nothing_more_from_before_it() {
+        let output = |term, number, payload: &'static str| {
+            let emit = Emit { first: Seq(number), outputs: vec![payload.into()], ..emit(term, 0, number) };
+            HostMessage::Emit(emit)
+        };
+        let recovery = HostMessage::Crew { term: Term(9), hosts: Vec::new(), recovery: Term(9) };
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
+        client.handle(Time::ZERO, HostId(0), output(1, 2, "lost"));
+        for message in [recovery, output(1, 1, "lost"), output(9, 1, "kept")] {
+            client.handle(Time::at(SEARCH_AFTER), HostId(0), message);
+        }
+        let events = std::iter::from_fn(|| client.next_event());
+        let outputs: Vec<_> = events.filter(|event| matches!(event, ClientEvent::Output { .. })).collect();
+        assert_eq!(outputs, [ClientEvent::Output { number: Seq(1), payload: "kept".into() }]);
+    }
+
     /// The audit met each of these between faults that came in quick succession.
     #[test]
     fn only_service_of_a_new_input_puts_off_a_refusal() {

@@ -77,6 +77,19 @@ impl Queue {
 mod tests {
     use super::*;
 
+    /// The simulator met one client's backlog starving another, and an effect's answer, for seconds.
+    #[test]
+    fn clients_take_turns_and_other_events_go_first() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let joined = Event::Joined { client: ClientId(3) };
+        let mut queue = Queue::default();
+        [input(1), input(1), input(1), input(2), joined.clone()]
+            .into_iter()
+            .for_each(|it| queue.push_back(it));
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()).collect();
+        assert_eq!(order, [joined, input(1), input(2), input(1), input(1)]);
+    }
+
     /// Its queued inputs could otherwise produce enough output to get the client dropped for good.
     #[test]
     fn a_held_clients_inputs_wait_while_the_others_run() {

@@ -1,5 +1,7 @@
 //! Answers from a host's own threads that come after what they answer has gone.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use statite_protocol::{CopyId, CopyReport, Input, Seq, ServiceAnswer, Term};
 
@@ -31,4 +33,19 @@ fn an_answer_to_a_call_of_an_earlier_term_is_not_logged() {
         stage.run(1);
     }
     assert_eq!(stage.applied.len(), 1);
+}
+
+/// A thread pool once let this happen. The ledger is built from the reports, and no digest covers it.
+#[test]
+fn a_copy_whose_reports_overtake_each_other_is_discarded() {
+    let mut stage = Stage::serving();
+    let copy = stage.hosts[1].copy_id;
+    stage.hosts[1].turn_cost = Duration::from_millis(5);
+    stage.run_until("two reports are on their way", |stage| stage.hosts[1].reports.len() == 2);
+    stage.hosts[1].reports.swap(0, 1);
+    stage.hosts[1].turn_cost = Duration::ZERO;
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    stage.expect_service();
+    assert_ne!(stage.hosts[1].copy_id, copy);
 }

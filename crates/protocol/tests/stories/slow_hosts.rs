@@ -170,3 +170,38 @@ fn a_copy_that_never_reaches_the_end_of_the_log_is_passed_over_even_during_a_bac
     stage.run_until("host 3 is passed over", |stage| too_slow(stage, 3));
     assert!(stage.backlog() > 500);
 }
+
+/// Every host is fast enough for the session, and none for the rate at which a backlog is run.
+#[test]
+fn a_queue_that_shrinks_gets_no_host_passed_over() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [800, 1200, 1200]);
+    stage.run(2000);
+    (0..2500).for_each(|_| stage.offer());
+    stage.expect_service();
+    stage.run(2000);
+    assert!((0..3).all(|host| !too_slow(&stage, host)));
+}
+
+/// The crew cannot change while a batch runs, and a host that is kept waiting withdraws its offer.
+#[test]
+fn a_backlog_of_long_turns_does_not_hold_up_a_change_of_crew() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [7000]);
+    (0..2000).for_each(|_| stage.offer());
+    stage.run(100);
+    stage.wanted = vec![0, 1, 3];
+    stage.run(600);
+    assert!(stage.status(3).is_some());
+}
+
+/// A new source usually lets clients settle for 600 ms before it changes the crew.
+#[test]
+fn a_new_source_that_is_out_of_range_invites_a_host_in_range_at_once() {
+    let mut stage = Stage::serving();
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    (stage.wanted, stage.out_of_range) = (vec![3, 2], vec![0, 1, 2]);
+    stage.run(500);
+    assert!(stage.status(3).is_some());
+}
