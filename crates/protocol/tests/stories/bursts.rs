@@ -3,7 +3,7 @@
 use statite_protocol::wire::Reason;
 use statite_protocol::{ClientId, Event, Removal};
 
-use crate::stage::Stage;
+use crate::stage::{HOP, Stage};
 
 fn inputs_run(stage: &mut Stage) -> usize {
     stage.history().iter().filter(|(event, _)| matches!(event, Event::Input { .. })).count()
@@ -124,5 +124,25 @@ fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
         stage.settle(sender);
         assert!(stage.now - moved_at < longest_wait, "the sender waited {} ms", stage.now - moved_at);
         assert_eq!(stage.status(1).unwrap().term, term);
+    }
+}
+
+/// A confirmation usually rides on the next input or hello, and on the next entry. Here none is coming, and
+/// the simulator once found a client unserved for the 300 ms that those waits can add.
+#[test]
+fn a_confirmation_that_releases_the_brake_is_sent_and_logged_at_once() {
+    // One of these falls just after a hello.
+    for delay in [1000, 1050] {
+        let mut stage = Stage::without_clients();
+        let [hoarder, other] = [1, 2].map(|client| stage.join(client));
+        stage.processes[hoarder].hoards = true;
+        stage.send_many(hoarder, "flood", 10);
+        stage.run(delay);
+        stage.send(other, "input");
+        stage.settle(other);
+        let before = inputs_run(&mut stage);
+        stage.processes[hoarder].hoards = false;
+        stage.run(8 * HOP);
+        assert!(inputs_run(&mut stage) > before);
     }
 }
