@@ -155,6 +155,13 @@ impl Member {
         let donor = self.bases.donor(upkeep.donors);
         let held = self.bases.held(&self.consensus);
 
+        if let Some(donor) = donor.filter(|_| self.bases.can_start(ctx))
+            && self.copy.as_ref().is_some_and(|copy| copy.needs_newer_base(ctx, upkeep))
+        {
+            self.drop_copy(ctx);
+            self.bases.fetch(ctx, donor, upkeep.urgency);
+            self.copy = Some(Projection::build(ctx, &self.consensus, Origin::Fetch));
+        }
         match &mut self.copy {
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
             None if upkeep.waits_to_load && self.bases.to_build_from(&self.consensus, false).is_some() => {}

@@ -25,6 +25,8 @@ const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 /// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
 const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
+/// Without leaps, a new base is fetched if replay would end this long after that base was due.
+const WORTH_A_BASE: Duration = Duration::from_secs(5);
 /// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_LEAP: Duration = Duration::from_millis(150);
 /// A copy that has been hot and is less far behind than this has only met a busy moment on its host.
@@ -300,6 +302,19 @@ impl Projection {
             self.order(ctx, Order::Leap { donor });
             ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
         }
+    }
+
+    /// Whether a copy that may not leap had better start again from a donor's state. A base on this host's own
+    /// disk can be as old as the log, and a fetched one is never given up in this way.
+    pub fn needs_newer_base(&self, ctx: &Context, upkeep: &Upkeep) -> bool {
+        let applies = ctx.host.settings.catch_up == CatchUp::Replay && self.origin != Origin::Fetch;
+        let is_measured = self.cold_since.is_some_and(|since| ctx.now.since(since) > LONGEST_REPLAY);
+        let can_keep_up = !upkeep.catching_up && self.meter.load(upkeep.turn_rate).is_some_and(|it| it < 1.0);
+        let is_far = |forecast: Forecast| {
+            forecast.behind > LEAST_BACKLOG
+                && forecast.replay_needs > upkeep.urgency.within.saturating_add(WORTH_A_BASE)
+        };
+        applies && is_measured && can_keep_up && self.meter.forecast.is_some_and(is_far)
     }
 
     /// For a copy with speed to spare, that was built from this host's own disk.

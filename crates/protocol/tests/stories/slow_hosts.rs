@@ -205,3 +205,16 @@ fn a_new_source_that_is_out_of_range_invites_a_host_in_range_at_once() {
     stage.run(500);
     assert!(stage.status(3).is_some());
 }
+
+/// The stage's hosts may not leap. This one has 20 s of replay ahead of it, beside two hot copies.
+#[test]
+fn a_host_whose_own_base_is_very_old_fetches_a_new_one() {
+    let mut stage = Stage::serving();
+    (0..3).for_each(|host| stage.hosts[host].courier_stalled = true);
+    stage.run(10_000);
+    stage.restart_with(2, stage.hosts[2].disk.clone());
+    set_turn_micros(&mut stage, [0, 0, 1300]);
+    stage.notices.clear();
+    stage.run(4000);
+    assert!(stage.noticed(2, |notice| matches!(notice, Notice::Hot { .. })));
+}
