@@ -29,6 +29,13 @@ fn a_learners_answer_gives_no_lease() {
 }
 
 #[test]
+fn a_lease_outlasts_other_messages_from_the_followers() {
+    let mut group = Group::led();
+    group.tell(1, 0, message(MsgHeartbeatResponse, 1));
+    assert_eq!(group.lease(0, 1100), Some(ms(1350)));
+}
+
+#[test]
 fn a_joint_crews_lease_needs_an_answer_from_each_half() {
     let (mut lease, joint) = (Lease::default(), joint_crew(at(1, 1)));
     lease.echoed(ms(30), member(3), ms(20));

@@ -182,6 +182,7 @@ fn raft_is_told_where_the_log_begins_and_ends() {
     assert_eq!([2, 3, 6, 7].map(|index| log.term(index)), [Err(compacted), Ok(1), Ok(2), Err(unavailable)]);
     assert_eq!(log.snapshot(0, 0).map(|it| it.get_metadata().index), Ok(3));
     assert!(two_terms().snapshot(0, 0).is_err());
+    assert_eq!(log.readable_after(), Index(3));
 }
 
 /// A recovered crew's first election is then for the term in which it was recovered.

@@ -1,8 +1,9 @@
+use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
 use raft::eraftpb::MessageType::*;
 
 use super::message;
 use crate::fixtures::{at, crew, crew_entry, entry, joint_crew, member, members};
-use crate::member::translate::{SANE, conf_state, crew_in, from_raft, to_raft};
+use crate::member::translate::{SANE, conf_change, conf_state, crew_in, from_raft, to_raft};
 use crate::wire::RaftMessage;
 use crate::{Crew, Entry, EntryKind, Index, MemberId, Position};
 
@@ -96,4 +97,13 @@ fn raft_starts_with_both_halves_of_a_joint_crew_and_its_learners() {
     let ids = |hosts: &[u32]| members(hosts).iter().map(|it| it.0).collect::<Vec<_>>();
     let expected = [ids(&[0, 1, 3]), ids(&[0, 1, 2]), ids(&[4])];
     assert_eq!([state.voters, state.voters_outgoing, state.learners], expected);
+}
+
+#[test]
+fn raft_is_told_exactly_who_joins_and_who_leaves() {
+    let old = Crew { learners: members(&[3, 4]), ..crew(at(1, 1), &[0, 1, 2]) };
+    let new = Crew { learners: members(&[4, 5]), ..joint_crew(at(1, 2)) };
+    let changes = conf_change(&old, &new).changes;
+    let changes: Vec<_> = changes.iter().map(|it| (it.change_type, MemberId(it.node_id))).collect();
+    assert_eq!(changes, [(AddNode, member(3)), (AddLearnerNode, member(5)), (RemoveNode, member(2))]);
 }
