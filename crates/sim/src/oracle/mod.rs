@@ -95,9 +95,9 @@ impl Oracle {
         self.history.closure
     }
 
-    /// Whether the log that ends here has all of history in it.
-    pub fn contains_history(&self, log: Position) -> bool {
-        self.entries.fork(self.history.end(), log) == self.history.end()
+    /// How much of history is in the log that ends here.
+    pub fn shared_with(&self, log: Position) -> Position {
+        self.entries.fork(self.history.end(), log)
     }
 
     /// A host whose log ends at `log` says that it is committed this far.

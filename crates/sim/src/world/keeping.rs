@@ -27,8 +27,15 @@ impl World {
         }
         let oracle = &self.sessions[number].oracle;
         let end = oracle.end();
+        // One disk's log may continue another's, so follow them back from the end of history.
         let logs = self.hosts.iter().filter_map(|host| host.disk.durable_log(id));
-        let earliest = logs.filter(|&(_, last)| oracle.contains_history(last)).map(|(start, _)| start).min();
+        let mut spans: Vec<_> = logs.map(|(start, last)| (oracle.shared_with(last), start)).collect();
+        spans.sort();
+        let reach_back = |earliest: Option<Position>, &(shared, start): &(Position, Position)| {
+            let needed = earliest.unwrap_or(end);
+            if shared >= needed { Some(needed.min(start)) } else { earliest }
+        };
+        let earliest = spans.iter().rev().fold(None, reach_back);
         let has_state = |start| self.hosts.iter().any(|host| host.disk.can_replay_from(id, start));
         ensure!(
             end == Position::GENESIS
