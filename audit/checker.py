@@ -28,10 +28,14 @@ def judge_session(name, session, events, sink_events, faults, windows):
                 wrong.append(("honest refusal", f"client {each.client} was never refused"))
     elif any(severity == "perilous" for _, _, severity, _ in faults) and is_refused:
         pass
+    elif safety.losses:
+        wrong.append(("kept", f"it lacks acknowledged inputs, by client {safety.losses}, although its data survived"))
     elif safety.endings:
         wrong.append(("kept", f"it ended as {safety.endings} although its data survived"))
     elif served < offered or not safety.finished:
         wrong.append(("every input served", f"{served} of {offered}"))
+    # A loss that the faults excuse is still no evidence that the promise holds.
+    safety.unchecked["kept"] += sum(safety.losses.values())
     resumes = [resume for each in clients for resume in each.resumes]
     samples = Counter({"abrupt loss": len(resumes), "refusal is rare": offered, "overhead": served})
     return {

@@ -17,7 +17,7 @@ class Client:
         self.connection = self.source = self.last_output = self.ending = None
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
         self.window = self.carried = self.cost = 0
-        self.congested, self.abandoned = False, []
+        self.congested, self.abandoned, self.failed, self.refusal = False, [], set(), None
 
     def offer(self, payload, due):
         self.offered += 1
@@ -101,5 +101,10 @@ class Client:
                 self.congested = message["congested"]
             elif kind == "error" and message["code"] != "unavailable":
                 self.ending = message["code"]
-            elif kind == "refused" and not message["can_reopen"]:
-                self.ending = message["reason"]
+            elif kind == "failed":
+                self.failed.add(message["input"])
+            elif kind == "reopened":
+                self.refusal = None
+            elif kind == "refused":
+                self.refusal = message["reason"]
+                self.ending = None if message["can_reopen"] else self.refusal

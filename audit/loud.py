@@ -259,12 +259,13 @@ def endings(g, seed, until):
             sent.append((i + 2, zlib.crc32(x)))
         if how == "close":
             threading.Timer(draw.uniform(0, 0.15), g.deployment.operate, ("session", "close", session)).start()
-        p.wait(cl, seconds=8)
-        want = sent[:at] if how == "trap" else sent[: len(seen)]
+        p.wait(cl, lambda cl: how == "trap" and not cl.inputs and len(seen) >= len(sent) - 1, seconds=8)
+        # The app numbers the inputs itself, and the turn that trapped was discarded.
+        want = sent[:at] + [(n - 1, crc) for n, crc in sent[at + 1 :]] if how == "trap" else sent[: len(seen)]
         p.expect(
             f"{how} {len(seen)}/{len(sent)} ack {cl.acknowledged}",
-            (cl.ending, seen == want, cl.acknowledged <= len(seen) + 1 + (how == "trap")),
-            ("app_failed" if how == "trap" else "closed", True, True),
+            (cl.ending, sorted(cl.failed), seen == want, cl.acknowledged <= len(seen) + 1 + (how == "trap")),
+            (None, [at + 2], True, True) if how == "trap" else ("closed", [], True, True),
         )
         cl.disconnect("done", 99)
         time.sleep(0.5)

@@ -35,11 +35,26 @@ class Probes:
         return session, self.wait(client, lambda client: client.acknowledged and client.confirmed[0] > 3)
 
     def bad_apps(self):
-        for vice in ["trap", "loop", "recurse", "hoard"]:
+        def serve(client, *payloads):
+            for payload in payloads:
+                client.offer(payload, time.time())
+            return self.wait(client, lambda client: not client.inputs or client.refusal == "suspended", seconds=12)
+
+        for vice in ["loop", "recurse", "hoard", "trap"]:
             session, client = self.used_session(vice)
-            client.offer(f"audit: {vice}".encode(), time.time())
-            self.expect(f"an app told to {vice}", self.wait(client).ending, "app_failed")
-        self.expect("a new client of a failed app", self.wait(self.client(session, 1)).ending, "app_failed")
+            serve(client, f"audit: {vice}".encode(), b"after")
+            self.expect(f"an app told to {vice}", (sorted(client.failed), client.acknowledged), ([2], 3))
+            if vice != "trap":
+                client.disconnect("done", 99)
+                self.deployment.operate("session", "close", session)
+
+        self.wait(serve(client, b"audit: trap", b"audit: trap", b"waits"), seconds=0.5)
+        self.expect("a third failure", (client.refusal, client.acknowledged), ("suspended", 5))
+        newcomer = self.wait(self.client(session, 1), lambda client: client.refusal)
+        self.expect("a new client of a suspended session", newcomer.refusal, "suspended")
+        self.deployment.operate("session", "resume", session)
+        self.wait(client, lambda client: not client.inputs)
+        self.expect("a resumed session", (sorted(client.failed), client.acknowledged), ([2, 4, 5], 6))
 
     def bad_clients(self):
         session, first = self.used_session("clients")
@@ -82,8 +97,14 @@ class Probes:
         twin.offered = twin.acknowledged = first.acknowledged
         self.wait(twin, lambda client: client.source is not None)
         self.expect("a second connection with one token", self.wait(first).ending, "displaced")
-        crowd = [self.wait(self.client(session, number), lambda client: client.served) for number in range(1, 17)]
-        self.expect("a seventeenth client", [client.ending for client in crowd], [None] * 15 + ["too_many_clients"])
+
+        def is_answered(client):
+            return client.served or client.refusal
+
+        crowd = [self.wait(self.client(session, number), is_answered) for number in range(1, 17)]
+        self.expect("a seventeenth client", [client.refusal for client in crowd], [None] * 15 + ["too_many_clients"])
+        crowd[0].disconnect("on purpose", 99)
+        self.expect("and once another has left", self.wait(crowd[-1], lambda client: client.served).served, True)
         self.deployment.operate("session", "close", session)
 
     def hoarder(self):

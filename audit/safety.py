@@ -5,17 +5,16 @@ from collections import Counter, defaultdict
 
 import model
 
-REOPENS = {"no_host_in_range": True, "unreachable": True, "recovering": True} | dict.fromkeys(
-    ["closed", "app_failed", "lost", "fell_behind", "out_of_step", "too_many_clients"], False
-)
-DELIVERS_FIRST = {"closed", "app_failed"}
+REOPENS = dict.fromkeys(["no_host_in_range", "unreachable", "recovering", "suspended", "too_many_clients"], True)
+REOPENS |= dict.fromkeys(["closed", "lost", "expired", "fell_behind", "barred", "displaced", "out_of_step"], False)
+ADMITS_LOSS = {"lost", "suspended", "barred"}
 
 
 class Safety:
     def __init__(self, name, session, events, sink_events):
         self.violations, self.repeats = [], 0
         self.offered, self.acknowledged, self.endings = {}, defaultdict(int), {}
-        self.saved = defaultdict(int)
+        self.saved, self.losses = defaultdict(int), {}
         self.hosts, self.history, self.ran, self.effects = {}, {}, defaultdict(int), []
         # By promise: the observations that could have broken it, and what a refused session still owed at the end.
         self.samples, self.unchecked, self.standing = Counter(), Counter(), {}
@@ -78,7 +77,10 @@ class Safety:
         self.samples["honest refusal"] += 1
         if REOPENS.get(reason) != refusal["can_reopen"] or not refusal["message"]:
             self.fail("honest refusal", f"client {client} was told {refusal}")
-        if saved < self.acknowledged[client] and reason != "lost" or saved and (client, saved) not in self.offered:
+        is_short = saved < self.acknowledged[client]
+        if is_short and reason in ADMITS_LOSS:
+            self.losses[client] = self.acknowledged[client] - saved
+        elif is_short or saved and (client, saved) not in self.offered:
             self.fail("honest refusal", f"{refusal} after acknowledging {self.acknowledged[client]}")
         if not refusal["can_reopen"]:
             self.endings[client] = reason
@@ -133,7 +135,7 @@ class Safety:
         """A served or closed session must have delivered everything. A refused one may still hold some of it."""
         last = self.history.get(len(self.history))
         self.finished = bool(last and last.state_crc)
-        has_delivered = self.finished or not DELIVERS_FIRST.isdisjoint(self.standing.values())
+        has_delivered = self.finished or "closed" in self.standing.values()
         # After a violation the rerun stops short, and what it then lacks says nothing more.
         can_judge = has_delivered and not self.violations
 

@@ -55,7 +55,7 @@ class Story:
         self.sink = [event for event in self.sink if event[0] <= at]
         self.faults, saved = [(at, at, "perilous", "")], sum(event[1] == "acknowledged" for event in self.events)
         for client, through in enumerate([saved, 0]):
-            refusal = {"reason": reason, "saved_through": through, "can_reopen": reason == "unreachable"}
+            refusal = {"reason": reason, "saved_through": through, "can_reopen": reason != "closed"}
             self.events.append([at + 0.1, "refused", client, UNREACHABLE | refusal])
         self.events.append([at + 1, "end"])
 
@@ -175,8 +175,20 @@ class Checks(unittest.TestCase):
         for promise, spoil in [("kept", one_more_acknowledged), ("effects once", last_effect_dropped)]:
             self.assertEqual(self.standing_after("closed", promise, lambda _: None), "kept")
             self.assertEqual(self.standing_after("closed", promise, spoil), "broken")
-            self.assertEqual(self.standing_after("unreachable", promise, lambda _: None), "kept")
-            self.assertEqual(self.standing_after("unreachable", promise, spoil), "not tested")
+            for reason in ["unreachable", "suspended"]:
+                self.assertEqual(self.standing_after(reason, promise, lambda _: None), "kept")
+                self.assertEqual(self.standing_after(reason, promise, spoil), "not tested")
+
+    def test_a_suspension_that_takes_back_an_acknowledgement(self):
+        def take_back(story):
+            story.events[-3][3]["saved_through"] = 20
+
+        def without_cause(story):
+            take_back(story)
+            story.faults = [(3, 3, "multiple", "")]
+
+        self.assertEqual(self.standing_after("suspended", "kept", take_back), "not tested")
+        self.assertEqual(self.standing_after("suspended", "kept", without_cause), "broken")
 
     def test_a_promise_without_a_sample_is_not_tested(self):
         self.verdict()

@@ -1,10 +1,15 @@
 //! Promise 7: a refusal tells the truth, and a session never carries on from older or empty state.
 
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Ending, Seq};
+use statite_protocol::{Ending, Removal, Seq};
 
 use super::standing::Standing;
 use crate::violation::{Check, require};
+
+/// Whether the reason says that inputs which were acknowledged may be gone.
+fn admits_loss(reason: &Reason) -> bool {
+    matches!(reason, Reason::Ended(Ending::Lost) | Reason::Disputed { .. } | Reason::Removed(Removal::Barred))
+}
 
 #[derive(Default)]
 pub(super) struct HonestRefusal {
@@ -27,7 +32,7 @@ impl HonestRefusal {
             "a refusal calls inputs saved to {saved}, but only {offered} were offered"
         );
         require!(
-            saved >= acknowledged || refusal.reason == Reason::Ended(Ending::Lost),
+            saved >= acknowledged || admits_loss(&refusal.reason),
             "a refusal calls inputs saved to {saved}, though {acknowledged} were acknowledged, and admits no loss"
         );
         require!(

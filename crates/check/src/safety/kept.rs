@@ -4,7 +4,7 @@
 //! the source and its disk are destroyed: its receipt must still come, and later ones agree with it.
 
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Ending, Seq};
+use statite_protocol::{Ending, Removal, Seq};
 
 use super::standing::Standing;
 use crate::violation::{Check, require};
@@ -42,7 +42,10 @@ impl Kept {
     }
 
     pub fn refused(&mut self, refusal: &Refusal, data_destroyed: bool) -> Check {
-        let lost = refusal.reason == Reason::Ended(Ending::Lost);
+        let is_disputed =
+            matches!(refusal.reason, Reason::Disputed { .. } | Reason::Removed(Removal::Barred));
+        let lost = refusal.reason == Reason::Ended(Ending::Lost)
+            || (is_disputed && refusal.saved_through < self.acknowledged);
         require!(
             !lost || data_destroyed,
             "the session reports its data lost, though no fault destroyed every copy"

@@ -20,8 +20,7 @@ impl Standing {
     pub fn after(refusal: Option<&Refusal>) -> Self {
         match refusal.map(|refusal| &refusal.reason) {
             None => Self::Served,
-            Some(Reason::Ended(Ending::Lost)) => Self::Refused,
-            Some(Reason::Ended(_)) => Self::Closed,
+            Some(Reason::Ended(Ending::Closed)) => Self::Closed,
             Some(_) => Self::Refused,
         }
     }

@@ -15,10 +15,11 @@ const FINAL_CHECKS: [Promise; 3] = [AcknowledgedMeansKept, EffectsOnce, NoDiverg
 /// The session serves inputs 1 to 1,000 and then refuses. `lacks` removes events from before that.
 fn stops(reason: Reason, lacks: impl Fn(Duration, &Event) -> bool) -> Verdict {
     let story = Story::new().hit(10_020..10_020, Severity::Fatal).refused(10_500, reason, 1_000);
-    story.tampered(|at, event| match event {
-        Event::Offered { .. } | Event::Refused { .. } | Event::End { .. } | Event::Fault(_) => true,
-        _ => at < ms(10_020) && !lacks(at, event),
-    })
+    story.tampered(|at, event| outlasts_service(event) || (at < ms(10_020) && !lacks(at, event)))
+}
+
+fn outlasts_service(event: &Event) -> bool {
+    matches!(event, Event::Offered { .. } | Event::Refused { .. } | Event::End { .. } | Event::Fault(_))
 }
 
 fn last_receipts(_: Duration, event: &Event) -> bool {
@@ -36,7 +37,7 @@ fn late_outputs(at: Duration, event: &Event) -> bool {
 
 #[test]
 fn a_session_that_stops_owing_nothing_keeps_its_promises() {
-    for reason in [CLOSED, Reason::Recovering] {
+    for reason in [CLOSED, Reason::Recovering, Reason::Suspended("it trapped".into())] {
         let verdict = stops(reason, |_, _| false);
         assert_breaks(&verdict, &[]);
         assert!(FINAL_CHECKS.iter().all(|promise| !verdict.untested.contains(promise)));
@@ -64,6 +65,18 @@ fn what_a_refused_session_still_owes_is_never_reported_as_kept() {
 }
 
 #[test]
+fn a_disputed_log_may_lack_acknowledged_inputs_only_if_every_copy_was_destroyed() {
+    let broken = |severity, held| {
+        let story = Story::new().hit(10_020..31_000, severity);
+        let story = story.refused(10_500, Reason::Disputed { held: Seq(held) }, held);
+        story.tampered(|at, event| at < ms(10_020) || outlasts_service(event))
+    };
+    assert_breaks(&broken(Severity::Outage, 1_000), &[]);
+    assert_breaks(&broken(Severity::Outage, 900), &[AcknowledgedMeansKept]);
+    assert_breaks(&broken(Severity::Fatal, 900), &[]);
+}
+
+#[test]
 fn one_refused_client_does_not_excuse_a_missing_effect() {
     let refusal = Refusal { reason: Reason::Unreachable, saved_through: Seq(0) };
     let story = Story::new().hit(29_000..31_000, Severity::Outage);
@@ -78,12 +91,7 @@ fn a_session_that_never_served_tests_only_its_refusal() {
     let verdict = Story::new()
         .hit(0..31_000, Severity::Outage)
         .refused(500, Reason::Unreachable, 0)
-        .tampered(|_, event| {
-            matches!(
-                event,
-                Event::Offered { .. } | Event::Refused { .. } | Event::End { .. } | Event::Fault(_)
-            )
-        });
+        .tampered(|_, event| outlasts_service(event));
     assert_breaks(&verdict, &[]);
     let kept: Vec<_> = Promise::ALL.into_iter().filter(|it| !verdict.untested.contains(it)).collect();
     assert_eq!(kept, [CompleteRecord, HonestRefusal, AbruptLoss, RefusalIsRare]);
