@@ -38,6 +38,8 @@ run rarely meets itself. And with a 300-byte log cache, or a base after every ki
 host takes once an hour are taken every second. Half the faults lie in wait for a `Notice` (seeding,
 joint crew, fence, takeover, sealing, refounding), and can kill its sender before its next action.
 
+Half of the seeds also have [incidents](simulating-incidents.md): what clients, the app and the operator do.
+
 ## What it found
 
 Seeds name the code and the simulator of the time; the same numbers give other runs now.
