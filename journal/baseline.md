@@ -52,3 +52,7 @@ The same again, after [the work on disk and scheduler](sharing-a-machine.md). Ea
 | 303 | `e0b0e5f` | Passed | 5.1, 7.8, 10.7 | 8.1 | 2.51, 7.7 | 147 | 0.56 |
 
 The pause is better in two pairs of three, and cost and median latency a little better in all three. But only the gain in catching up is larger than the old commit's own spread.
+
+## The second round's starting point
+
+Comparisons of speed in the second round start from `9228d0c`. It has the fixes for the ways in which acknowledged work could be lost, and no work on speed.
