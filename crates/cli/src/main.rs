@@ -15,7 +15,7 @@ mod story;
 use std::process::ExitCode;
 
 use clap::Parser;
-use statite_membrane::{Heap, Slices};
+use statite_sys::{Heap, Slices};
 
 use crate::exit::COULD_NOT_RUN;
 
@@ -31,8 +31,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    statite_membrane::prefer(Slices::Short);
-    statite_membrane::sweep_heap_in_background().expect("a new process can start a thread");
+    statite_sys::prefer(Slices::Short);
+    statite_sys::sweep_heap_in_background().expect("a new process can start a thread");
     end_quietly_when_unread();
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("{error:?}");

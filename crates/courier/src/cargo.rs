@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
-use statite_membrane::{Image, give_way, page_hash};
+use statite_membrane::{Image, page_hash};
 use statite_protocol::{Position, SessionId};
 use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BYTES, Preamble};
+use statite_sys::give_way;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::pipe::{Inlet, Outlet, Reception};

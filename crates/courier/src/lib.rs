@@ -27,11 +27,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
-use statite_membrane::{Image, Slices, prefer};
+use statite_membrane::Image;
 use statite_net::{BindError, Endpoint, Waker};
 use statite_protocol::{HostId, Position, SessionId};
 use statite_sky::Route;
 use statite_store::{Bases, Bundles};
+use statite_sys::{Slices, prefer};
 
 pub use base::Base;
 use fetches::Fetch;

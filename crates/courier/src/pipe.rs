@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender};
-use statite_membrane::give_way;
 use statite_net::Waker;
 use statite_store::Haste;
+use statite_sys::give_way;
 
 use crate::Error;
 use crate::wire::{Message, PIECE, ToReceiver, TransferId};

@@ -51,7 +51,7 @@ impl Pump {
             let next =
                 [self.fetches.tend(&mut self.endpoint, now), self.shipments.tend(&mut self.endpoint, now)];
             self.endpoint.flush();
-            statite_membrane::give_way();
+            statite_sys::give_way();
             self.endpoint.wait(next.into_iter().flatten().min());
         }
     }

@@ -11,10 +11,10 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
-use statite_membrane::{Slices, prefer};
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{HostId, Input};
 use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
+use statite_sys::{Slices, prefer};
 
 use crate::clock::Clock;
 use crate::context::Context;

@@ -11,8 +11,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use statite_sys::give_way;
+
 use crate::{
-    Image, ImageError, PAGE, give_way,
+    Image, ImageError, PAGE,
     load::OVERHANG,
     region::{Lent, Region},
 };

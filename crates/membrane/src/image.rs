@@ -64,7 +64,7 @@ impl Image {
     }
 
     pub fn page_hashes(&self) -> Vec<u64> {
-        self.memory.chunks_exact(PAGE).inspect(|_| crate::give_way()).map(page_hash).collect()
+        self.memory.chunks_exact(PAGE).inspect(|_| statite_sys::give_way()).map(page_hash).collect()
     }
 
     /// The BLAKE3 hash of the whole state.

@@ -4,6 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use statite_protocol::{ClientId, Effect, Emission};
+use statite_sys::thread_time;
 use wasmtime::{Memory, ResourceLimiter};
 
 use crate::{
@@ -12,7 +13,6 @@ use crate::{
     clock::Pace,
     failure::Failure,
     limits,
-    slice::thread_time,
     state::State,
     tape::{Kind, Tape},
     time_limit::TimeLimit,

@@ -157,7 +157,7 @@ impl Drop for Region {
         // `munmap` would free the pages under a lock that stalls every other thread's `mmap`.
         for start in (0..self.size()).step_by(FREE_STEP) {
             self.release(start..self.size().min(start + FREE_STEP));
-            crate::give_way();
+            statite_sys::give_way();
         }
         // SAFETY: the mapping is ours and nothing refers to it any more.
         unsafe { libc::munmap(self.base.cast(), ADDRESS_SPACE + GUARD) };

@@ -17,8 +17,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::{Cut, Slices};
+use statite_membrane::Cut;
 use statite_protocol::{Batch, CopyId, Entry, HostId, SessionId};
+use statite_sys::Slices;
 
 pub(crate) use self::build::{Blueprint, Seed, restore};
 pub(crate) use self::cut::Cutter;

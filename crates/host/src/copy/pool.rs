@@ -11,7 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use statite_membrane::{Slices, prefer};
+use statite_sys::{Slices, prefer};
 
 use crate::threads::Spawner;
 

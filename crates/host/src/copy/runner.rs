@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use statite_membrane::{Finish, Wasm, give_way};
+use statite_membrane::{Finish, Wasm};
 use statite_protocol::{Batch, CopyId, CopyReport, Divergence, Entry, Input, Machine, Ran, SessionId, Usage};
+use statite_sys::give_way;
 
 use super::cut::Progress;
 use super::speed::{Governor, Stopwatch};

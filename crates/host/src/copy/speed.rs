@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use statite_sys::thread_time;
 
 /// A shorter sleep costs as much processor time as it gives up, so those are saved up.
 const LEAST_SLEEP: f64 = 200e-6;
@@ -26,7 +26,7 @@ pub(super) struct Stopwatch {
 
 impl Stopwatch {
     pub fn start() -> Self {
-        Self { began: Instant::now(), had_run: time_run() }
+        Self { began: Instant::now(), had_run: thread_time() }
     }
 }
 
@@ -34,7 +34,7 @@ impl Governor {
     /// Waits until the work would have been done at `speed`, and has taken at least `least`. Time that
     /// the thread spent waiting for a core would be no longer on a slower one, and is not stretched.
     pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) {
-        let worked = time_run().saturating_sub(work.had_run).as_secs_f64();
+        let worked = thread_time().saturating_sub(work.had_run).as_secs_f64();
         let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
         self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
         if self.owed >= LEAST_SLEEP {
@@ -43,9 +43,4 @@ impl Governor {
             self.owed = (self.owed - lay_down.elapsed().as_secs_f64()).max(-MOST_CREDIT);
         }
     }
-}
-
-/// The processor time that this thread has had.
-fn time_run() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

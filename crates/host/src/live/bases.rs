@@ -10,8 +10,8 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, bounded};
 use statite_client::operator::Happening;
 use statite_courier::{Fetched, Transfer};
-use statite_membrane::{Slices, prefer};
 use statite_protocol::{HostId, Position, SessionId, Stored};
+use statite_sys::{Slices, prefer};
 
 use crate::context::Context;
 use crate::copy::Cutter;

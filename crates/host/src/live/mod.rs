@@ -15,11 +15,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use statite_membrane::{Slices, prefer};
 use statite_net::{Endpoint, Grant};
 use statite_protocol::wire::{HostStatus, Request, Response, Role};
 use statite_protocol::{ClientId, Input, Node, SessionId, Stored};
 use statite_sky::Sky;
+use statite_sys::{Slices, prefer};
 
 pub(crate) use self::bases::Arrival;
 use self::bases::Shelf;

@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{Pid, sched_getcpu};
-use statite_membrane::time_run_by;
+use statite_sys::time_run_by;
 
 use super::confine;
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
-use statite_membrane::{Slices, prefer, time_run_by};
+use statite_sys::{Slices, prefer, time_run_by};
 
 use self::claims::Claims;
 use self::lookout::Lookout;

@@ -50,7 +50,7 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
     let Session { number, plan, gauges, journal, .. } = session;
     // On Linux this is the priority of the calling thread alone.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-    statite_membrane::prefer(statite_membrane::Slices::Long);
+    statite_sys::prefer(statite_sys::Slices::Long);
     statite_host::keep_off_live_cores();
     let reference = Reference::new(&world.bundle, &app_settings(&plan.load, session.seed));
     let oracle = NeverMoved::new(reference.doing("start the reference run")?, &gauges.settled);
@@ -83,7 +83,7 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
         for (at, event) in events.drain(..) {
             ended |= matches!(event, Event::End { .. });
             checker.observe(at, &event);
-            statite_membrane::give_way();
+            statite_sys::give_way();
             export.iter_mut().try_for_each(|export| export.write(at, &event)).doing(&exporting)?;
         }
         checker.tell();

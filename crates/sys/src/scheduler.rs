@@ -1,4 +1,4 @@
-//! Hints to the scheduler. They live here because one needs `unsafe`.
+//! Hints to the scheduler, and the clocks of threads.
 
 #![allow(unsafe_code)]
 
@@ -56,7 +56,7 @@ pub fn time_run_by(thread: libc::pid_t) -> Option<Duration> {
 }
 
 /// The processor time that the calling thread has had.
-pub(crate) fn thread_time() -> Duration {
+pub fn thread_time() -> Duration {
     read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("Linux gives every thread a clock")
 }
 

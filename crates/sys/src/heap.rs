@@ -1,4 +1,4 @@
-//! The allocator for a process that hosts apps. It lives here because tuning it needs `unsafe`.
+//! The allocator for a process that hosts apps.
 
 #![allow(unsafe_code)]
 

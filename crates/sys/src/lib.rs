@@ -1,0 +1,7 @@
+//! Safe interfaces to the allocator and to the parts of Linux that need `unsafe`. This crate knows nothing of Statite.
+
+mod heap;
+mod scheduler;
+
+pub use heap::{Heap, sweep_heap_in_background};
+pub use scheduler::{Slices, give_way, prefer, thread_time, time_run_by};
