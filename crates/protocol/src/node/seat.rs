@@ -255,7 +255,7 @@ impl Seat {
             }
             (None, _) => Duration::ZERO,
         };
-        let unhurried = self.source.as_ref().map_or(&[][..], Source::unhurried);
+        let unhurried = self.source.as_mut().map_or(&[][..], |source| source.unhurried(ctx.now, consensus));
         self.member.consensus.flush(ctx, patience, unhurried);
         exit
     }

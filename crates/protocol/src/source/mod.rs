@@ -26,7 +26,7 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Member, Upkeep, Urgency};
+use crate::member::{Consensus, Member, Upkeep, Urgency};
 use crate::wire::{
     Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone,
 };
@@ -240,8 +240,8 @@ impl Source {
     }
 
     /// The followers that clients do not wait on, and will not soon.
-    pub fn unhurried(&self) -> &[MemberId] {
-        &self.unhurried
+    pub fn unhurried(&mut self, now: Time, consensus: &Consensus) -> &[MemberId] {
+        if self.roster.is_hurried(now, consensus) { &[] } else { &self.unhurried }
     }
 
     /// Inputs that were received and not run, for the successor.
@@ -308,6 +308,7 @@ impl Source {
 
     fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
         self.roster.observe(ctx.now, &member.consensus);
+        self.roster.choose_nearest(ctx.now, member.consensus.crew(), self.placement.standby());
         let load =
             self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
         // A slow host in range serves better than a fast one out of it.
@@ -331,7 +332,8 @@ impl Source {
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
-        self.unhurried = crew.members().filter(|&it| is_settled && self.roster.is_remote(it, crew)).collect();
+        let prompt = self.roster.nearest().filter(|_| is_settled).map(|(nearest, _)| nearest);
+        self.unhurried = crew.members().filter(|&it| prompt.is_some_and(|prompt| it != prompt)).collect();
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);
