@@ -105,6 +105,8 @@ pub struct Tuning {
     pub least_log_mib: u64,
     /// Whether bases go by deadline and yield to live traffic. Otherwise they go as fast as they can.
     pub paced_seeding: bool,
+    /// Whether the log is written through io_uring where the system allows it. Otherwise a thread writes it.
+    pub io_uring: bool,
 }
 
 /// How a projection that is behind gets hot.
@@ -213,6 +215,7 @@ impl Default for Tuning {
             log_cache_kib: usual.log_cache_bytes >> 10,
             least_log_mib: usual.least_log_bytes >> 20,
             paced_seeding: true,
+            io_uring: true,
         }
     }
 }

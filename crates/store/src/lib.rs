@@ -18,7 +18,7 @@ pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Ve
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::Pace;
 pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk, Scrapyard};
-pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused};
+pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {

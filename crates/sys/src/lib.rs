@@ -1,7 +1,9 @@
 //! Safe interfaces to the allocator and to the parts of Linux that need `unsafe`. This crate knows nothing of Statite.
 
 mod heap;
+mod ring;
 mod scheduler;
 
 pub use heap::{Heap, sweep_heap_in_background};
+pub use ring::Ring;
 pub use scheduler::{Slices, give_way, prefer, thread_time, time_run_by};

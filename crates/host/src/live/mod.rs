@@ -19,6 +19,7 @@ use statite_net::{Endpoint, Grant};
 use statite_protocol::wire::{HostStatus, Request, Response, Role};
 use statite_protocol::{ClientId, Input, Node, SessionId, Stored};
 use statite_sky::Sky;
+use statite_store::Submitter;
 use statite_sys::{Slices, prefer};
 
 pub(crate) use self::bases::Arrival;
@@ -56,6 +57,7 @@ pub(crate) struct Live {
     disk_failing: bool,
     disk_cramped: bool,
     cadence: Cadence,
+    io_uring: bool,
     drain_time: Duration,
     leaving: Option<Leaving>,
 }
@@ -85,6 +87,7 @@ impl Live {
             clients: HashMap::new(),
             greet_at: None,
             cadence: Cadence::new(config.protocol.round_interval),
+            io_uring: config.protocol.io_uring,
             drain_time: config.drain_time,
             disk_failing: false,
             disk_cramped: false,
@@ -99,11 +102,13 @@ impl Live {
         prefer(Slices::Short);
         let clock = self.context.clock;
         let (mut events, mut actions) = (Vec::new(), Vec::new());
+        let mut submitter = self.submitter();
         while !self.may_leave() {
             let check = self.leaving.map(|leaving| leaving.next_check);
-            let until =
-                [clock.instant(self.node.deadline()), self.greet_at, check].into_iter().flatten().min();
-            self.endpoint.wait(until);
+            let (log_due, log_ready) =
+                submitter.as_ref().map(|it| it.wakes(Instant::now())).unwrap_or_default();
+            let until = [clock.instant(self.node.deadline()), self.greet_at, check, log_due];
+            self.endpoint.wait_beside(log_ready, None, until.into_iter().flatten().min());
             let began = Instant::now();
 
             self.endpoint.receive(&mut events);
@@ -116,10 +121,15 @@ impl Live {
                 self.open(mail);
             }
 
+            if let Some(ticket) = submitter.as_mut().and_then(Submitter::finish) {
+                self.node.handle(clock.now(), Input::Synced(ticket));
+            }
+
             // Leases are judged by this reading, so it is taken last.
             self.node.poll(clock.now(), &mut actions);
             self.act(&mut actions)?;
             self.context.pools.rouse();
+            submitter.iter_mut().for_each(|submitter| submitter.start(Instant::now()));
             self.greet_crews(began);
             self.endpoint.flush();
             self.context.metrics.round_seconds.observe(began.elapsed().as_secs_f64());
@@ -129,6 +139,12 @@ impl Live {
             self.cadence.rest(began);
         }
         Ok(())
+    }
+
+    fn submitter(&self) -> Option<Submitter> {
+        let refused =
+            |error: &_| tracing::info!(%error, "io_uring cannot be used, so another thread writes the log");
+        self.io_uring.then(|| self.context.log.submitter().inspect_err(refused).ok())?
     }
 
     fn open(&mut self, mail: Mail) {

@@ -8,6 +8,7 @@ mod scrapyard;
 mod stream;
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
@@ -65,4 +66,15 @@ pub trait File: Send + Sync {
     /// even if a later sync succeeds. It has to be written again. Only the caller may ever learn of the
     /// failure, so a file must have one writer at a time.
     fn sync(&self) -> io::Result<()>;
+
+    /// The operating system's descriptor, if a write to it with a sync is just what `write_at` and `sync` would do now.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    /// Waits until no write through another handle's descriptor is under way. One can outlive its process, and a frame
+    /// that arrived after the log had been recovered would cut off everything written since.
+    fn wait_for_writes(&self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use statite_protocol::{Index, Position, SessionId, Stored};
 
 use super::extents::Extents;
-use super::record::{OVERHEAD, Record};
-use super::segment::{Segment, SegmentNumber, Span};
+use super::record::{self, OVERHEAD, Record};
+use super::segment::{self, Segment, SegmentNumber, Span};
 
 #[derive(Default)]
 pub(super) struct Catalog {
@@ -39,6 +39,11 @@ impl Catalog {
         }
         let segment = self.segments.back_mut();
         segment.expect("frames belong to a segment").end = span.bytes.end;
+    }
+
+    /// Applies a frame that this process has just written.
+    pub fn enter(&mut self, span: &Span, frame: &[u8]) {
+        self.apply(span, segment::body(frame).and_then(record::decode).expect("the frame was encoded here"));
     }
 
     pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {

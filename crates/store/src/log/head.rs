@@ -1,6 +1,7 @@
 //! The segment being filled, and where the next one comes from.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ enum Origin {
     Reserve,
 }
 
-struct Head {
+pub(super) struct Head {
     file: Box<dyn File>,
     path: PathBuf,
     header: Header,
@@ -34,6 +35,25 @@ struct Head {
     /// A write that ends below this needs no new blocks.
     allocated: u64,
     origin: Origin,
+}
+
+impl Head {
+    /// Seals a frame for a write that needs no new blocks, and says where it goes, unless the writer must decide.
+    pub fn prepare(&self, shared: &Shared, frame: &mut Aligned) -> Option<(BorrowedFd<'_>, u64)> {
+        let end = self.end + (frame.len() as u64).next_multiple_of(self.header.sector);
+        let fits = end <= self.allocated.min(shared.settings.segment_bytes)
+            && !shared.damage.reaches(self.header.number);
+        let file = self.file.descriptor().filter(|_| fits)?;
+        self.header.seal(frame, self.end);
+        Some((file, self.end))
+    }
+
+    /// Notes that a frame of this length is durable at the end.
+    pub fn advance(&mut self, len: usize) -> Span {
+        let bytes = self.end..self.end + len as u64;
+        self.end = bytes.end;
+        Span { segment: self.header.number, bytes }
+    }
 }
 
 /// Puts frames at the log's end.
@@ -76,6 +96,23 @@ impl<'a> Appender<'a> {
             }
             frame.resize(len);
         }
+    }
+
+    /// Gives up the head, if the next frames need nothing but a write and a sync.
+    pub fn lend(&mut self) -> Option<Head> {
+        self.head
+            .take_if(|head| head.origin == Origin::Spare && !self.stalled && head.file.descriptor().is_some())
+    }
+
+    pub fn restore(&mut self, head: Head) {
+        self.head = Some(head);
+    }
+
+    /// Repeats a sealed frame whose write failed. It may be on the disk all the same, so nothing else may take its place.
+    pub fn rewrite(&mut self, mut head: Head, frame: &[u8]) -> Option<Span> {
+        let span = self.write(&mut head, frame).ok()?;
+        self.head = Some(head);
+        Some(span)
     }
 
     pub fn stall(&mut self, error: io::Error) {
@@ -163,8 +200,7 @@ impl<'a> Appender<'a> {
             self.shared.catalog.lock().segments.push_back(segment);
             self.shared.call_janitor();
         }
-        head.end = bytes.end;
-        Ok(Span { segment: header.number, bytes })
+        Ok(head.advance(frame.len()))
     }
 
     /// A write that failed may be on the disk all the same. If a restart found it, the next segment would

@@ -4,6 +4,8 @@
 //! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
 //! [`janitor`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
 //!
+//! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
+//!
 //! On a full disk the [`releases`] go first, into the [`reserve`]. Frames that rot are dealt with in [`damage`].
 
 mod cache;
@@ -21,13 +23,14 @@ mod releases;
 mod reserve;
 mod segment;
 mod spares;
+mod submitter;
 mod writer;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
@@ -41,6 +44,7 @@ use queue::Queue;
 use recovery::Recovered;
 use reserve::Reserve;
 use spares::Spares;
+pub use submitter::Submitter;
 use writer::Writer;
 
 pub const MAX_BATCH_BYTES: usize = 128 << 20;
@@ -173,7 +177,13 @@ impl Log {
         writes: Vec<(SessionId, Write)>,
         patience: Duration,
     ) -> Result<(), Refused> {
-        self.shared.queue.push(ticket, writes, Instant::now() + patience)
+        self.shared.queue.push(ticket, writes, patience)
+    }
+
+    /// Lets the calling thread write most frames itself. There may be one at a time. Tickets that it does not return
+    /// are still reported, and may be earlier than one that it has returned.
+    pub fn submitter(&self) -> io::Result<Submitter> {
+        Submitter::new(self.shared.clone())
     }
 
     /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.

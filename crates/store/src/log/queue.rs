@@ -4,23 +4,27 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use statite_protocol::{Entry, SessionId, Ticket, Write};
 
+use super::head::Head;
 use super::segment::SegmentNumber;
 use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record, releases};
+use crate::disk::Aligned;
 
 pub(super) struct Batch {
     /// None for writes that were taken out of later batches.
     pub ticket: Option<Ticket>,
     pub writes: Vec<(SessionId, Write)>,
+    /// Somebody is waiting for it.
+    pub is_urgent: bool,
     bytes: usize,
 }
 
 impl Batch {
     fn new(ticket: Option<Ticket>, writes: Vec<(SessionId, Write)>) -> Self {
         let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
-        Self { ticket, writes, bytes: size_of::<Self>() + payload }
+        Self { ticket, writes, is_urgent: false, bytes: size_of::<Self>() + payload }
     }
 
     fn frees_space(&self) -> bool {
@@ -43,6 +47,33 @@ pub(super) enum Cargo {
     Nothing,
 }
 
+/// The head, as the [`Submitter`](super::Submitter) hands it back.
+pub(super) enum Returned {
+    /// It may be borrowed again.
+    Idle(Head),
+    /// The next frame is one for the writer.
+    Unusable(Head),
+    /// This frame, which holds these batches, may or may not have been written at its end.
+    Failed { head: Head, frame: Aligned, batches: Vec<Batch> },
+}
+
+/// Who may write the log.
+#[derive(Default)]
+enum Loan {
+    /// The writer has the head.
+    #[default]
+    None,
+    Returned(Returned),
+    /// The submitter has it.
+    Out,
+}
+
+/// What the writer does next.
+pub(super) enum Work {
+    Frame(Option<Carry>, Vec<Batch>),
+    TakeBack(Returned),
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     state: Mutex<State>,
@@ -59,11 +90,46 @@ struct State {
     due: Option<Instant>,
     last_taken: Option<Instant>,
     closed: bool,
+    /// There is a submitter to lend the head to.
+    lending: bool,
+    loan: Loan,
+}
+
+impl State {
+    /// Whether batches are the submitter's to write when they fall due.
+    fn is_lent(&self) -> bool {
+        matches!(self.loan, Loan::Out)
+            || (matches!(self.loan, Loan::Returned(Returned::Idle(_)))
+                && self.lending
+                && self.carry.is_none())
+    }
+
+    /// One frame's worth. A frame that is larger than a segment cannot use the reserve.
+    fn pop_frame(&mut self, now: Instant, most_bytes: usize) -> Vec<Batch> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) =
+            self.batches.pop_front_if(|next| bytes == 0 || bytes + next.bytes <= most_bytes)
+        {
+            bytes += batch.bytes;
+            batches.push(batch);
+        }
+        self.bytes -= bytes;
+        self.last_taken = Some(now);
+        // A backlog is worked off at once: somebody impatient may be at its end.
+        self.due = self.batches.front().and(self.last_taken);
+        batches
+    }
 }
 
 impl Queue {
-    pub fn push(&self, ticket: Ticket, writes: Vec<(SessionId, Write)>, due: Instant) -> Result<(), Refused> {
-        let batch = Batch::new(Some(ticket), writes);
+    pub fn push(
+        &self,
+        ticket: Ticket,
+        writes: Vec<(SessionId, Write)>,
+        patience: Duration,
+    ) -> Result<(), Refused> {
+        let due = Instant::now() + patience;
+        let batch = Batch { is_urgent: patience.is_zero(), ..Batch::new(Some(ticket), writes) };
         let bytes = batch.bytes;
         if bytes > MAX_BATCH_BYTES {
             return Err(Refused::TooLarge(bytes));
@@ -78,8 +144,7 @@ impl Queue {
         // Waking a thread costs more than the rest of this function, so only news does it.
         if state.due.is_none_or(|earlier| due < earlier) {
             state.due = Some(due);
-            drop(state);
-            self.changed.notify_one();
+            self.wake_writer(state);
         }
         Ok(())
     }
@@ -91,32 +156,67 @@ impl Queue {
         self.changed.notify_one();
     }
 
-    /// Waits until something is due, and takes one frame's worth. `None` once closed.
-    pub fn take(&self, most_bytes: usize) -> Option<(Option<Carry>, Vec<Batch>)> {
+    /// Waits until the writer has something to do. `None` once closed.
+    pub fn take(&self, most_bytes: usize) -> Option<Work> {
         let mut state = self.state.lock();
-        while state.carry.is_none() && !state.closed {
-            match state.due {
-                Some(due) if due <= Instant::now() => break,
-                Some(due) => drop(self.changed.wait_until(&mut state, due)),
-                None => self.changed.wait(&mut state),
+        while !state.closed {
+            let now = Instant::now();
+            if state.is_lent() {
+                self.changed.wait(&mut state);
+            } else if let Loan::Returned(returned) = std::mem::take(&mut state.loan) {
+                return Some(Work::TakeBack(returned));
+            } else if state.carry.is_some() || state.due.is_some_and(|due| due <= now) {
+                return Some(Work::Frame(state.carry.take(), state.pop_frame(now, most_bytes)));
+            } else if let Some(due) = state.due {
+                self.changed.wait_until(&mut state, due);
+            } else {
+                self.changed.wait(&mut state);
             }
         }
-        if state.closed {
+        None
+    }
+
+    pub fn set_lending(&self, lending: bool) {
+        let mut state = self.state.lock();
+        state.lending = lending;
+        self.wake_writer(state);
+    }
+
+    pub fn is_lending(&self) -> bool {
+        self.state.lock().lending
+    }
+
+    /// Takes the head and one frame's worth, if they are due. A backlog that is larger recalls the writer instead.
+    pub fn borrow_head(&self, now: Instant, most_bytes: usize) -> Option<(Head, Vec<Batch>)> {
+        let mut state = self.state.lock();
+        state.due.filter(|&due| due <= now && state.is_lent())?;
+        let Loan::Returned(Returned::Idle(head)) = std::mem::replace(&mut state.loan, Loan::Out) else {
+            return None;
+        };
+        if state.bytes > most_bytes {
+            state.loan = Loan::Returned(Returned::Unusable(head));
+            self.wake_writer(state);
             return None;
         }
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        // A frame that is larger than a segment cannot use the reserve.
-        while let Some(batch) =
-            state.batches.pop_front_if(|next| bytes == 0 || bytes + next.bytes <= most_bytes)
-        {
-            bytes += batch.bytes;
-            batches.push(batch);
+        Some((head, state.pop_frame(now, most_bytes)))
+    }
+
+    pub fn return_head(&self, returned: Returned) {
+        let mut state = self.state.lock();
+        state.loan = Loan::Returned(returned);
+        self.wake_writer(state);
+    }
+
+    pub fn due_for_borrower(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.due.filter(|_| state.is_lent())
+    }
+
+    fn wake_writer(&self, state: MutexGuard<State>) {
+        if !state.is_lent() {
+            drop(state);
+            self.changed.notify_one();
         }
-        state.bytes -= bytes;
-        state.last_taken = Some(Instant::now());
-        // A backlog is worked off at once: somebody impatient may be at its end.
-        state.due = state.batches.front().and(state.last_taken);
-        Some((state.carry.take(), batches))
     }
 
     /// Returns batches that there was no room for to the front.

@@ -81,7 +81,8 @@ fn survey(disk: &dyn Disk, directory: &Path) -> Result<Files, StoreError> {
             continue;
         }
         let mut bytes = [0; HEADER_BYTES];
-        disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).at(&path)?;
+        let file = disk.open(&path).at(&path)?;
+        file.wait_for_writes().and_then(|()| file.read_at(0, &mut bytes)).at(&path)?;
         match Header::decode(&bytes) {
             Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
             Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),

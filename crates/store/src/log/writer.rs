@@ -9,9 +9,10 @@ use statite_protocol::{SessionId, Write};
 
 use super::catalog::Catalog;
 use super::head::{Appender, RETRY, Unwritten};
-use super::queue::{Batch, Cargo, Carry};
+use super::queue::{Batch, Cargo, Carry, Returned, Work};
 use super::record::{self, Record, Run};
 use super::reserve::Priority;
+use super::submitter::last_ticket;
 use super::{LogEvent, Shared, releases, segment};
 use crate::disk::{Aligned, PIECE};
 
@@ -36,19 +37,43 @@ impl<'a> Writer<'a> {
         self.erase(remnants)?;
         let frame_bytes = self.shared.frame_bytes();
         loop {
-            let (carry, batches) = self.shared.queue.take(frame_bytes)?;
-            if !self.write(carry.as_ref(), &batches, Priority::Ordinary)? {
-                self.appender.stall(ErrorKind::StorageFull.into());
-                self.shared.queue.put_back(batches);
-                self.make_room(carry)?;
-                continue;
+            match self.shared.queue.take(frame_bytes)? {
+                Work::Frame(carry, batches)
+                    if self.write(carry.as_ref(), &batches, Priority::Ordinary)? =>
+                {
+                    self.report(&batches)
+                }
+                Work::Frame(carry, batches) => {
+                    self.appender.stall(ErrorKind::StorageFull.into());
+                    self.shared.queue.put_back(batches);
+                    self.make_room(carry)?;
+                }
+                Work::TakeBack(Returned::Idle(head) | Returned::Unusable(head)) => {
+                    self.appender.restore(head)
+                }
+                Work::TakeBack(Returned::Failed { head, frame, batches }) => {
+                    let span = self.appender.rewrite(head, &frame)?;
+                    self.shared.catalog.lock().enter(&span, &frame);
+                    self.shared.call_janitor();
+                    self.report(&batches);
+                }
             }
-            if let Some(ticket) = batches.iter().rev().find_map(|batch| batch.ticket) {
-                self.appender.resume();
-                (self.shared.report)(LogEvent::Synced(ticket));
-            } else if !self.shared.queue.has_batches() {
-                self.appender.resume();
+        }
+    }
+
+    /// The head is lent only here, because the report is what makes the submitter look for it.
+    fn report(&mut self, batches: &[Batch]) {
+        let ticket = last_ticket(batches);
+        if ticket.is_some() || !self.shared.queue.has_batches() {
+            self.appender.resume();
+        }
+        if let Some(ticket) = ticket {
+            if self.shared.queue.is_lending()
+                && let Some(head) = self.appender.lend()
+            {
+                self.shared.queue.return_head(Returned::Idle(head));
             }
+            (self.shared.report)(LogEvent::Synced(ticket));
         }
     }
 
@@ -116,8 +141,7 @@ impl<'a> Writer<'a> {
             if began.elapsed() > SLOW {
                 tracing::warn!(took = ?began.elapsed(), "a sync of the log was slow");
             }
-            let records = segment::body(&self.frame).and_then(record::decode);
-            self.shared.catalog.lock().apply(span, records.expect("the frame was encoded here"));
+            self.shared.catalog.lock().enter(span, &self.frame);
         }
         if self.frame.len() > PIECE {
             self.frame = Aligned::default();

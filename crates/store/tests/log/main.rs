@@ -5,6 +5,7 @@ mod full;
 mod model;
 mod rot;
 mod stories;
+mod submitter;
 
 use std::path::Path;
 use std::sync::Arc;

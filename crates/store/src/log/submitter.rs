@@ -1,0 +1,134 @@
+//! Writes the log from the thread that submits its batches, without ever making that thread wait.
+//!
+//! Going through the [`writer`](super::writer) costs four or five wake-ups for each sync. So while the log's head is a
+//! spare with room in it, the writer lends the head out and sleeps. Everything else is still the writer's: a new
+//! segment, a full or failing disk, and the janitor's carries. Only the head's holder writes, so frames stay in order.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use statite_protocol::Ticket;
+use statite_sys::Ring;
+
+use super::head::Head;
+use super::queue::{Batch, Returned};
+use super::{LogEvent, Shared, record, releases, segment};
+use crate::disk::Aligned;
+
+/// A write that nobody is waiting for wakes the thread only after this long. It is usually up by then anyway.
+const LOOK_AFTER: Duration = Duration::from_millis(1);
+/// The janitor can hold the catalog for longer than the thread may wait.
+const CATALOG_RETRY: Duration = Duration::from_micros(200);
+/// A larger frame takes too long to encode and checksum.
+const MOST_BYTES: usize = 256 << 10;
+
+/// Call [`start`](Self::start) after submitting batches, sleep as [`wakes`](Self::wakes) says, and then call
+/// [`finish`](Self::finish).
+pub struct Submitter {
+    shared: Arc<Shared>,
+    ring: Ring<Aligned>,
+    /// The last frame's buffer.
+    idle_frame: Aligned,
+    flight: Option<Flight>,
+}
+
+struct Flight {
+    head: Head,
+    batches: Vec<Batch>,
+    look_at: Instant,
+    /// The frame, once it is durable.
+    written: Option<Aligned>,
+}
+
+impl Submitter {
+    pub(super) fn new(shared: Arc<Shared>) -> io::Result<Self> {
+        let ring = Ring::new()?;
+        shared.queue.set_lending(true);
+        Ok(Self { shared, ring, idle_frame: Aligned::default(), flight: None })
+    }
+
+    /// Begins the next frame, if one is due and the head is on loan.
+    pub fn start(&mut self, now: Instant) {
+        let shared = &*self.shared;
+        let most_bytes = shared.frame_bytes().min(MOST_BYTES);
+        let Some((head, batches)) = shared.queue.borrow_head(now, most_bytes) else { return };
+        let mut frame = std::mem::take(&mut self.idle_frame);
+        segment::begin_frame(&mut frame);
+        let writes = batches.iter().flat_map(|batch| &batch.writes);
+        writes.for_each(|(session, write)| record::encode_write(*session, write, &mut frame));
+        if segment::is_empty(&frame) {
+            self.idle_frame = frame;
+
+            last_ticket(&batches).into_iter().for_each(|ticket| (shared.report)(LogEvent::Synced(ticket)));
+            return shared.queue.return_head(Returned::Idle(head));
+        }
+
+        let started = match head.prepare(shared, &mut frame) {
+            Some((file, offset)) => self.ring.start(file, offset, frame),
+            None => Err(frame),
+        };
+        if let Err(frame) = started {
+            self.idle_frame = frame;
+            shared.queue.put_back(batches);
+            return shared.queue.return_head(Returned::Unusable(head));
+        }
+        let look_at = if batches.iter().any(|batch| batch.is_urgent) { now } else { now + LOOK_AFTER };
+        self.flight = Some(Flight { head, batches, look_at, written: None });
+    }
+
+    /// Returns the ticket up to which a frame that has just ended made batches durable.
+    pub fn finish(&mut self) -> Option<Ticket> {
+        let flight = self.flight.as_mut()?;
+        if flight.written.is_none() {
+            let (frame, outcome) = self.ring.finish()?;
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "a write of the log through io_uring failed, and is being repeated");
+                let Flight { head, batches, .. } = self.flight.take()?;
+                self.shared.queue.return_head(Returned::Failed { head, frame, batches });
+                return None;
+            }
+            flight.written = Some(frame);
+        }
+        let mut catalog = self.shared.catalog.try_lock()?;
+        let Flight { mut head, batches, written, .. } = self.flight.take()?;
+        self.idle_frame = written?;
+        catalog.enter(&head.advance(self.idle_frame.len()), &self.idle_frame);
+        drop(catalog);
+
+        if batches.iter().flat_map(|batch| &batch.writes).any(|(_, write)| releases::frees_space(write)) {
+            self.shared.call_janitor();
+        }
+        self.shared.queue.return_head(Returned::Idle(head));
+        last_ticket(&batches)
+    }
+
+    /// The thread must be up by this time, or when this descriptor can be read.
+    pub fn wakes(&self, now: Instant) -> (Option<Instant>, Option<BorrowedFd<'_>>) {
+        let due = self.shared.queue.due_for_borrower();
+        let Some(flight) = &self.flight else { return (due, None) };
+        let look_at = due.map_or(flight.look_at, |due| due.min(flight.look_at));
+        match flight.written {
+            Some(_) => (Some(now + CATALOG_RETRY), None),
+            None if now < look_at => (Some(look_at), None),
+            None => (None, self.ring.descriptor()),
+        }
+    }
+}
+
+/// A frame that is on its way is left to the writer, which writes the same bytes to the same place.
+impl Drop for Submitter {
+    fn drop(&mut self) {
+        self.shared.queue.set_lending(false);
+        if let Some(Flight { head, batches, written, .. }) = self.flight.take()
+            && let Some(frame) = written.or_else(|| self.ring.wait())
+        {
+            self.shared.queue.return_head(Returned::Failed { head, frame, batches });
+        }
+    }
+}
+
+pub(super) fn last_ticket(batches: &[Batch]) -> Option<Ticket> {
+    batches.iter().rev().find_map(|batch| batch.ticket)
+}
