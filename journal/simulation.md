@@ -175,3 +175,28 @@ The first was new. The other two were old, and 100,000 seeds had missed them. Wi
 | 22,562 | Two members would both set too soon, and cost the same. The one with 78 ms left was kept, and the one with 4 s let go. The source was then killed | The later one is preferred (`04c4915`) |
 | 36,894 | A braked client's confirmation waited up to 300 ms to be sent and logged | Neither waits under a brake (`0203dc1`) |
 | 36,894 again | The simulated application then confirmed nothing for 1.6 s, and the session rightly waited | **The check was changed** (`e0b0e5f`): such time is not held against the session |
+
+## Seeds that became stories
+
+A seed stops meeting its bug as soon as the protocol or the simulator draws one number differently. So each old failure is now scripted. Every test below was run with its fix undone, and failed.
+
+| Seed or finding | Test |
+|---|---|
+| 22,562 | `of_two_members_that_both_set_too_soon_the_one_that_sets_later_stays` |
+| 24,995 | `a_client_whose_backlog_is_being_served_is_not_refused` |
+| 36,894 | `a_confirmation_that_releases_the_brake_is_sent_and_logged_at_once` |
+| 39,889 | `no_host_is_judged_by_the_rate_at_which_the_source_replays`, `a_slow_host_serves_when_no_other_is_in_range` |
+| 52,048 | `a_copy_that_never_reaches_the_end_of_the_log_is_passed_over_even_during_a_backlog` |
+| 92,586 | `a_source_that_has_set_keeps_every_learner_in_range` |
+| 7044513, 7090894, 7098431, 7133179, 7469738 | See [swapping-in-a-learner.md](swapping-in-a-learner.md) |
+| A removed member was never released | `members_are_swapped_jointly_without_waiting_for_replay` |
+| Crossing pre-votes | `of_two_crossing_pre_votes_with_equal_logs_the_lower_identitys_wins` |
+| Batches of long turns | `a_backlog_of_long_turns_does_not_hold_up_a_change_of_crew` |
+| A shrinking queue taken for overload | `a_queue_that_shrinks_gets_no_host_passed_over` |
+| Outputs of a lost tail, late or behind a hole | `a_client_that_has_heard_of_a_recovery_delivers_nothing_more_from_before_it` |
+| One client starved another | `clients_take_turns_and_other_events_go_first` |
+| A source out of range waited to settle | `a_new_source_that_is_out_of_range_invites_a_host_in_range_at_once` |
+| A recovered source stepped into a used term | `a_leader_steps_down_far_beyond_any_term_that_is_not_behind_its_own` |
+| Swapped reports | `a_copy_whose_reports_overtake_each_other_is_discarded` |
+
+The three rules of the lease that no seed noticed are in [mutation.md](mutation.md).

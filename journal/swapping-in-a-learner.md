@@ -33,6 +33,12 @@ Waiting for a hot learner costs little, because a fence needs a hot successor an
 Two things were considered and not tried. A copy that is not hot could cut bases too, but that slows the copy which is already behind. The successor's base could be hurried in
 place of being postponed, but after an outage every session on the host would then want its base at once.
 
+## A fifth seed
+
+The next 600,000 seeds hold 7,435 more such storms. One of them, 7469738, failed both before and after these two changes. A slow host came back with a base of its own that was
+2,500 entries old, and replayed for 20 s beside three hot copies. A leap is the usual remedy. Where leaps are turned off, such a copy now fetches a new base if replay would end more than 5 s after
+that base was due (`a_host_whose_own_base_is_very_old_fetches_a_new_one`). With all three changes on `2a20481`, none of the 9,980 storms fails.
+
 ## A wrong guess
 
 We expected a client that never resent its inputs, or some other state that could not be left. In all four runs every copy was replaying as fast as it could.

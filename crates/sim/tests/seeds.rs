@@ -50,10 +50,12 @@ fn so_does_a_set_with_every_kind_of_incident() {
     }
 }
 
-/// Each of these once refused a session that could have been served, or left its crew unsound.
+/// Each of these once refused a session that could have been served, or left its crew unsound. A seed
+/// drifts as the protocol changes, so what guards each fix is the story that journal/simulation.md names.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [22_562, 24_995, 36_894, 39_889, 52_048, 92_586] {
+    let slow_hosts = [7_044_513, 7_090_894, 7_098_431, 7_133_179, 7_469_738];
+    for seed in [22_562, 24_995, 36_894, 39_889, 52_048, 92_586].into_iter().chain(slow_hosts) {
         let sweep = sweep_plans(Plan::without_incidents, seed..seed + 1, 1, |_| {});
         assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
     }

@@ -165,6 +165,8 @@ fn the_survivor_of_a_lost_majority_keeps_its_copy() {
     stage.expect_service();
     assert!(stage.noticed(2, |notice| *notice == Notice::Sealed));
     assert!(stage.hosts[2].copy.is_some() && stage.hosts[2].copy_id == copy);
+    stage.run_until("host 2 uses a copy", |stage| stage.status(2).is_some_and(|status| status.lag.is_some()));
+    assert_eq!(stage.hosts[2].copy_id, copy);
 }
 
 /// The copy has run turns that no other disk holds, and its host is left out of the next election.

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use super::{Alone, invite, welcome};
 use crate::fixtures::{at, charter, crew, member, ms, restarted};
 use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
-use crate::{Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Term};
+use crate::{Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Term, Ticket};
 
 /// Which of these reservations a host with `limits` makes, one after another.
 fn reserves<const N: usize>(limits: Limits, needs: [(f32, u64); N]) -> [bool; N] {
@@ -37,9 +37,7 @@ fn a_host_that_is_short_of_something_declines() {
 fn a_session_is_founded_only_on_three_hosts_and_under_a_reserved_identity() {
     let mut alone = Alone::empty();
     let joining = alone.accept();
-    let Response::Reserved(me) = alone.node.operate(ms(0), Request::Reserve(Needs::default())) else {
-        panic!("it has no limits")
-    };
+    let me = alone.reserve();
     let mut founds = |founders| {
         alone.node.operate(ms(0), Request::Found(Charter { founders, ..charter() })) == Response::Done
     };
@@ -47,6 +45,20 @@ fn a_session_is_founded_only_on_three_hosts_and_under_a_reserved_identity() {
     assert!(!founds([joining, member(1), member(2)]));
     assert!(founds([me, member(1), member(2)]) && founds([me, member(1), member(2)]));
     assert!(!founds([me, member(1), member(3)]), "an identity is used once");
+}
+
+#[test]
+fn only_the_first_founder_stands_without_waiting_for_a_timeout() {
+    let stands = |place| {
+        let mut alone = Alone::empty();
+        let mut founders = [1, 2, 3].map(member);
+        founders[place] = alone.reserve();
+        alone.node.operate(ms(0), Request::Found(Charter { founders, ..charter() }));
+        alone.sync();
+        alone.now = 25;
+        !alone.handle(Input::Synced(Ticket(u64::MAX))).is_empty()
+    };
+    assert_eq!([0, 1, 2].map(stands), [true, false, false]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::fixtures::{at, charter, crew, member, ms, outline};
 use crate::member::Papers;
-use crate::wire::{self, PeerBody, PeerMessage, Welcome};
+use crate::wire::{self, PeerBody, PeerMessage, Request, Response, Welcome};
 use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Settings, Stored, StoredLog};
 
 fn papers(newest_crew: Crew) -> Papers {
@@ -92,6 +92,13 @@ impl Alone {
 
     fn sync(&mut self) {
         self.handle(Input::Synced(crate::Ticket(u64::MAX)));
+    }
+
+    fn reserve(&mut self) -> MemberId {
+        match self.node.operate(ms(self.now), Request::Reserve(Needs::default())) {
+            Response::Reserved(member) => member,
+            other => panic!("{other:?}"),
+        }
     }
 
     fn accept(&mut self) -> MemberId {

@@ -1,0 +1,66 @@
+# Mutation testing
+
+`cargo xtask mutants` changes the protocol's safety code in one place at a time, and fails unless the protocol's own tests catch 95% of the changes that compile. Every survivor
+that could break a safety promise gets a test, and the others are explained here.
+
+    cargo install --locked cargo-mutants
+    cargo xtask mutants -j 8                    # all of the safety code
+    cargo xtask mutants member/lease.rs         # some files
+    cargo xtask mutants --again                 # the last run's survivors, after adding tests
+
+It is not part of `.ci/run`: 700 mutants take a quarter of an hour with eight jobs on a busy machine.
+
+## The problem
+
+Five rules of the lease could be removed together, and the stories and 10,000 simulator seeds still passed. The model check covers those rules, but shares no code with the product. We did not know
+what else was unguarded.
+
+## The lease
+
+An election begins after 400 ms of silence and a lease lasts 350 ms, so the timeout normally does the lease's work. The stories in `tests/stories/lease.rs` first let one member reach a later term
+unknown to the source, with one old pre-vote still on its way. That member then wins 21 ms after the source is cut off. Each rule was removed alone, and its story failed.
+
+| Rule | Story |
+|---|---|
+| A vote carries what is left of the voter's promise | `a_winner_waits_out_the_promise_that_came_with_a_vote` |
+| Casting a fence is a promise to the successor | `a_source_that_has_fenced_holds_up_any_leader_after_its_successor` |
+| A fence passes on its sender's wait | `a_fence_passes_on_its_senders_wait_for_an_earlier_lease` |
+| The successor's first lease runs from its own stamp in the fence | `a_fence_gives_a_lease_that_runs_from_before_it_was_sent` |
+| The crew does not change during the wait | `a_winner_does_not_change_the_crew_while_an_earlier_lease_may_run` |
+
+## Consensus, lease, fence and recovery
+
+These are `crew.rs`, `member/{consensus,lease,fence,log,translate}.rs` and `node/{inquest,admission,remnant,offers,mod}.rs`.
+
+| Tests | Viable mutants | Caught |
+|---|---|---|
+| The stories that there were | 643 | 361 (56%) |
+| With the lease's stories, and unit tests in `member/tests` and `node/tests` | 672 | 661 (98%), two of them by hanging |
+
+The code grew between the two runs. Three of the last eleven were real gaps, and each now has a test that fails with that mutant: an answer from the service in an earlier term, which founder stands first, and
+whether a survivor's copy is really used again. These eight are left.
+
+| Survivor | Why it does no harm |
+|---|---|
+| `hears_leader`: `2 * HEARTBEAT_TICKS` becomes `2 + HEARTBEAT_TICKS` | Both are 4 |
+| `has_right_of_way`: `me < rival` becomes `<=` | A message from a member to itself is dropped before this |
+| `stand`: the message loses `msg_type` | `MsgHup` is the default |
+| `cast_fence` and `take_fence`: the message loses `to` (two mutants) | Raft does not read `to` in a message that it is given |
+| `take_fence`: the vote loses `term` | Raft takes a message without a term as being of its own, which is the term that was left out |
+| `Log::term`: `index < start` becomes `<=` | The index at the start has a term, and never reaches this arm |
+| `Offers::make`: `len < MAX_OFFERS` becomes `<=` | The bound on memory becomes 16,385 offers in place of 16,384 |
+
+Most of the first run's survivors were of three kinds. Checks of messages that no correct host sends were never given one. Limits and timeouts were never met exactly. And a rule was hidden by
+another that usually acts first, as the lease is. None of the new tests found a bug in the code.
+
+## How it runs
+
+| Way | Cost | |
+|---|---|---|
+| `cargo mutants --jobs 8 --copy-target` | 22 mutants took 5 minutes | The copies lose their files' times, so each job compiled every dependency again |
+| Everything unoptimised | 4 s to build, 12 s for the stories | |
+| The usual profile | 8 s to build, 1.2 s for the stories | |
+| One lasting copy for each job. Unit tests first, unoptimised, and the stories only for their survivors | 733 mutants took 15 minutes, and 41 needed the stories | Chosen |
+
+The simulator is left out. Its 800 seeds take 20 s on four threads for each mutant, and they passed without the lease's rules. `cargo mutants` does not apply its filter by name to mutants
+that delete a struct's field, so `--only` and `--again` repeat those too. Nor does it delete single statements, which is why the lease's rules were removed by hand.
