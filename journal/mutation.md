@@ -37,7 +37,7 @@ These are `crew.rs`, `member/{consensus,lease,fence,log,translate}.rs` and `node
 | The stories that there were | 643 | 361 (56%) |
 | With the lease's stories, and unit tests in `member/tests` and `node/tests` | 672 | 661 (98%), two of them by hanging |
 
-The code grew between the two runs. Three of the last eleven were real gaps, and each now has a test that fails with that mutant: an answer from the service in an earlier term, which founder stands first, and
+The code grew between the two runs. Three of the last eleven were real gaps, and each now has a test that fails with that mutant: an answer from the service in an earlier term, the base that a restored session starts from, and
 whether a survivor's copy is really used again. These eight are left.
 
 | Survivor | Why it does no harm |

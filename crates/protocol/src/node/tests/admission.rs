@@ -3,7 +3,9 @@ use std::sync::Arc;
 use super::{Alone, invite, welcome};
 use crate::fixtures::{at, charter, crew, member, ms, restarted};
 use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
-use crate::{Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Term, Ticket};
+use crate::{
+    Ancestor, Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Position, Seq, Term, Ticket,
+};
 
 /// Which of these reservations a host with `limits` makes, one after another.
 fn reserves<const N: usize>(limits: Limits, needs: [(f32, u64); N]) -> [bool; N] {
@@ -59,6 +61,19 @@ fn only_the_first_founder_stands_without_waiting_for_a_timeout() {
         !alone.handle(Input::Synced(Ticket(u64::MAX))).is_empty()
     };
     assert_eq!([0, 1, 2].map(stands), [true, false, false]);
+}
+
+/// Its log does not continue from a fresh instance, so without that base it could never run.
+#[test]
+fn only_a_restored_sessions_founder_starts_with_a_base() {
+    let bases = |ancestors| {
+        let mut alone = Alone::empty();
+        let charter = Charter { founders: [alone.reserve(), member(1), member(2)], ancestors, ..charter() };
+        alone.node.operate(ms(0), Request::Found(charter.clone()));
+        alone.node.seats[&charter.id()].member.bases.stored.clone()
+    };
+    let ancestor = Ancestor { session: charter().id(), effects: Seq(0) };
+    assert_eq!([bases(vec![ancestor]), bases(vec![])], [vec![Position::RESTORED], vec![]]);
 }
 
 #[test]
