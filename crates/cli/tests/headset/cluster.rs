@@ -13,7 +13,7 @@ const HOSTS: u16 = 4;
 const APP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../apps/maintenance");
 
 /// Killed without warning when dropped.
-struct Process(Child);
+pub struct Process(Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
@@ -52,12 +52,9 @@ impl Cluster {
                  bind = {{ live = '{ip}:{port}', bulk = '{ip}:{}' }}",
                 port + 1
             );
-            let name = format!("host-{host}.toml");
-            std::fs::write(cluster.path(&name), config).unwrap();
-            let process =
-                cluster.command(&["host", &name]).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
-            cluster.hosts.push(Some(Process(process.unwrap())));
+            std::fs::write(cluster.path(&format!("host-{host}.toml")), config).unwrap();
         }
+        cluster.restart_hosts();
         while cluster.json(&["deploy", APP])["hosts"].as_array().unwrap().len() < HOSTS.into() {
             let mut hosts = cluster.hosts.iter_mut().flatten();
             assert!(hosts.all(|host| host.0.try_wait().unwrap().is_none()), "a host failed to start");
@@ -76,12 +73,41 @@ impl Cluster {
         self.run(&["token", &self.session, "--client", &client.to_string()]).trim().into()
     }
 
+    /// Kills every host before any starts again.
+    pub fn restart_hosts(&mut self) {
+        self.hosts.clear();
+        for host in 0..HOSTS {
+            let mut command = self.command(&["host", &format!("host-{host}.toml")]);
+            self.hosts
+                .push(Some(Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())));
+        }
+    }
+
+    /// From here on, tokens are for a new session of the app that does what each input's first byte says.
+    pub fn use_probe(&mut self, service: &str) {
+        std::fs::create_dir(self.path("probe")).unwrap();
+        let module = wat::parse_str(include_str!("../operator/probe.wat")).unwrap();
+        std::fs::write(self.path("probe/probe.wasm"), module).unwrap();
+        let manifest = format!(
+            "name = 'probe'\nmodule = 'probe.wasm'\n\
+             capabilities = {{ output = true, clock = true, timers = true, random = true, service = '{service}' }}"
+        );
+        std::fs::write(self.path("probe/statite.toml"), manifest).unwrap();
+        self.session =
+            self.json(&["session", "create", "probe", "--app", "probe"])["id"].as_str().unwrap().into();
+    }
+
     pub fn start_terminal(&mut self) {
-        let mut command = self.command(&["terminal", "--listen", &self.terminal_address.to_string()]);
+        self.terminal = Some(self.terminal_at(self.terminal_address));
+    }
+
+    pub fn terminal_at(&self, address: SocketAddr) -> Process {
+        let mut command = self.command(&["terminal", "--listen", &address.to_string()]);
         command.args(["--allow-origin", LISTED_ORIGIN]);
-        let terminal = self.terminal.insert(Process(command.stdout(Stdio::piped()).spawn().unwrap()));
+        let mut terminal = Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let announcement = BufReader::new(terminal.0.stdout.as_mut().unwrap()).lines().next();
         assert!(announcement.is_some(), "the terminal failed to start");
+        terminal
     }
 
     pub fn kill_terminal(&mut self) {

@@ -29,6 +29,18 @@ impl Connection {
         self.0.send(Message::binary([&number.to_be_bytes(), payload].concat())).unwrap();
     }
 
+    /// Skips to the next output, and returns its payload.
+    pub fn output(&mut self) -> Vec<u8> {
+        let give_up = Instant::now() + PATIENCE;
+        loop {
+            assert!(Instant::now() < give_up, "no output came");
+            if let Message::Binary(frame) = self.0.read().unwrap_or_else(|error| panic!("no output: {error}"))
+            {
+                return frame[16..].to_vec();
+            }
+        }
+    }
+
     /// Skips to the next control message of this type.
     pub fn expect(&mut self, kind: &str) -> Value {
         let give_up = Instant::now() + PATIENCE;

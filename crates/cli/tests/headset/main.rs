@@ -1,5 +1,6 @@
 //! The terminal and the client library against real host processes.
 
+mod clients;
 mod cluster;
 mod headset;
 mod intruders;
