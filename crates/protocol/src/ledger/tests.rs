@@ -9,21 +9,21 @@ use crate::{ClientId, Digest, wire};
 const MIB: usize = 1 << 20;
 
 impl Ledger {
-    fn then(&mut self, step: Step) {
+    pub(crate) fn then(&mut self, step: Step) {
         self.apply(&Outcome { steps: vec![step], ..Outcome::default() });
     }
 
-    fn noting(&mut self, note: Note) {
+    pub(crate) fn noting(&mut self, note: Note) {
         self.then(Step::Note(note));
     }
 
-    fn output(&mut self, to: Option<ClientId>, payload: &[u8]) {
+    pub(crate) fn output(&mut self, to: Option<ClientId>, payload: &[u8]) {
         let steps = vec![Step::Output { to, length: payload.len() as u32 }];
         self.apply(&Outcome { steps, outputs: payload.to_vec(), ..Outcome::default() });
     }
 
     /// One output that weighs exactly this much.
-    fn weigh_down(&mut self, to: Option<u32>, weight: usize) {
+    pub(crate) fn weigh_down(&mut self, to: Option<u32>, weight: usize) {
         self.output(to.map(ClientId), &vec![0; weight - ITEM_OVERHEAD]);
     }
 
@@ -37,7 +37,7 @@ impl Ledger {
         (0..2000).filter_map(|id| Some((id, self.clients.departed(ClientId(id))?.why))).collect()
     }
 
-    fn fail(&mut self, event: Event, why: &str, suspends: bool) {
+    pub(crate) fn fail(&mut self, event: Event, why: &str, suspends: bool) {
         let failure = Box::new(Failure { event, tape: Bytes::new(), why: why.into() });
         self.noting(Note::Failed { failure, suspends });
     }

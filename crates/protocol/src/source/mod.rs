@@ -14,6 +14,8 @@ mod roster;
 mod service;
 mod strain;
 mod testimony;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -39,7 +39,8 @@ fn a_close_waits_for_the_sink_through_a_handover_and_a_kill() {
     stage.sink_away = false;
     stage.await_state(|state| *state == State::Closed);
     assert_eq!(stage.applied, stage.processes[pid].inputs);
-    assert!(!stage.history().iter().any(|it| matches!(it, (Event::Answer { .. }, true))));
+    let answers = stage.history().into_iter().filter(|(event, _)| matches!(event, Event::Answer { .. }));
+    assert!(answers.map(|(_, has_run)| has_run).eq([false; 20]));
     expect_deletion(&mut stage);
 }
 
@@ -73,7 +74,7 @@ fn a_forced_close_abandons_what_is_owed() {
 fn a_close_runs_no_more_inputs_and_tells_the_client_exactly_how_far_it_got() {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
-    while stage.processes[pid].refusal().is_none() {
+    while stage.processes[pid].refusal().is_none() && stage.now < 2000 {
         stage.send_many(pid, "effect", 1);
         stage.run(1);
         if stage.processes[pid].inputs.len() == 50 {

@@ -1,7 +1,7 @@
 //! A recovered log that a client contradicts, or that nobody is left to confirm.
 
 use statite_protocol::wire::{Reason, Refusal, Response, Resume, State};
-use statite_protocol::{ClientId, Digest, Dispute, Ending, Notice, Objection, Removal, Seq, Start};
+use statite_protocol::{ClientId, Digest, Dispute, Ending, Notice, Objection, Removal, Seq, Start, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -61,6 +61,9 @@ fn a_wrong_resume_during_recovery_deletes_nothing_and_holds_the_session_until_it
         let wrong = stage.open(client, start);
         stage.send(honest, "after");
         let before = dispute(&mut stage);
+        stage.run(100);
+        let reports = stage.notices.iter().filter(|(_, notice)| matches!(notice, Notice::Suspended(_)));
+        assert_eq!(reports.count(), 1);
         assert!(before.clients.keys().eq([&ClientId(client)]) && before.service.is_none());
 
         // The objection outlives both the client and the source that heard it.
@@ -192,6 +195,35 @@ fn a_recovery_waits_for_a_silent_service_until_an_operator_does_without_it() {
     stage.resume(Resume { without_service: true, ..barring(&[]) });
     stage.send(pid, "after");
     stage.expect_exact_service(pid);
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_objections_once_every_client_has_confirmed_it() {
+    let (mut stage, _) = used_by::<2>();
+    stage.cut_power();
+    stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+    stage.run(250);
+    assert_eq!(stage.state(), Some(State::Serving));
+}
+
+/// The service would refuse every effect of an earlier term than it has heard from.
+#[test]
+fn a_recovery_takes_a_later_term_only_if_the_service_has_heard_from_one() {
+    for heard in [Term(0), Term(50_000_000)] {
+        let (mut stage, [pid]) = used_by();
+        stage.sink_term = heard;
+        stage.notices.clear();
+        // With one copy there is no fence, so the first term of the recovery is the one that asks.
+        stage.cut_power();
+        stage.run_until("a host leads", |stage| stage.source().is_some());
+        let source = stage.source().unwrap();
+        (0..3).for_each(|host| stage.hosts[host].copy_stalled = host != source);
+        stage.send(pid, "after");
+        stage.expect_exact_service(pid);
+        let source = stage.source().unwrap();
+        let status = stage.status(source).unwrap();
+        assert!(status.term > heard && (heard > Term(0) || status.term == status.crew.refounded));
+    }
 }
 
 fn refoundings(stage: &Stage) -> usize {

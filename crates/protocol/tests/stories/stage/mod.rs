@@ -64,6 +64,8 @@ pub struct Stage {
     pub mute: Option<usize>,
     pub payload: &'static str,
     pub sink_away: bool,
+    /// The latest term that the sink has heard from.
+    pub sink_term: Term,
 
     pub acknowledged: u64,
     pub refusals: Vec<Refusal>,
@@ -121,6 +123,7 @@ impl Stage {
             mute: None,
             payload: "input",
             sink_away: false,
+            sink_term: Term(0),
             acknowledged: 0,
             refusals: Vec::new(),
             worst_wait: 0,
@@ -401,6 +404,7 @@ impl Stage {
             Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
             Action::Forget { .. } => (host.fetch, host.in_transit, host.disk.bases) = Default::default(),
             Action::Call { session, term, call, .. } => {
+                self.sink_term = self.sink_term.max(term);
                 let answer = self.call_sink(from, call);
                 self.hosts[from].inbox.push_back(Input::Service { session, term, answer });
             }
@@ -418,7 +422,7 @@ impl Stage {
             Call::Position => {
                 let digest = self.applied.iter().fold(Digest::default(), |digest, body| digest.chain(body));
                 let effects = Seq(self.applied.len() as u64);
-                ServiceAnswer::Position(Some(ServicePosition { effects, digest, term: Term(0) }))
+                ServiceAnswer::Position(Some(ServicePosition { effects, digest, term: self.sink_term }))
             }
             Call::Effect { number, effect } => {
                 self.calls.push((from, number));
