@@ -206,7 +206,7 @@ class Faults:
                 with contextlib.suppress(RuntimeError):
                     self.ground.deployment.operate("session", "move", session, "--wait", "2s")
 
-        with ThreadPoolExecutor(len(self.ground.sessions)) as pool:
+        with ThreadPoolExecutor(len(self.ground.sessions) or 1) as pool:
             list(pool.map(move, self.ground.sessions.values()))
 
     def plans(self):

@@ -49,7 +49,7 @@ class Ground:
         self.app = deployment.write_app(self.out / "app", "http://%s:%d" % options.sink)
         names = [f"audit-{options.seed}-{index}" for index in range(options.sessions)]
         self.sessions = {name: deployment.create_session(name, self.app) for name in names}
-        self.sink.without_position.update(list(self.sessions.values())[1::2])
+        self.sink.without_position.update(dict.fromkeys(list(self.sessions.values())[1::2], 404))
         tokens = [[deployment.token(session, client) for client in range(2)] for session in self.sessions.values()]
         self.began = time.time() + 2
         run = {"seed": options.seed, "sessions": self.sessions, "windows": deployment.windows()}

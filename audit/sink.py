@@ -35,13 +35,17 @@ class Sink(ThreadingHTTPServer):
     def __init__(self, address, record, seed):
         super().__init__(address, Handler)
         self.record, self.random, self.lock = record, random.Random(seed), threading.Lock()
-        self.accounts, self.without_position = defaultdict(Account), set()
+        self.accounts, self.without_position = defaultdict(Account), {}
+        self.is_down = False
         self.reachable = threading.Event()
         self.reachable.set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, request, client_address):
         """Hosts are killed in mid-request on purpose."""
+
+    def answer_to(self, body):
+        return self.random.randbytes(24)
 
     def apply(self, headers, body):
         """The status, body and headers of the answer, or None to hang up."""
@@ -55,15 +59,15 @@ class Sink(ThreadingHTTPServer):
         if luck < 0.005:
             return 503, b"", {}
         if key not in account.answers:
-            account.answers[key] = self.random.randbytes(24)
+            account.answers[key] = self.answer_to(body)
             account.digest = xxh3_of_16_bytes(body, account.digest)
             self.record.add("applied", session, number, body.hex(), account.answers[key].hex())
         return None if luck < 0.01 else (200, account.answers[key], {})
 
     def position(self, headers):
         session = headers["Statite-Session"]
-        if session in self.without_position:
-            return 404, b"", {}
+        if status := self.without_position.get(session):
+            return status, b"", {}
         account = self.accounts[session]
         account.term = max(account.term, int(headers["Statite-Term"]))
         position = {"effects": len(account.answers), "digest": f"{account.digest:016x}", "term": account.term}
@@ -86,7 +90,7 @@ class Handler(BaseHTTPRequestHandler):
         # Requests that were held up are handled late and in any order, as after a partition.
         self.server.reachable.wait()
         with self.server.lock:
-            answer = decide()
+            answer = None if self.server.is_down else decide()
         if answer is None:
             self.close_connection = True
             return

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""Runs every kind of audit once against one binary, and sums up. Exits as audit.py does, or with 2 if a run broke down."""
+
+import argparse
+import json
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+PLANS = {
+    "attacks": "crews disks links restless bedlam blackouts crews",
+    "audit": "hostile disks links crews roaming writes gamble all-old all-empty",
+    "loud": "majority peril endings",
+}
+RUNS = [(program, plan) for program, plans in PLANS.items() for plan in plans.split()]
+
+
+def run(options, index):
+    (program, plan), seed = RUNS[index], options.seed + index
+    out, began = options.out / f"{program}-{plan}-{seed}", time.time()
+    command = [sys.executable, HERE / f"{program}.py", "local", out, "--plan", plan, "--seed", seed]
+    command += ["--statite", options.out / "statite", "--net", options.net + index]
+    with open(f"{out}.log", "w") as log:
+        print(*command, file=log, flush=True)
+        subprocess.run(list(map(str, command)), stdout=log, stderr=log)
+    if not (out / "verdict.json").exists():
+        return print(f"{out.name}: broke down; see {out}.log", flush=True)
+    verdict = json.loads((out / "verdict.json").read_text())
+    counts = ", ".join(f"{len(verdict[key])} {key}" for key in ("faults", "wrong", "late"))
+    print(f"{out.name}: {counts}, {time.time() - began:.0f} s", *verdict["wrong"], sep="\n    ", flush=True)
+    return verdict | {"program": program}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("statite", type=Path)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--seed", type=int, required=True, help="the first run's; each later one adds 1")
+    parser.add_argument("--jobs", type=int, default=3)
+    parser.add_argument("--net", type=int, default=201, help="the first run's; each later one adds 1")
+    parser.add_argument("--only", choices=PLANS)
+    options = parser.parse_args()
+    options.out.mkdir(parents=True)
+    # Hosts are started again and again, and a build meanwhile must not change what they run.
+    shutil.copy(options.statite, options.out / "statite")
+    chosen = [index for index, (program, _) in enumerate(RUNS) if options.only in (None, program)]
+    with ThreadPoolExecutor(options.jobs) as pool:
+        verdicts = [verdict for verdict in pool.map(lambda index: run(options, index), chosen) if verdict]
+    (options.out / "statite").unlink()
+
+    promises, counts = defaultdict(Counter), defaultdict(Counter)
+    for verdict in verdicts:
+        counts[verdict["program"]].update(verdict["counts"], runs=1, faults=len(verdict["faults"]))
+        for promise, standing in verdict["promises"].items():
+            promises[promise][standing] += 1
+    for name, tally in (counts | promises).items():
+        print(f"{name}: {json.dumps(tally)}")
+    is_wrong, is_late = (any(verdict[key] for verdict in verdicts) for key in ("wrong", "late"))
+    sys.exit(1 if is_wrong else 2 if len(verdicts) < len(chosen) else 3 if is_late else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,217 @@
+"""Attacks through clients, apps, the service and the operator. Each runs on its own sessions while hosts fail."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from history import BAD_ANSWER, BAD_TIMER, DEEP, EFFECT, LOOP, PAD, PLAIN, RECURSE, SLOW, TRAP, UNWELCOME_CLIENTS
+
+
+def chatter(scene, actor, count, verbs=(PLAIN,) * 30 + (EFFECT,) * 5 + (TRAP,)):
+    for _ in range(count):
+        scene.send(actor, scene.draw.choice(verbs))
+
+
+def visitors(scene):
+    """Clients come and go, twenty at once at times. Some return, early or after they have expired."""
+    witness, numbers, away = scene.create(client_expiry="12s"), itertools.count(1), []
+    while scene.has_time():
+        group = [scene.join(witness.session, next(numbers)) for _ in range(scene.draw.choice([1, 2, 3, 3, 20]))]
+        for actor in scene.draw.sample(away, min(len(away), 3)):
+            away.remove(actor)
+            actor.terminal, actor.is_present = scene.draw.choice(scene.ground.addresses), True
+            group.append(actor)
+        for actor in group:
+            chatter(scene, actor, scene.draw.randint(1, 6))
+        for actor in group:
+            scene.settle(actor, seconds=scene.draw.choice([0, 0.02, 1, 1]))
+            scene.leave(actor)
+        away += [actor for actor in group if not actor.ending]
+    scene.finish(witness)
+
+
+def liars(scene):
+    """Clients make up their `resume`, as strangers or under a number that has been served."""
+    witness, numbers, draw = scene.create(), itertools.count(1), scene.draw
+    while scene.has_time():
+        victim = scene.join(witness.session, next(numbers), rate=20)
+        scene.wait(lambda: victim.acknowledged and victim.confirmed[0], 2)
+        outputs, digest = victim.confirmed
+        ahead = victim.offered + 5000
+        lies = [
+            {"confirmed": (outputs, "%016x" % draw.getrandbits(64))},
+            {"confirmed": (outputs + 10**6, digest)},
+            {"confirmed": (2**64 - 1, digest)},
+            {"acknowledged": ahead, "offered": ahead, "inputs": {}},
+        ]
+        elsewhere = scene.other_terminal(victim)
+        group = [scene.join(witness.session, next(numbers), "liar", served=True, **draw.choice(lies))]
+        if victim.served:
+            lie = draw.choice(lies)
+            group.append(scene.join(witness.session, victim.client, "liar", 0, elsewhere, victim, **lie))
+        for liar in group:
+            chatter(scene, liar, 3, [PLAIN])
+        scene.settle(*group, seconds=3)
+        for actor in [*group, victim]:
+            scene.leave(actor)
+    scene.finish(witness)
+
+
+def twins(scene):
+    """Two processes hold one token: both afresh, or one with a copy of the other's state."""
+    witness, numbers, draw = scene.create(), itertools.count(1), scene.draw
+    while scene.has_time():
+        first = scene.join(witness.session, next(numbers))
+        elsewhere = draw.choice([scene.other_terminal(first)] * 3 + [first.terminal])
+        chatter(scene, first, 5)
+        if is_copy := draw.random() < 0.7:
+            scene.settle(first, seconds=2)
+        with scene.lock:
+            chatter(scene, first, 8)
+            state = {}
+            if is_copy and draw.random() < 0.5:
+                state = {"offered": first.acknowledged, "inputs": {}}
+            second = scene.join(witness.session, first.client, "twin", 0, elsewhere, first if is_copy else None, **state)
+            second.is_present = False
+            chatter(scene, second, 10)
+        scene.pause(draw.choice([0, 0.03, 0.25]))
+        second.is_present = True
+        for _ in range(5):
+            chatter(scene, draw.choice([first, second]), 2)
+            scene.pause(0.03)
+        scene.settle(first, second, seconds=3)
+        scene.leave(first), scene.leave(second)
+    scene.finish(witness)
+
+
+def bursts(scene):
+    """One client asks for 10 MB at once and confirms promptly. Another never confirms, and is sent 38 MB."""
+    witness = scene.create()
+    prompt, silent = scene.join(witness.session, 1), scene.join(witness.session, 2, "silent", confirms=False)
+    scene.wait(lambda: prompt.report and silent.report)
+    for lap in itertools.takewhile(lambda _: scene.has_time(5), itertools.count()):
+        for _ in range(20):
+            scene.send(prompt, PAD, prompt.client)
+        for _ in range(40 * (lap < 2)):
+            scene.send(witness, PAD, silent.client)
+        chatter(scene, witness, 500, [PLAIN])
+        chatter(scene, silent, 5, [PLAIN])
+        scene.settle(prompt, witness)
+        time.sleep(5)
+    scene.leave(silent)
+    scene.finish(witness)
+
+
+def traps(scene):
+    """The app fails in inputs, timers, answers and joinings, and the operator resumes it."""
+    witness, draw = scene.create(suspend_after_failures=3, turn_time="200ms"), scene.draw
+    guest, numbers = scene.join(witness.session, 1, rate=20), itertools.count(UNWELCOME_CLIENTS)
+    while scene.has_time(3):
+        verb = draw.choice([TRAP, TRAP, TRAP, RECURSE, LOOP, BAD_TIMER, BAD_ANSWER, None])
+        if verb is None:
+            actor = scene.join(witness.session, next(numbers))
+            chatter(scene, actor, 2, [PLAIN])
+            scene.settle(actor, seconds=5)
+            scene.leave(actor)
+        else:
+            chatter(scene, actor := draw.choice([witness, guest]), draw.choice([1, 1, 2]), [verb])
+            scene.settle(actor)
+        scene.pause(0.5)
+    scene.finish(witness)
+
+
+def depths(scene):
+    """Finds the deepest legal call and stays on both sides of it, amid slow but legal turns and planned moves."""
+    witness, legal, illegal = scene.create(), 0, 16384
+    scene.engines = "cranelift,winch"
+    while scene.has_time(3):
+        depth = (legal + illegal) // 2 if illegal - legal > 1 else scene.draw.choice([legal] * 5 + [illegal])
+        number = scene.send(witness, DEEP, depth)
+        scene.send(witness, SLOW, 20_000_000)
+        if scene.settle(witness) and not witness.ending:
+            legal, illegal = (legal, depth) if number in witness.failed else (depth, illegal)
+        if scene.draw.random() < 0.2:
+            scene.run("session", "move", witness.session, "--wait", "1s")
+        scene.pause(0.3)
+    scene.finish(witness)
+
+
+def run_up_effects(scene, witness):
+    """Takes the service down, and has the session owe it something."""
+    scene.pause(2)
+    scene.service.is_down = True
+    chatter(scene, witness, 20, [EFFECT])
+    scene.send(witness, scene.draw.choice([PLAIN, PLAIN, TRAP, BAD_TIMER, BAD_ANSWER]))
+    scene.settle(witness)
+
+
+def closes(scene):
+    """Sessions are closed under load, while their service is down."""
+    while scene.has_time(6):
+        witness = scene.create()
+        guest = scene.join(witness.session, 1, rate=50)
+        run_up_effects(scene, witness)
+        is_closed = scene.close(witness.session)
+        scene.pause(2)
+        scene.service.is_down = False
+        scene.wait(lambda: is_closed or scene.close(witness.session) or time.sleep(0.5), 60)
+        scene.wait(lambda: witness.ending and guest.ending, 8)
+        scene.watched.discard(witness.session)
+        scene.leave(witness), scene.leave(guest)
+
+
+def restores(scene):
+    """A session that owes effects is saved, closed by force and restored, and so is the restored one."""
+    witness = scene.create()
+    while scene.has_time(8) and not witness.ending:
+        original = witness.session
+        run_up_effects(scene, witness)
+        began, saved = time.time(), scene.save(original)
+        if not saved or not saved[1]:
+            scene.service.is_down = False
+            continue
+        restore = lambda: scene.run("session", "restore", scene.unique("restored"), "--from", saved[0])
+        state = scene.run("session", "show", original, "--handovers", 0)[1].get("state")
+        if state == "serving" and scene.settle(witness, seconds=0.5):
+            scene.expect("one emitter", "id" not in restore()[1], f"{original} was restored while it served")
+        scene.wait(lambda: scene.close(original, "--force") or time.sleep(0.5))
+        printed = {}
+        while "id" not in printed and time.time() < scene.ground.deadline:
+            printed = restore()[1] or time.sleep(0.5) or {}
+        scene.leave(witness)
+        if not printed.get("durable"):
+            scene.expect("only an operator discards", printed, f"the save of {original} could not be restored")
+            return printed and scene.record.add("not durable", printed["id"])
+        witness = scene.adopt(printed["id"], {}, original, began)
+        scene.expect("one emitter", "id" not in restore()[1], f"the save of {original} was restored twice")
+        scene.service.is_down = False
+    scene.finish(witness)
+
+
+def races(scene):
+    """Two operators bring one suspended session back at once: one restores it, and the other resumes or restores it."""
+    while scene.has_time(6):
+        witness = scene.create()
+        original = witness.session
+        scene.watched.discard(original)
+        scene.send(witness, BAD_TIMER)
+        copies = [original]
+        if scene.wait(lambda: witness.refusal == "suspended", 10) and (saved := scene.save(original)):
+
+            def bring_back(how):
+                scene.pause(0.1)
+                words = [original] if how == "resume" else [scene.unique("rival"), "--from", saved[0]]
+                return scene.run("session", how, *words, "--wait", "5s")[1].get("id", original)
+
+            rivals = ["restore", scene.draw.choice(["resume", "restore"])]
+            with ThreadPoolExecutor(2) as pool:
+                copies = list({original, *pool.map(bring_back, rivals)})
+            states = [scene.run("session", "show", each, "--handovers", 0)[1].get("state") for each in copies]
+            scene.expect("one emitter", states.count("serving") < 2, f"after {rivals}, {copies} are {states}")
+        for session in copies:
+            scene.wait(lambda: scene.close(session, "--force") or time.sleep(0.5), 10)
+        scene.leave(witness)
+        scene.pause(2)
+
+
+STORIES = {story.__name__: story for story in (visitors, liars, twins, bursts, traps, depths, closes, restores, races)}
