@@ -50,6 +50,9 @@ whether a survivor's copy is really used again. These eight are left.
 | `Log::term`: `index < start` becomes `<=` | The index at the start has a term, and never reaches this arm |
 | `Offers::make`: `len < MAX_OFFERS` becomes `<=` | The bound on memory becomes 16,385 offers in place of 16,384 |
 
+A later run covered `member/damage.rs` and the gaps that recoveries leave in `crew.rs`, and caught 30 of 32. One survivor now has a test. The other, `>=` for `>` in `Damage::note`, only notes
+the same position again.
+
 Most of the first run's survivors were of three kinds. Checks of messages that no correct host sends were never given one. Limits and timeouts were never met exactly. And a rule was hidden by
 another that usually acts first, as the lease is. None of the new tests found a bug in the code.
 

@@ -98,6 +98,14 @@ fn trimming_leaves_the_outline_that_a_restart_would_find() {
     assert_eq!(trimmed(at(2, 6)), []);
 }
 
+/// A base from before the damage would otherwise be counted as one that the log continues from.
+#[test]
+fn damage_is_not_forgotten_for_a_report_of_earlier_damage_or_of_another_history() {
+    let mut log = two_terms();
+    [at(2, 4), at(1, 2), at(1, 5)].into_iter().for_each(|through| log.damage.note(&log.outline, through));
+    assert_eq!(log.readable_after(), Index(4));
+}
+
 /// An entry that is not on disk yet has no other copy on this host.
 #[test]
 fn only_entries_that_are_applied_and_beyond_the_budget_leave_memory() {
