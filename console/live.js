@@ -17,16 +17,18 @@ const numbered = (sessions) => sessions.map((session, number) => ({ ...session, 
 const sessionsInScene = ({ sessions, live }) => numbered(sessions).filter(({ site }) => site === live.scene.site);
 
 function showSessions(view) {
-  const cells = ({ name, number, source, successor, crew, refused, halt }) => [
+  const cells = ({ name, cell, number, source, successor, crew, refused, halt }) => [
     html("td", {}, html("i", { class: "dot", style: `background: ${sessionInk(number)}` }), name),
+    ...(view.cells > 1 ? [String(cell)] : []),
     html("td", { class: "source", title: halt && `Waits for ${halt[1]}`, "data-tone": halt || refused || view.live.down.includes(source) ? "bad" : null },
       halt ? halt[0] : refused ? "refused" : hostName(source)),
     hostName(successor),
     html("td", { class: "quiet" }, crew.length > 0 ? [...new Set(crew)].map(hostName).join(" ") : "–"),
   ];
+  const columns = ["Session", ...(view.cells > 1 ? ["Cell"] : []), "Runs on", "Next", "Crew"];
   const sessions = sessionsInScene(view);
-  const none = html("tr", {}, html("td", { class: "quiet", colspan: 4 }, "No session is over this site."));
-  replace("sessions", rows(["Session", "Runs on", "Next", "Crew"], sessions.map(cells)), sessions.length === 0 && none);
+  const none = html("tr", {}, html("td", { class: "quiet", colspan: columns.length }, "No session is over this site."));
+  replace("sessions", rows(columns, sessions.map(cells)), sessions.length === 0 && none);
 }
 
 function showSky(view) {
@@ -55,7 +57,7 @@ function drawTraffic() {
 
 function show(view) {
   showHeading(view, ...STAGES[view.stage]);
-  const up = `${view.hosts - view.live.down.length} of ${count(view.hosts, "host")} up`;
+  const up = `${view.hosts - view.live.down.length} of ${count(view.hosts, "host")} up${view.cells > 1 ? `, in ${view.cells} cells` : ""}`;
   replace("summary", [count(view.sessions.length, "session"), up, `${fixed(view.live.now_s, 0)} s`].join(" · "));
   showPromises(view);
   showSky(view);

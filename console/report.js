@@ -37,7 +37,7 @@ function showReport(view) {
   showHeading(view, status, tone);
   replace("summary", [
     `${count(report.sessions, "session")} of up to ${report.state_mib} MiB`,
-    `${count(report.hosts, "host")} on ${count(report.machines, "machine")}`,
+    `${count(report.hosts, "host")}${report.cells > 1 ? ` of ${report.cells} processes` : ""} on ${count(report.machines, "machine")}`,
     `${fixed(report.duration_s, 0)} s`,
     `seed ${report.seed}`,
   ].join(" · "));

@@ -54,7 +54,8 @@ impl Pair {
         let config = |host, book| Config::new(anywhere, Plane::Bulk, book, key.authority(), key.host(host));
         let forger =
             Endpoint::bind(config(FORGER, AddressBook::default())).expect("loopback has a free port");
-        let address = HostAddress { host: FORGER, live: anywhere, bulk: forger.local_address() };
+        let address =
+            HostAddress { host: FORGER, cell: <_>::default(), live: anywhere, bulk: forger.local_address() };
         let (disk, directory) = (Arc::new(MemoryDisk::default()), Path::new("data"));
         let (store, _) =
             Store::open(disk, directory, directory, Default::default(), drop).expect("it is empty");

@@ -52,8 +52,10 @@ pub fn tokens() -> Vec<Vec<u8>> {
 }
 
 fn credentials() -> [String; 5] {
-    let (key, grant) =
-        (ClusterKey::generate(), Grant { session: [1; 16], client: 2, site: "farm".parse().unwrap() });
+    let (key, grant) = (
+        ClusterKey::generate(),
+        Grant { session: [1; 16], client: 2, site: "farm".parse().unwrap(), cell: <_>::default() },
+    );
     let [token, host, operator] =
         [key.token(grant), key.host(HostId(1)), key.operator()].map(|c| c.to_string());
     [key.to_string(), key.authority().to_string(), token, host, operator]

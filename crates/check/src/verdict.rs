@@ -28,6 +28,8 @@ pub struct Figures {
     pub pause_ms: Spread,
     /// By site number.
     pub pause_ms_by_site: Vec<Spread>,
+    /// Of planned handovers.
+    pub switch_ms: Spread,
     pub control_ms: Spread,
     /// Of planned handovers.
     pub hop_ms: Spread,
@@ -40,6 +42,8 @@ pub struct Figures {
     pub output_gap_ms: Spread,
     pub resume_s: Spread,
     pub refusals: u64,
+    /// Those refused at least once.
+    pub sessions_refused: u64,
     pub catch_up_s: Spread,
     pub growth: Growth,
 }
@@ -153,6 +157,7 @@ impl Findings {
             pause_ms_by_site: (0..sites)
                 .map(|site| pause::spread(planned().filter(|it| it.site.0 == site)))
                 .collect(),
+            switch_ms: Spread::of(planned().filter_map(|handover| handover.switch_ms)),
             control_ms: self.controls.spread_ms(),
             hop_ms: Spread::of(planned().filter_map(|handover| handover.hop_ms)),
             latency_ms: Latency {
@@ -164,6 +169,7 @@ impl Findings {
             output_gap_ms: Spread::of(self.sessions.iter().map(|it| it.longest_gap_ms)),
             resume_s: Spread::of(self.sessions.iter().flat_map(|it| it.resumes_s.iter().copied())),
             refusals: total(|it| it.refusals),
+            sessions_refused: total(|it| u64::from(it.refusals > 0)),
             catch_up_s: Spread::of(self.seedings.iter().filter_map(|seeding| seeding.catch_up_s())),
             growth: flat_cost::measure(&self.handovers, moves.len(), handovers.per_session_min, &self.usage),
         }

@@ -39,3 +39,8 @@ pub fn choose_site(sky: &Sky, name: Option<&str>) -> Result<(SiteId, SiteName)> 
         miette!("--site must name one of the cluster's sites: {names}")
     })
 }
+
+/// What to call the things that answer an operator.
+pub fn hosts_or_processes(cluster: &Cluster) -> &'static str {
+    if cluster.file.book.cells() == 1 { "hosts" } else { "processes" }
+}

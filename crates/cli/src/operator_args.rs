@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result};
-use statite_client::Operator;
+use statite_client::{Operator, ProcessId};
 use statite_protocol::HostId;
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, load_cluster, read_credential};
@@ -48,4 +48,25 @@ impl OperatorArgs {
 pub fn host_id(text: &str) -> Result<HostId, String> {
     let number = text.strip_prefix('h').unwrap_or(text).parse();
     number.map(HostId).map_err(|_| "expected a host's number, such as 7 or h7".into())
+}
+
+/// A whole host such as `7`, or one of its processes such as `7.2`.
+#[derive(Clone, Copy)]
+pub enum HostOrProcess {
+    Host(HostId),
+    Process(ProcessId),
+}
+
+impl HostOrProcess {
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
+        let process: ProcessId = text.parse()?;
+        Ok(if text.contains('.') { Self::Process(process) } else { Self::Host(process.host) })
+    }
+
+    pub fn processes(self, cells: u16) -> Vec<ProcessId> {
+        match self {
+            Self::Host(host) => host.processes(cells).collect(),
+            Self::Process(process) => vec![process],
+        }
+    }
 }

@@ -122,7 +122,7 @@ impl<'a> Screen<'a> {
             }
             Event::Healed { number } => format!("fault {number} is healed"),
             Event::Violation { violation } => format!("BROKEN: {violation}"),
-            Event::Crashed { host, how } => format!("{host} CRASHED: {how}"),
+            Event::Crashed { host, cell, how } => format!("{} CRASHED: {how}", host.in_cell(cell)),
             _ => return None,
         })
     }

@@ -77,6 +77,37 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
 }
 
 #[test]
+fn a_hosts_cells_on_different_machines_share_its_faults() {
+    let out = tempfile::tempdir().unwrap();
+    let sets = [
+        "--set=hosts.cells=2",
+        "--set=sessions=[{count=18}]",
+        "--set=load={state_mib=2, video_rate=5, telemetry_rate=35}",
+        "--set=faults=[{kind='kill', target='all', at='3s', for='1s'}]",
+        "--set=fleet.outages=[]",
+        "--set=expect={timing=false, faults=1}",
+        "--set=sky.speedup=1",
+        "--duration=10s",
+    ];
+    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7440, machine, out.path(), &sets)).collect();
+    machines.iter_mut().for_each(|machine| assert_eq!(machine.0.wait().unwrap().code(), Some(0)));
+    let (code, whole) = report(out.path(), 0..MACHINES);
+    assert_eq!((code, &whole["sessions_by_cell"]), (Some(0), &serde_json::json!([16, 2])));
+    assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
+
+    let home_and_starts = |process: String| {
+        let log =
+            |machine| std::fs::read_to_string(out.path().join(format!("{machine}/hosts/{process}.log")));
+        (0..MACHINES).find_map(|machine| Some((machine, log(machine).ok()?.matches("started host=").count())))
+    };
+    let hosts =
+        (0..8).map(|host| [format!("{host}"), format!("{host}.1")].map(home_and_starts).map(Option::unwrap));
+    let hosts: Vec<_> = hosts.collect();
+    assert!(hosts.iter().flatten().all(|&(_, starts)| starts == 2), "{hosts:?}");
+    assert!(hosts.iter().any(|[first, second]| first.0 != second.0), "{hosts:?}");
+}
+
+#[test]
 fn machines_that_disagree_on_the_scenario_do_not_start() {
     let out = tempfile::tempdir().unwrap();
     let mut machines = [start(7430, 0, out.path(), &[]), start(7430, 1, out.path(), &["--seed", "2"])];

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
@@ -71,13 +71,43 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
         handovers/planned handovers/unplanned handovers/per_session_min handovers/per_session_max \
         pause_ms/p95 control_ms/p95 hop_ms/p95 latency_ms/floor latency_ms/p999 stalls_per_session_hour \
         output_gap_ms/max faults/injected faults/never_triggered resume_s/count refusals catch_up_s/max \
-        cost_us_per_input link/peak_use link/bytes_per_handover growth/link_bytes growth/open_files";
+        cost_us_per_input link/peak_use link/bytes_per_handover growth/link_bytes growth/open_files \
+        switch_ms/p95 bare_path_ms cells sessions_refused lab_us_per_input disk_mib_per_copy";
     for key in promised.split_whitespace() {
         assert!(report.pointer(&format!("/{key}")).is_some(), "{key}");
     }
     let rows = fs::read_to_string(smoke.0.path().join("handovers.csv")).unwrap().lines().count() as u64;
     let handovers = ["planned", "unplanned"].map(|kind| report["handovers"][kind].as_u64().unwrap());
     assert_eq!(rows, 1 + handovers[0] + handovers[1]);
+}
+
+#[test]
+fn a_fault_hits_one_process_or_a_whole_host() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&[
+        "hosts.cells=2",
+        "sessions=[{count=18}]",
+        "load={state_mib=2, video_rate=5, telemetry_rate=35}",
+        "sky.speedup=1",
+        "duration=16s",
+        "faults=[{kind='kill', disk='emptied', session='north-18', cell='session', at='1s', for='1s'}, \
+                 {kind='kill', session='north-18', at='9s', for='1s'}]",
+        "expect={timing=false, faults=2}",
+    ]);
+    assert_eq!(status, Some(0), "{printed}");
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    assert_eq!(report["sessions_by_cell"], json!([16, 2]));
+    assert!(report["disk_mib_per_copy"].as_f64() > Some(0.0) && report["usage"]["most_copies"] == 16);
+
+    // Each start of a process is a line in its log.
+    let starts = |name: String| {
+        fs::read_to_string(smoke.0.path().join("hosts").join(name)).unwrap().matches("started host=").count()
+    };
+    let restarts = |cell: &str| (0..6).map(|host| starts(format!("{host}{cell}.log")) - 1).sum::<usize>();
+    assert_eq!((restarts(""), restarts(".1")), (1, 2));
+    assert_eq!(report["faults"]["list"][0]["sessions"], json!([16, 17]));
+    assert!(report["faults"]["list"][1]["sessions"].as_array().unwrap().len() > 2);
 }
 
 #[test]

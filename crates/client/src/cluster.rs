@@ -152,7 +152,8 @@ mod tests {
     #[test]
     fn files_read_back_as_written_and_secrets_are_private() {
         let (directory, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
-        let rule = AddressRule { base: [127, 1, 0, 1].into(), count: 9, live_port: 1, bulk_port: 2 };
+        let rule =
+            AddressRule { base: [127, 1, 0, 1].into(), count: 9, cells: 2, live_port: 1, bulk_port: 2 };
         let file = ClusterFile::new(
             key.authority(),
             SystemTime::now(),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_net::{BindError, Credential, Endpoint, Event, Identity, Peer, SendError};
+use statite_net::{BindError, CellId, Credential, Endpoint, Event, Grant, Identity, Peer, SendError};
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
 use statite_protocol::{Client, ClientSettings, HostId, SiteId, SiteName, Start, Time};
 
@@ -29,6 +29,8 @@ pub enum OpenError {
     NotAToken(Identity),
     #[error("the token is for site {0:?}, which the cluster file does not have; add it there")]
     NoSuchSite(SiteName),
+    #[error("the token is for cell {0}, which the cluster file does not have; get a newer one")]
+    NoSuchCell(CellId),
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start the session's thread: {0}")]
@@ -55,7 +57,10 @@ pub(crate) struct Ground {
 
 impl Ground {
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
-        let site = token.grant().ok_or(OpenError::NotAToken(token.identity()))?.site;
+        let Grant { site, cell, .. } = token.grant().ok_or(OpenError::NotAToken(token.identity()))?;
+        if cell.0 >= cluster.file.book.cells() {
+            return Err(OpenError::NoSuchCell(cell));
+        }
         let site = cluster.sky.site_named(&site).ok_or(OpenError::NoSuchSite(site))?;
         let origin = Instant::now();
         let ground = Self {
@@ -96,7 +101,10 @@ impl Ground {
                     }
                 }
                 Event::Rejected { host, reason } => {
-                    let problem = format!("host {} and this token belong to different clusters", host.0);
+                    let problem = format!(
+                        "host {} and this token belong to different clusters or cells",
+                        host.number()
+                    );
                     self.rejection = Some(format!("{problem} ({reason})"));
                 }
                 _ => {}

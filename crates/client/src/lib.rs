@@ -34,5 +34,5 @@ pub use driver::{Driver, wait_any};
 pub use ground::{OpenError, Options};
 pub use operator::Operator;
 pub use session::{Refused, Session};
-pub use statite_net::{BindError, ClusterKey, Credential, Grant};
+pub use statite_net::{BindError, CellId, ClusterKey, Credential, Grant, ProcessId};
 pub use statite_protocol::{ClientEvent, ClientSettings, OfferError, Seq, Start};

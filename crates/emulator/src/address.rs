@@ -8,15 +8,20 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 
 use serde::{Deserialize, Serialize};
-use statite_sky::HostId;
+use statite_sky::ProcessId;
 
 use crate::Error;
 
-/// The block is cut in four: one quarter for hosts, and three for the addresses that terminals move between.
-const QUARTER: u16 = 1 << 14;
+/// The block is cut in eight: five parts for hosts' processes, and three for the addresses that
+/// terminals move between.
+const EIGHTH: u16 = 1 << 13;
+const FIRST_TERMINAL: u16 = 5 * EIGHTH;
 pub(crate) const ALIASES: u8 = 3;
-/// The most hosts, and the most terminals, that a block has room for.
-pub(crate) const MAX_PARTIES: usize = QUARTER as usize - 2;
+
+/// What a block has room for.
+pub const MAX_PROCESSES: usize = FIRST_TERMINAL as usize - 2;
+pub(crate) const MAX_TERMINALS: usize = EIGHTH as usize - 2;
+
 /// Below the ephemeral range, so that no relay is ever given the same port.
 const HOST_PORTS: [u16; 2] = [7400, 7401];
 
@@ -27,7 +32,8 @@ pub struct TerminalId(pub u32);
 /// Something that sends and receives packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Party {
-    Host(HostId),
+    /// One of a host's processes. They all share its windows and its links.
+    Host(ProcessId),
     Terminal(TerminalId),
 }
 
@@ -47,18 +53,20 @@ impl Lane {
 pub(crate) struct Endpoint(u16);
 
 impl Endpoint {
-    pub fn host(host: HostId) -> Self {
-        Self(host.0 as u16 + 1)
+    pub fn host(process: ProcessId, hosts: u32) -> Self {
+        Self(process.index(hosts) as u16 + 1)
     }
 
     pub fn terminal(terminal: TerminalId, alias: u8) -> Self {
-        Self(QUARTER * (u16::from(alias) + 1) + terminal.0 as u16 + 1)
+        Self(FIRST_TERMINAL + EIGHTH * u16::from(alias) + terminal.0 as u16 + 1)
     }
 
     /// The party may not exist: anyone can send to any address.
-    pub fn party(self) -> Party {
-        let index = u32::from(self.0 % QUARTER).wrapping_sub(1);
-        if self.0 < QUARTER { Party::Host(HostId(index)) } else { Party::Terminal(TerminalId(index)) }
+    pub fn party(self, hosts: u32) -> Party {
+        match self.0.checked_sub(1) {
+            Some(index) if self.0 < FIRST_TERMINAL => Party::Host(ProcessId::at_index(index.into(), hosts)),
+            _ => Party::Terminal(TerminalId(u32::from(self.0 % EIGHTH).wrapping_sub(1))),
+        }
     }
 }
 
@@ -67,17 +75,19 @@ impl Endpoint {
 pub struct Addresses {
     block: u8,
     relay_ports: [u16; 2],
+    hosts: u32,
 }
 
 impl Addresses {
     /// Where others reach a host. Host `h` has the address of host 0 plus `h`, and the same ports.
-    pub fn reach(&self, host: HostId, lane: Lane) -> SocketAddr {
-        (self.ip(Endpoint::host(host)), self.relay_port(lane)).into()
+    /// Each cell follows the one before it.
+    pub fn reach(&self, host: impl Into<ProcessId>, lane: Lane) -> SocketAddr {
+        (self.ip(Endpoint::host(host.into(), self.hosts)), self.relay_port(lane)).into()
     }
 
     /// What a host binds.
-    pub fn bind_host(&self, host: HostId, lane: Lane) -> SocketAddr {
-        (self.ip(Endpoint::host(host)), HOST_PORTS[lane as usize]).into()
+    pub fn bind_host(&self, host: impl Into<ProcessId>, lane: Lane) -> SocketAddr {
+        (self.ip(Endpoint::host(host.into(), self.hosts)), HOST_PORTS[lane as usize]).into()
     }
 
     /// What a terminal binds. Its port is its own choice: answers go to the one it last sent from.
@@ -85,8 +95,8 @@ impl Addresses {
         (self.ip(Endpoint::terminal(terminal, 0)), 0).into()
     }
 
-    pub(crate) fn new(claim: &Claim, relay_ports: [u16; 2]) -> Self {
-        Self { block: claim.block, relay_ports }
+    pub(crate) fn new(claim: &Claim, relay_ports: [u16; 2], hosts: u32) -> Self {
+        Self { block: claim.block, relay_ports, hosts }
     }
 
     pub(crate) fn relay_port(&self, lane: Lane) -> u16 {
@@ -123,7 +133,7 @@ impl Claim {
         let start = rand::random_range(0..COUNT);
         let mut last_error = io::Error::from(io::ErrorKind::AddrInUse);
         for block in (start..COUNT).chain(0..start).map(|index| FIRST + index) {
-            match UdpSocket::bind((ip_in(block, Endpoint(QUARTER - 1)), HOST_PORTS[0])) {
+            match UdpSocket::bind((ip_in(block, Endpoint(FIRST_TERMINAL - 1)), HOST_PORTS[0])) {
                 Ok(socket) => return Ok(Self { block, _socket: socket }),
                 Err(error) => last_error = error,
             }

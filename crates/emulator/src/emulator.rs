@@ -33,6 +33,7 @@ pub struct Emulator {
 /// What the relay's threads have in common.
 pub(crate) struct Shared {
     pub sky: Arc<Sky>,
+    hosts: u32,
     pub settings: Settings,
     pub addresses: Addresses,
     pub clock: Clock,
@@ -58,13 +59,15 @@ struct Whereabouts {
 impl Emulator {
     pub fn start(sky: Arc<Sky>, mut settings: Settings) -> Result<Self, Error> {
         let doors = Doors::open(&mut settings);
-        settings.validate(sky.host_count() as usize)?;
+        let hosts = sky.host_count();
+        settings.validate(hosts as usize)?;
         let claim = Claim::any()?;
         let local = [Port::on_loopback(settings.live_threads)?, Port::on_loopback(settings.bulk_threads)?];
         let relay_ports = [local[0][0].number()?, local[1][0].number()?];
         let shared = Arc::new(Shared {
             sky,
-            addresses: Addresses::new(&claim, relay_ports),
+            hosts,
+            addresses: Addresses::new(&claim, relay_ports, hosts),
             clock: Clock::new(settings.epoch),
             links: Links::default(),
             routes: Routes::default(),
@@ -186,16 +189,20 @@ impl Shared {
     }
 
     pub fn machine_of(&self, party: Party) -> Option<usize> {
-        self.settings.machine_of(party, self.sky.host_count() as usize)
+        self.settings.machine_of(party, self.hosts)
+    }
+
+    pub fn party(&self, endpoint: Endpoint) -> Party {
+        endpoint.party(self.hosts)
     }
 
     /// Returns a local datagram's sender, as others see it, and its destination.
     pub fn identify(&self, meta: &RecvMeta) -> Option<(Endpoint, Endpoint)> {
         let from = self.addresses.endpoint(meta.addr.ip())?;
         let to = self.addresses.endpoint(meta.dst_ip?)?;
-        self.machine_of(to.party())?;
-        self.machine_of(from.party()).filter(|&machine| machine == self.settings.this_machine())?;
-        match from.party() {
+        self.machine_of(self.party(to))?;
+        self.machine_of(self.party(from)).filter(|&machine| machine == self.settings.this_machine())?;
+        match self.party(from) {
             Party::Host(_) => Some((from, to)),
             Party::Terminal(terminal) => {
                 let terminal = self.doors.admit(terminal, meta.addr.port());
@@ -208,7 +215,7 @@ impl Shared {
 
     /// The real socket behind an endpoint, or `None` if nothing is there any more.
     pub fn socket_of(&self, endpoint: Endpoint, lane: Lane) -> Option<SocketAddr> {
-        match endpoint.party() {
+        match self.party(endpoint) {
             Party::Host(host) => Some(self.addresses.bind_host(host, lane)),
             Party::Terminal(terminal) => {
                 let whereabouts = self.terminals.get(terminal.0 as usize)?;

@@ -35,7 +35,7 @@ mod train;
 mod trunk;
 mod worker;
 
-pub use address::{Addresses, Lane, Party, TerminalId};
+pub use address::{Addresses, Lane, MAX_PROCESSES, Party, TerminalId};
 pub use emulator::Emulator;
 pub use error::Error;
 pub use link::LinkId;

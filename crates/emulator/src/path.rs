@@ -75,13 +75,13 @@ fn find(from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Path> {
     };
     match (from, to) {
         (Party::Host(from), Party::Host(to)) => {
-            let route = shared.routes.between(from, to, at, shared)?;
+            let route = shared.routes.between(from.host, to.host, at, shared)?;
             let crossed =
                 route.links.iter().map(|it| links.get(LinkId::Laser(it.from, it.to), it.bits_per_second));
             path(Medium::Laser, crossed.collect(), route.delay, settings.laser)
         }
-        (Party::Terminal(terminal), Party::Host(host)) => ground(terminal, host, true),
-        (Party::Host(host), Party::Terminal(terminal)) => ground(terminal, host, false),
+        (Party::Terminal(terminal), Party::Host(to)) => ground(terminal, to.host, true),
+        (Party::Host(from), Party::Terminal(terminal)) => ground(terminal, from.host, false),
         (Party::Terminal(_), Party::Terminal(_)) => None,
     }
 }

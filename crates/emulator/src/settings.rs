@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use statite_sky::SiteId;
 
-use crate::address::MAX_PARTIES;
+use crate::address::{MAX_PROCESSES, MAX_TERMINALS};
 use crate::{Error, Party};
 
 /// Everything that the sky itself does not decide.
@@ -15,6 +15,8 @@ pub struct Settings {
     pub seed: u64,
     /// When the sky's schedule begins. It may lie ahead; until then the sky stands at time zero.
     pub epoch: Instant,
+    /// How many processes each host has.
+    pub cells: u16,
     /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`](crate::TerminalId).
     pub terminals: Vec<Terminal>,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
@@ -59,7 +61,7 @@ pub struct Fleet {
     /// Where each relay listens: for live traffic at this UDP port, and for bulk at the next.
     pub machines: Vec<SocketAddr>,
     pub this: usize,
-    /// Each host's machine, indexed by host.
+    /// Each process's machine, by [`ProcessId::index`](statite_sky::ProcessId::index).
     pub host_machines: Vec<usize>,
     /// The most UDP payload in one trunk datagram. Keep it under the real network's MTU.
     pub datagram_bytes: usize,
@@ -81,6 +83,7 @@ impl Settings {
         Self {
             seed,
             epoch,
+            cells: 1,
             terminals,
             doors: Vec::new(),
             ground: reference,
@@ -99,19 +102,22 @@ impl Settings {
     }
 
     /// `None` for a party that does not exist.
-    pub(crate) fn machine_of(&self, party: Party, hosts: usize) -> Option<usize> {
+    pub(crate) fn machine_of(&self, party: Party, hosts: u32) -> Option<usize> {
         match (party, &self.fleet) {
             (Party::Terminal(id), _) => self.terminals.get(id.0 as usize).map(|terminal| terminal.machine),
-            (Party::Host(id), Some(fleet)) => fleet.host_machines.get(id.0 as usize).copied(),
-            (Party::Host(id), None) => ((id.0 as usize) < hosts).then_some(0),
+            (Party::Host(id), Some(fleet)) => fleet.host_machines.get(id.index(hosts)).copied(),
+            (Party::Host(id), None) => (id.cell.0 < self.cells).then_some(0),
         }
     }
 
     pub(crate) fn validate(&self, hosts: usize) -> Result<(), Error> {
         let require =
             |holds: bool, problem: String| if holds { Ok(()) } else { Err(Error::Settings(problem)) };
-        for (name, count) in [("hosts", hosts), ("terminals", self.terminals.len())] {
-            require(count <= MAX_PARTIES, format!("{count} {name} are too many; use at most {MAX_PARTIES}"))?;
+        let hosts = hosts * usize::from(self.cells);
+        for (name, count, most) in
+            [("host processes", hosts, MAX_PROCESSES), ("terminals", self.terminals.len(), MAX_TERMINALS)]
+        {
+            require(count <= most, format!("{count} {name} are too many; use at most {most}"))?;
         }
         for (name, Quality { loss, .. }) in [("ground", self.ground), ("laser", self.laser)] {
             require(
@@ -130,7 +136,10 @@ impl Settings {
         let mut homes: Vec<usize> = self.terminals.iter().map(|terminal| terminal.machine).collect();
         if let Some(Fleet { machines, this, host_machines, datagram_bytes: size, .. }) = &self.fleet {
             let placed = host_machines.len();
-            require(placed == hosts, format!("{placed} hosts have a machine; give one to each of {hosts}"))?;
+            require(
+                placed == hosts,
+                format!("{placed} processes have a machine; give one to each of {hosts}"),
+            )?;
             require(
                 (1200..=65_000).contains(size),
                 format!("trunk datagrams of {size} bytes; give 1,200 to 65,000"),

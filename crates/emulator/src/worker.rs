@@ -193,14 +193,15 @@ impl Worker {
         if self.bytes_in_flight > MAX_BYTES_IN_FLIGHT {
             return drops.overload += packets;
         }
-        let Some(path) = self.paths.between(from.party(), to.party(), sent, &self.shared) else {
+        let (sender, receiver) = (self.shared.party(from), self.shared.party(to));
+        let Some(path) = self.paths.between(sender, receiver, sent, &self.shared) else {
             return drops.no_path += packets;
         };
         let mut train = Train { from, to, stride, bytes: bytes.to_vec() };
         if path.loss > 0.0 {
             drops.lost += train.thin(|| self.random.random_bool(path.loss));
         }
-        if self.shared.rules.cover(from.party(), to.party()) {
+        if self.shared.rules.cover(sender, receiver) {
             for train in train.uncouple() {
                 if let Some(fate) = self.judge(&train, false) {
                     let journey =
@@ -215,7 +216,8 @@ impl Worker {
 
     /// Applies the rules to one packet, and returns its fate if it survives.
     fn judge(&mut self, packet: &Train, judged: bool) -> Option<Fate> {
-        let fate = self.shared.rules.fate(packet.from.party(), packet.to.party(), judged, &mut self.random);
+        let (from, to) = (self.shared.party(packet.from), self.shared.party(packet.to));
+        let fate = self.shared.rules.fate(from, to, judged, &mut self.random);
         self.tally.drops.fault += u64::from(fate.lost);
         (!fate.lost).then_some(fate)
     }
@@ -251,7 +253,7 @@ impl Worker {
             let train = &consignment.train;
             if self.bytes_in_flight > MAX_BYTES_IN_FLIGHT {
                 self.tally.drops.overload += train.packets();
-            } else if self.shared.rules.cover(train.from.party(), train.to.party()) {
+            } else if self.shared.rules.cover(self.shared.party(train.from), self.shared.party(train.to)) {
                 for train in train.uncouple() {
                     if let Some(fate) = self.judge(&train, consignment.judged) {
                         self.dispatch(Consignment { train, ..consignment }, fate, here);

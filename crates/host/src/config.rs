@@ -9,6 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 pub use statite_membrane::Engine;
 use statite_protocol::{self as protocol, Settings};
+use statite_sky::{CellId, HostId, ProcessId};
 
 /// What one host needs besides the cluster file. Relative paths start at this file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -16,6 +17,9 @@ use statite_protocol::{self as protocol, Settings};
 pub struct HostConfig {
     /// This host's number in the sky. Its certificate must name the same one.
     pub id: u32,
+    /// Which of the host's processes this is, if it has several. Its certificate must name the same one.
+    #[serde(default)]
+    pub cell: u16,
     /// The cluster file, which every host and client shares.
     pub cluster: PathBuf,
     /// This host's certificate and private key.
@@ -54,7 +58,7 @@ pub struct Bind {
     pub metrics: Option<SocketAddr>,
 }
 
-/// What the host may spend on sessions. It declines any that would exceed a limit.
+/// What this one process may spend on sessions. It declines any that would exceed a limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -138,6 +142,7 @@ impl HostConfig {
     pub fn new(id: u32, cluster: PathBuf, credentials: PathBuf, data: &Path, bind: Bind) -> Self {
         Self {
             id,
+            cell: 0,
             cluster,
             credentials,
             log_directory: data.join("log"),
@@ -161,6 +166,10 @@ impl HostConfig {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         Ok(config)
+    }
+
+    pub fn process(&self) -> ProcessId {
+        HostId(self.id).in_cell(CellId(self.cell))
     }
 
     pub fn json_schema() -> schemars::Schema {

@@ -6,6 +6,7 @@ use statite_client::operator::Happening;
 use statite_courier::Courier;
 use statite_membrane::{Bundle, Engine};
 use statite_protocol::{HostId, SessionId};
+use statite_sky::CellId;
 use statite_store::{Bases, Bundles, Log};
 
 use crate::Environment;
@@ -19,6 +20,7 @@ use crate::upload::Uploads;
 
 pub(crate) struct Context {
     pub id: HostId,
+    pub cell: CellId,
     pub engine: Engine,
     pub environment: Arc<dyn Environment>,
     pub clock: Clock,

@@ -1,7 +1,7 @@
 //! Starting and stopping a host.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::{fs, io, thread};
@@ -13,7 +13,8 @@ use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{HostId, Input};
-use statite_store::{Disk, LogEvent, RealDisk, Store, StoreError};
+use statite_sky::{CellId, ProcessId};
+use statite_store::{LogEvent, Store, StoreError};
 use statite_sys::{Slices, prefer};
 
 use crate::clock::Clock;
@@ -24,7 +25,7 @@ use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
 use crate::monitor::{Metrics, Monitor};
 use crate::threads::Spawner;
-use crate::{Environment, HostConfig, usher};
+use crate::{Environment, HostConfig, directories, usher};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
@@ -32,8 +33,12 @@ pub enum HostError {
     File(#[from] FileError),
     #[error("the cluster file is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),
-    #[error("this is host {id}, but its credential is that of {holder}; correct `id` or `credentials`")]
-    NotThisHost { id: u32, holder: Identity },
+    #[error("this is host {}, but its credential is that of {holder}; correct `id`, `cell` or `credentials`", id.number())]
+    NotThisHost { id: ProcessId, holder: Identity },
+    #[error("the cluster file has {count} cells, numbered from 0, so there is no cell {cell}")]
+    NoSuchCell { cell: CellId, count: u16 },
+    #[error("{} holds files of cell {found}, and this is cell {cell}; give each cell directories of its own", path.display())]
+    OtherCell { path: PathBuf, found: CellId, cell: CellId },
     #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
     NotInSky { id: u32, count: u32 },
     #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
@@ -90,14 +95,18 @@ impl Host {
             );
         }
         let credential: Credential = read_secret(&config.credentials)?;
-        if credential.identity() != Identity::Host(id) {
-            return Err(HostError::NotThisHost { id: id.0, holder: credential.identity() });
+        let (process, cells) = (config.process(), cluster.book.cells());
+        if credential.identity() != Identity::Host(process) {
+            return Err(HostError::NotThisHost { id: process, holder: credential.identity() });
         }
         if id.0 >= sky.host_count() {
             return Err(HostError::NotInSky { id: id.0, count: sky.host_count() });
         }
 
-        let ([log_directory, base_directory], locks) = lock_directories(config)?;
+        if config.cell >= cells {
+            return Err(HostError::NoSuchCell { cell: process.cell, count: cells });
+        }
+        let ([log_directory, base_directory], locks) = directories::claim(config)?;
         let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
         let (Store { log, bases, bundles }, stored) = Store::open(
@@ -110,7 +119,7 @@ impl Host {
         if let Some(found) = stored.iter().find_map(statite_protocol::Stored::foreign_version) {
             return Err(HostError::Version { path: log_directory, found });
         }
-        tracing::info!(host = %id, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
+        tracing::info!(host = %process, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
 
         let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));
         let donors = Arc::new(Donors::new(id, sky.clone(), clock));
@@ -120,6 +129,7 @@ impl Host {
         let spawner = Spawner::start()?;
         let context = Arc::new(Context {
             id,
+            cell: process.cell,
             engine: config.engine,
             environment,
             clock,
@@ -140,7 +150,7 @@ impl Host {
         };
         let monitor = config.bind.metrics.map(monitor).transpose()?;
 
-        let live = Live::new(config, context, sky, endpoint, inbox, stored);
+        let live = Live::new(config, cells, context, sky, endpoint, inbox, stored);
         let (introduce, live_id) = crossbeam_channel::bounded(1);
         let live = thread::Builder::new().name("live".into()).spawn(move || {
             introduce.send(gettid()).ok();
@@ -218,26 +228,4 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
             mailbox.post(Mail::DiskCramped(cramped));
         }
     }
-}
-
-/// Two processes writing one log would destroy it. The locks end with the process, however it ends.
-/// Also returns the directories' true names, by which the store can tell whether they are one.
-fn lock_directories(config: &HostConfig) -> Result<([PathBuf; 2], Vec<fs::File>), HostError> {
-    let failed = |path: &Path, cause| HostError::Lock { path: path.to_owned(), cause };
-    let make = |path: &Path| {
-        RealDisk
-            .create_directory(path)
-            .and_then(|()| path.canonicalize())
-            .map_err(|cause| failed(path, cause))
-    };
-    let directories = [make(&config.log_directory)?, make(&config.base_directory)?];
-    let lock = |path: &Path| {
-        let directory = fs::File::open(path)?;
-        directory.try_lock()?;
-        Ok(directory)
-    };
-    let distinct = if directories[0] == directories[1] { &directories[..1] } else { &directories[..] };
-    let locks = distinct.iter().map(|path| lock(path).map_err(|cause| failed(path, cause)));
-    let locks = locks.collect::<Result<_, _>>()?;
-    Ok((directories, locks))
 }

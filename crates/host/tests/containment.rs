@@ -20,7 +20,12 @@ fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Sess
     let (manifest, module) = (Manifest::parse(MANIFEST).unwrap(), wat::parse_str(module).unwrap());
     let bundle = Bundle::new(&manifest, &module, &Assets::new()).unwrap();
     let id = fleet.operator.create(&NewSession::new(name, SiteId(0), bundle.bytes().clone())).unwrap().id();
-    let token = fleet.key.token(Grant { session: id.0, client: 0, site: "farm".parse().unwrap() });
+    let token = fleet.key.token(Grant {
+        session: id.0,
+        client: 0,
+        site: "farm".parse().unwrap(),
+        cell: <_>::default(),
+    });
     Session::open(fleet.operator.cluster(), token, Options::default()).unwrap()
 }
 

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, Sender, TryRecvError};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use statite_sky::Sky;
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, SessionPlan};
 
 /// With fewer, polling would take cores that hosts need.
 const CORES_TO_SPARE: usize = 16;
@@ -50,14 +50,7 @@ impl Cores {
     fn try_reserve(scenario: &Scenario, sky: &Sky) -> Option<Self> {
         // This heeds a container's quota, which the set of allowed cores does not.
         let usable = std::thread::available_parallelism().ok()?.get();
-        let rates: Vec<_> = scenario.session_plans(sky).iter().map(|plan| plan.load.input_rate()).collect();
-        let (lab, rate) = (&scenario.lab, rates.iter().sum());
-        if !lab.poll.unwrap_or(scenario.expect.timing && usable >= CORES_TO_SPARE && rate > 0.0) {
-            return None;
-        }
-        let relay = lab.live_threads.unwrap_or(threads_for(rate, INPUTS_PER_RELAY_THREAD).min(usable / 5));
-        let load = lab.load_threads.unwrap_or(threads_for(rate, INPUTS_PER_LOAD_THREAD).min(usable / 8));
-
+        let (relay, load) = polling_threads(scenario, &scenario.session_plans(sky), usable)?;
         let allowed = sched_getaffinity(None).ok()?;
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         // A disk's interrupts often all go to one core, which then also sends it every flush. Whatever
@@ -69,7 +62,7 @@ impl Cores {
             let left = others.len().checked_sub(count.max(1)).filter(|&left| left > 0)?;
             Some(others.split_off(left))
         };
-        let (relay, load) = (take(relay)?, take(load.min(rates.len()))?);
+        let (relay, load) = (take(relay)?, take(load)?);
         let _claim =
             UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("statite-lab-cores").ok()?).ok()?;
         keep_to(&others).ok()?;
@@ -92,6 +85,19 @@ impl Drop for Cores {
             let _ = sched_setaffinity(Some(*thread), allowed);
         }
     }
+}
+
+/// How many relay and load threads poll on a machine with so many cores. `None` if they sleep.
+pub(crate) fn polling_threads(
+    scenario: &Scenario,
+    plans: &[SessionPlan],
+    usable: usize,
+) -> Option<(usize, usize)> {
+    let (lab, rate) = (&scenario.lab, plans.iter().map(|plan| plan.load.input_rate()).sum());
+    let relay = lab.live_threads.unwrap_or(threads_for(rate, INPUTS_PER_RELAY_THREAD).min(usable / 5));
+    let load = lab.load_threads.unwrap_or(threads_for(rate, INPUTS_PER_LOAD_THREAD).min(usable / 8));
+    let polls = lab.poll.unwrap_or(scenario.expect.timing && usable >= CORES_TO_SPARE && rate > 0.0);
+    polls.then_some((relay, load.min(plans.len())))
 }
 
 /// Occupies a core until the sender is dropped, making way at once for whatever has to run there. An

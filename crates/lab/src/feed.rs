@@ -11,6 +11,7 @@ use statite_check::{Handover, Spread, Violation};
 use statite_client::operator::Happening;
 use statite_protocol::wire::Refusal;
 use statite_protocol::{ClientId, HostId, Notice, SessionId};
+use statite_sky::CellId;
 
 use crate::clock::Clock;
 use crate::cluster::Usage;
@@ -69,11 +70,15 @@ pub enum Event {
     /// A host's process ended, and no fault had asked it to.
     Crashed {
         host: HostId,
+        #[serde(default)]
+        cell: CellId,
         how: String,
     },
     /// What a host says of itself. It explains, and proves nothing.
     Notice {
         host: HostId,
+        #[serde(default)]
+        cell: CellId,
         id: SessionId,
         notice: Notice,
     },
@@ -120,7 +125,7 @@ pub struct Second {
     pub link_use: f64,
     /// By session, the host that its latest outputs came from.
     pub sources: Vec<Option<HostId>>,
-    /// The hosts that have no process.
+    /// The hosts that lack a process.
     pub down: Vec<HostId>,
 }
 

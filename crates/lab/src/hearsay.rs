@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use statite_protocol::{HostId, Notice, SessionId, Term};
-use statite_sky::SkyTime;
+use statite_sky::{CellId, ProcessId, SkyTime};
 
 use crate::clock::Clock;
 use crate::cluster::Watcher;
@@ -28,6 +28,7 @@ pub(crate) struct Hearsay {
 
 #[derive(Default)]
 pub(crate) struct Story {
+    pub cell: CellId,
     pub roles: Roles,
     pub seedings: Seedings,
     pub sources: BTreeMap<Term, HostId>,
@@ -49,8 +50,15 @@ impl Hearsay {
         read(self.sessions.lock().entry(session).or_default())
     }
 
-    pub fn hear(&self, at: SkyTime, host: HostId, session: SessionId, notice: &Notice) {
+    pub fn hear(
+        &self,
+        at: SkyTime,
+        ProcessId { host, cell }: ProcessId,
+        session: SessionId,
+        notice: &Notice,
+    ) {
         self.story(session, |story| {
+            story.cell = cell;
             story.roles.note(host, notice);
             story.seedings.note(at, host, notice);
             if let Notice::TookOver { term, .. } = *notice {
@@ -61,6 +69,10 @@ impl Hearsay {
 
     pub fn roles(&self, session: SessionId) -> Roles {
         self.story(session, |story| story.roles.clone())
+    }
+
+    pub fn cell(&self, session: SessionId) -> CellId {
+        self.story(session, |story| story.cell)
     }
 
     /// Also those that the lab did not create.
@@ -79,11 +91,12 @@ impl Story {
 }
 
 impl Watcher for Hearsay {
-    fn report(&self, host: HostId, report: Report) {
+    fn report(&self, process: ProcessId, report: Report) {
+        let ProcessId { host, cell } = process;
         match report {
             Report::Notice(id, notice) => {
-                self.hear(self.clock.now(), host, id, &notice);
-                self.feed.publish(Event::Notice { host, id, notice });
+                self.hear(self.clock.now(), process, id, &notice);
+                self.feed.publish(Event::Notice { host, cell, id, notice });
             }
             Report::Sprung(id, session, notice) => {
                 if let Some((_, waiting)) = self.traps.lock().iter().find(|(trap, _)| trap.id == id) {
@@ -97,9 +110,11 @@ impl Watcher for Hearsay {
         }
     }
 
-    fn crashed(&self, host: HostId, how: String) {
-        self.crashes.lock().push(format!("{host} crashed at {:.3} s: {how}", self.clock.now().as_secs_f64()));
-        self.feed.publish(Event::Crashed { host, how });
+    fn crashed(&self, process: ProcessId, how: String) {
+        self.crashes
+            .lock()
+            .push(format!("{process} crashed at {:.3} s: {how}", self.clock.now().as_secs_f64()));
+        self.feed.publish(Event::Crashed { host: process.host, cell: process.cell, how });
     }
 
     fn traps(&self) -> Vec<Trap> {

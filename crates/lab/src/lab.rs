@@ -101,8 +101,7 @@ impl Lab {
         let sky = Arc::new(scenario.sky.build().doing("build the sky")?);
         let plans = scenario.session_plans(&sky);
         let place = options.place.clone().unwrap_or_else(Place::alone);
-        let layout =
-            Layout::new(place.machines.len(), place.ground(&scenario)?, &sky, &plans, scenario.duration);
+        let layout = Layout::new(place.machines.len(), place.ground(&scenario)?, &scenario, &sky);
         preflight::check(&scenario, &plans, &layout, place.this)?;
 
         let (out, records) = (&options.out, options.prepare_out()?);
@@ -237,7 +236,7 @@ impl Handle {
     /// Fires a fault once, now or at its phase. It is checked and reported like a scheduled one.
     pub fn inject(&self, fault: Fault) -> Result<(), Error> {
         let doing = "inject the fault";
-        fault.validate(&self.sky, &self.sessions).doing(doing)?;
+        fault.validate(&self.sky, self.scenario.hosts.cells, &self.sessions).doing(doing)?;
         if fault.kind == (Kind::PowerLoss {}) && !self.volatile {
             return Err(Error::failed(doing, "disks can lose power only if the scenario lists a power loss"));
         }
@@ -277,7 +276,7 @@ fn setup_time(plans: &[SessionPlan], layout: &Layout, place: &Place) -> Duration
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(4 * plans.len()).clamp(1, 16);
     let gib = plans.iter().map(|plan| f64::from(plan.load.state_mib)).sum::<f64>() / 1024.0;
     let filling = COPIES * gib * SECONDS_PER_GIB / cores as f64;
-    let alone = 0.005 * layout.hosts.len() as f64 + 0.02 * plans.len() as f64 + filling;
+    let alone = 0.005 * layout.processes.len() as f64 + 0.02 * plans.len() as f64 + filling;
     let host_machines = (place.machines.len() - layout.ground).max(1);
     Duration::from_secs_f64(0.5 + alone * (UNEVENNESS / host_machines as f64).min(1.0))
 }

@@ -36,6 +36,7 @@ mod run;
 pub mod scenario;
 mod seedings;
 mod sink;
+pub mod sizing;
 mod world;
 
 pub use clock::Clock;

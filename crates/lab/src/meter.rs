@@ -1,12 +1,28 @@
 //! Takes the figures of each second: from the checkers, the operating system and the link emulator.
 
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use statite_check::Distribution;
 use statite_emulator::{Bytes, LinkRecord};
+use statite_sky::ProcessId;
 
 use crate::feed::Second;
 use crate::world::World;
 
-pub(crate) fn read(world: &World) -> Second {
+/// The most that one process has held at any reading. The two need not fall together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProcessPeak {
+    /// With its part of the files that its machine keeps for reuse. Those belong to no one process,
+    /// and are divided by what each has in use.
+    pub disk_bytes: u64,
+    pub copies: usize,
+}
+
+/// Only of the processes that have held a copy.
+pub(crate) type Peaks = BTreeMap<ProcessId, ProcessPeak>;
+
+pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
     let (mut second, mut latencies) = (Second::default(), Distribution::default());
     for session in &world.sessions {
         let mut progress = session.gauges.progress.lock();
@@ -18,9 +34,18 @@ pub(crate) fn read(world: &World) -> Second {
     second.latency_ms = latencies.spread_ms();
 
     let hosts = world.testbed.hosts.values();
-    second.usage = hosts.clone().map(|host| host.usage()).sum();
+    let usages: Vec<_> = hosts.clone().map(|host| host.usage()).collect();
+    second.usage = usages.iter().copied().sum();
     second.usage.scrap_bytes = hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
-    second.down = hosts.filter(|host| !host.is_up()).map(|host| host.id).collect();
+    let with_scrap = 1.0 + second.usage.scrap_bytes as f64 / second.usage.disk_bytes.max(1) as f64;
+    for (host, usage) in hosts.clone().zip(usages).filter(|(host, _)| host.copies() > 0) {
+        let now =
+            ProcessPeak { disk_bytes: (usage.disk_bytes as f64 * with_scrap) as u64, copies: host.copies() };
+        let peak = peaks.entry(host.id).or_insert(now);
+        (peak.disk_bytes, peak.copies) = (peak.disk_bytes.max(now.disk_bytes), peak.copies.max(now.copies));
+    }
+    second.down = hosts.filter(|host| !host.is_up()).map(|host| host.id.host).collect();
+    second.down.dedup();
 
     let (links, now) = (world.testbed.emulator.record(), world.testbed.clock.now());
     second.live_bytes = links.between_hosts.iter().map(|bytes| bytes.live).sum();

@@ -25,7 +25,7 @@ struct Needs {
 impl Needs {
     /// Hosts are spread to even out their load, so a machine's part of it follows their number.
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
-        let mut needs = Self { memory: layout.hosts.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
+        let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
         for SessionPlan { load, .. } in sessions {
             let state = load.state_bytes();
             // Beside each member's copy there is a base being cut.
@@ -35,7 +35,8 @@ impl Needs {
             let offered = (load.bytes_per_second() * scenario.duration.as_secs_f64()) as u64;
             needs.logs += MEMBERS * offered.min(state.max(16 * MIB));
         }
-        let part = |all: u64| all / layout.hosts.len() as u64 * layout.hosts_on(machine).count() as u64;
+        let part =
+            |all: u64| all / layout.processes.len() as u64 * layout.processes_on(machine).count() as u64;
         let references: u64 =
             layout.sessions_on(machine, sessions).map(|(_, plan)| plan.load.state_bytes()).sum();
         Self { memory: part(needs.memory) + references, logs: part(needs.logs), bases: part(needs.bases) }

@@ -65,6 +65,8 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
+    evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
+    evidence.cells = world.sessions.iter().map(|session| (session.number, session.cell)).collect();
     evidence.links = world.testbed.emulator.record();
     evidence.problems.append(&mut world.hearsay.crashes.lock());
     Ok(evidence)
@@ -127,9 +129,9 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     };
     sleep_until(start);
     world.feed.publish(Event::Stage { stage: Stage::Running });
-    let (own_cpu, mut series) = (usage::cpu(Pid::this()), Vec::new());
+    let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
     for second in 1.. {
-        let (now, figures) = (clock.now(), meter::read(world));
+        let (now, figures) = (clock.now(), meter::read(world, &mut peaks));
         series.push(figures.usage_at(now.as_secs_f64()));
         world.fleet.used(figures.usage.cpu_s);
         world.feed.publish(Event::Second(figures));
@@ -142,6 +144,7 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     (evidence.start_s, evidence.duration_s) =
         (start.as_secs_f64(), period.end().saturating_sub(start).as_secs_f64());
     evidence.findings.usage.push(series);
+    evidence.peaks = peaks.into_iter().collect();
     evidence.machines = 1;
     evidence.stopped = period.end() + Duration::from_millis(1) < start + world.scenario.duration;
 }

@@ -10,6 +10,7 @@ use statite_client::operator::NewSession;
 use statite_emulator::TerminalId;
 use statite_membrane::Bundle;
 use statite_protocol::{Needs, SessionId};
+use statite_sky::CellId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::Testbed;
@@ -41,6 +42,7 @@ pub(crate) struct World {
 pub(crate) struct Session {
     pub number: u32,
     pub id: SessionId,
+    pub cell: CellId,
     pub plan: SessionPlan,
     /// Decides its state and its inputs.
     pub seed: u64,
@@ -66,17 +68,18 @@ impl World {
             args: app_settings(load, seed).encode(),
             needs: Needs { state_bytes: load.state_bytes(), cores },
             salt: seed,
+            cell: self.fleet.layout.cells.get(number as usize).copied(),
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
         };
-        let charter =
-            self.operator.get_mut().create(&new).doing(format_args!("create session {}", plan.name))?;
+        let operator = self.operator.get_mut();
+        let charter = operator.create(&new).doing(format_args!("create session {}", plan.name))?;
 
-        let (id, journal) = (charter.id(), Arc::<Journal>::default());
-        self.fleet.created(number, id, charter.founders);
+        let (id, cell, journal) = (charter.id(), operator.cell(), Arc::<Journal>::default());
+        self.fleet.created(number, id, cell, charter.founders);
         self.sink.open_account(id, journal.clone());
         self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
         let (presence, gauges) = (AtomicCell::new(Presence::Here), Gauges::default());
-        self.sessions.push(Session { number, id, plan, seed, terminals, presence, journal, gauges });
+        self.sessions.push(Session { number, id, cell, plan, seed, terminals, presence, journal, gauges });
         Ok(())
     }
 

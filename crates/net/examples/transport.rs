@@ -64,7 +64,7 @@ fn thread_time() -> Duration {
 /// One base at the default rate of 2.5 Gbit/s, or as much of it as arrives in three seconds.
 fn bulk(delay: Duration, loss: u32) {
     const CHUNKS: usize = 1024;
-    let mut pair = Pair::new(Identity::Host(A), delay, |config| config.plane = Plane::Bulk);
+    let mut pair = Pair::new(Identity::Host(A.into()), delay, |config| config.plane = Plane::Bulk);
     pair.connect();
     pair.path.lose(loss);
     let Pair { caller: Party { endpoint: sender, .. }, host: Party { endpoint: receiver, .. }, .. } =
@@ -221,7 +221,7 @@ enum Fault {
 
 /// The time from the end of an outage until a message arrives, with one sent every 20 ms.
 fn recovery(fault: Fault, outage: Duration) -> Duration {
-    let mut pair = Pair::new(Identity::Host(A), HOP, |_| ());
+    let mut pair = Pair::new(Identity::Host(A.into()), HOP, |_| ());
     if fault != Fault::Rise {
         pair.connect();
     }

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use statite_sky::HostId;
+use statite_sky::{CellId, HostId, ProcessId};
 
 /// Every host has two UDP ports, so that a base never queues in front of an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,18 +29,31 @@ pub struct AddressBook {
 #[serde(deny_unknown_fields)]
 pub struct HostAddress {
     pub host: HostId,
+    #[serde(default, skip_serializing_if = "CellId::is_first")]
+    pub cell: CellId,
     pub live: SocketAddr,
     pub bulk: SocketAddr,
 }
 
-/// Host `n` is at the address `base + n`, for every `n` below `count`.
+/// Host `n` is at the address `base + n`, for every `n` below `count`. Each further cell has
+/// the next `count` addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AddressRule {
     pub base: Ipv4Addr,
     pub count: u32,
+    #[serde(default = "one", skip_serializing_if = "is_one")]
+    pub cells: u16,
     pub live_port: u16,
     pub bulk_port: u16,
+}
+
+fn one() -> u16 {
+    1
+}
+
+fn is_one(cells: &u16) -> bool {
+    *cells == 1
 }
 
 impl AddressBook {
@@ -52,9 +65,10 @@ impl AddressBook {
         Self { hosts: Vec::new(), rule: Some(rule) }
     }
 
-    pub fn address(&self, host: HostId, plane: Plane) -> Option<SocketAddr> {
-        let listed = self.hosts.iter().find(|entry| entry.host == host).copied();
-        let entry = listed.or_else(|| self.rule?.entry(host))?;
+    pub fn address(&self, process: impl Into<ProcessId>, plane: Plane) -> Option<SocketAddr> {
+        let process = process.into();
+        let listed = self.hosts.iter().find(|entry| entry.process() == process).copied();
+        let entry = listed.or_else(|| self.rule?.entry(process))?;
         Some(match plane {
             Plane::Live => entry.live,
             Plane::Bulk => entry.bulk,
@@ -69,13 +83,32 @@ impl AddressBook {
         hosts.dedup();
         hosts
     }
+
+    /// How many cells the cluster has.
+    pub fn cells(&self) -> u16 {
+        let listed = self.hosts.iter().map(|entry| entry.cell.0.saturating_add(1));
+        listed.chain(self.rule.map(|rule| rule.cells)).fold(1, u16::max)
+    }
+
+    /// Every host's process in every cell, in order.
+    pub fn processes(&self) -> Vec<ProcessId> {
+        let cells = self.cells();
+        self.host_ids().into_iter().flat_map(|host| host.processes(cells)).collect()
+    }
+}
+
+impl HostAddress {
+    pub fn process(&self) -> ProcessId {
+        self.host.in_cell(self.cell)
+    }
 }
 
 impl AddressRule {
-    fn entry(self, host: HostId) -> Option<HostAddress> {
-        let ip = Ipv4Addr::from_bits(self.base.to_bits().checked_add(host.0)?);
+    fn entry(self, process: ProcessId) -> Option<HostAddress> {
+        let (ProcessId { host, cell }, index) = (process, process.index(self.count).try_into().ok()?);
+        let ip = Ipv4Addr::from_bits(self.base.to_bits().checked_add(index)?);
         let (live, bulk) = ((ip, self.live_port).into(), (ip, self.bulk_port).into());
-        (host.0 < self.count).then_some(HostAddress { host, live, bulk })
+        (host.0 < self.count && cell.0 < self.cells).then_some(HostAddress { host, cell, live, bulk })
     }
 }
 
@@ -96,6 +129,21 @@ mod tests {
         assert_eq!(address(3, Plane::Bulk).unwrap(), "10.0.0.1:2");
         assert_eq!(address(1599, Plane::Live).unwrap(), "127.1.6.63:7000");
         assert_eq!(address(1600, Plane::Live), None);
-        assert_eq!(book.host_ids().len(), 1600);
+        assert_eq!((book.host_ids().len(), book.cells()), (1600, 1));
+    }
+
+    #[test]
+    fn each_cell_has_addresses_of_its_own() {
+        let book: AddressBook = toml::from_str(
+            r#"
+        rule = { base = "127.1.0.0", count = 10, cells = 2, live_port = 7000, bulk_port = 7001 }
+        hosts = [{ host = 3, cell = 2, live = "10.0.0.1:1", bulk = "10.0.0.1:2" }]
+        "#,
+        )
+        .unwrap();
+        let address = |text: &str| book.address(text.parse::<ProcessId>().unwrap(), Plane::Live);
+        let found = ["3", "3.1", "3.2"].map(|process| address(process).unwrap().to_string());
+        assert_eq!(found, ["127.1.0.3:7000", "127.1.0.13:7000", "10.0.0.1:1"]);
+        assert_eq!((address("4.2"), book.cells()), (None, 3));
     }
 }

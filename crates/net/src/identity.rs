@@ -4,7 +4,7 @@ use std::fmt;
 
 use data_encoding::HEXLOWER;
 use rustls::pki_types::CertificateDer;
-use statite_sky::{HostId, SiteName};
+use statite_sky::{CellId, HostId, ProcessId, SiteName};
 
 /// What a token entitles its holder to: being one client of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -12,23 +12,35 @@ pub struct Grant {
     pub session: [u8; 16],
     pub client: u32,
     pub site: SiteName,
+    pub cell: CellId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Identity {
-    Host(HostId),
+    Host(ProcessId),
     Operator,
     Client(Grant),
 }
 
 impl Identity {
-    pub(crate) fn dns_name(self) -> String {
+    /// Operators belong to no cell, and may call any.
+    pub fn cell(self) -> Option<CellId> {
         match self {
-            Self::Host(host) => format!("h{}.host.statite", host.0),
+            Self::Host(ProcessId { cell, .. }) | Self::Client(Grant { cell, .. }) => Some(cell),
+            Self::Operator => None,
+        }
+    }
+
+    /// Cell 0 is not named, so a cluster's credentials stay good when it gains cells.
+    pub(crate) fn dns_name(self) -> String {
+        let cell = self.cell().filter(|cell| !cell.is_first());
+        let cell = cell.map(|cell| format!("k{cell}.")).unwrap_or_default();
+        match self {
+            Self::Host(process) => format!("{cell}h{}.host.statite", process.host.0),
             Self::Operator => "operator.statite".to_owned(),
-            Self::Client(Grant { session, client, site }) => {
+            Self::Client(Grant { session, client, site, .. }) => {
                 let site = HEXLOWER.encode(site.as_bytes());
-                format!("c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
+                format!("{cell}c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
             }
         }
     }
@@ -38,8 +50,12 @@ impl Identity {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let labels: Vec<_> = certificate.valid_dns_names().next()?.split('.').collect();
         let number = |label: &str, prefix| label.strip_prefix(prefix)?.parse::<u32>().ok();
-        match labels[..] {
-            [host, "host", "statite"] => Some(Self::Host(HostId(number(host, 'h')?))),
+        let (cell, labels) = match number(labels.first()?, 'k') {
+            Some(cell) => (CellId(cell.try_into().ok()?), &labels[1..]),
+            None => (CellId::FIRST, &labels[..]),
+        };
+        match *labels {
+            [host, "host", "statite"] => Some(Self::Host(HostId(number(host, 'h')?).in_cell(cell))),
             ["operator", "statite"] => Some(Self::Operator),
             [client, site, session, "client", "statite"] => Some(Self::Client(Grant {
                 session: u128::from_str_radix(session.strip_prefix('x')?, 16).ok()?.to_be_bytes(),
@@ -48,6 +64,7 @@ impl Identity {
                     .ok()?
                     .parse()
                     .ok()?,
+                cell,
             })),
             _ => None,
         }
@@ -57,9 +74,9 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Host(host) => write!(f, "host {}", host.0),
+            Self::Host(process) => write!(f, "host {}", process.number()),
             Self::Operator => write!(f, "an operator"),
-            Self::Client(Grant { session, client, site }) => {
+            Self::Client(Grant { session, client, site, .. }) => {
                 let session = u128::from_be_bytes(*session);
                 write!(f, "client {client} of session {session:032x} at site {site}")
             }

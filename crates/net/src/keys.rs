@@ -15,7 +15,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use statite_sky::HostId;
+use statite_sky::ProcessId;
 
 use crate::identity::{Grant, Identity};
 
@@ -76,8 +76,8 @@ impl ClusterKey {
         Authority(certificate.expect("the authority's parameters are constant").into())
     }
 
-    pub fn host(&self, host: HostId) -> Credential {
-        self.issue(Identity::Host(host))
+    pub fn host(&self, process: impl Into<ProcessId>) -> Credential {
+        self.issue(Identity::Host(process.into()))
     }
 
     pub fn operator(&self) -> Credential {
@@ -237,6 +237,8 @@ serde_as_text!(ClusterKey, Authority, Credential);
 #[cfg(test)]
 mod tests {
 
+    use statite_sky::{CellId, HostId};
+
     use super::*;
 
     #[test]
@@ -254,8 +256,12 @@ mod tests {
         let reread: ClusterKey = format!("{key}\n").parse().unwrap();
         assert_eq!(reread.authority(), key.authority().to_string().parse().unwrap());
         let site = "Île d'Yeu.Noirmoutier, 31 long".parse().unwrap();
-        let grant = Grant { session: *b"\0\0session-id-16b", client: u32::MAX, site };
-        for credential in [key.host(HostId(1599)), key.operator(), key.token(grant)] {
+        let grant = Grant { session: *b"\0\0session-id-16b", client: u32::MAX, site, cell: CellId(0) };
+        let in_cell =
+            [key.host(HostId(7).in_cell(CellId(12))), key.token(Grant { cell: CellId(3), ..grant })];
+        for credential in
+            [key.host(HostId(1599)), key.operator(), key.token(grant)].into_iter().chain(in_cell)
+        {
             assert_eq!(credential.to_string().parse::<Credential>().unwrap(), credential);
         }
     }

@@ -43,5 +43,5 @@ pub use identity::{Grant, Identity};
 pub use keys::{Authority, ClusterKey, Credential, CredentialError};
 pub use lanes::{Lane, MAX_MESSAGE};
 pub use link::PathStats;
-pub use statite_sky::{HostId, SiteId, SiteName};
+pub use statite_sky::{CellId, HostId, ProcessId, SiteId, SiteName};
 pub use waker::Waker;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId};
-use statite_sky::HostId;
+use statite_sky::ProcessId;
 
 use crate::congestion::Gauge;
 use crate::endpoint::{Event, Peer};
@@ -39,7 +39,7 @@ pub struct PathStats {
 pub(crate) enum Stage {
     /// We are calling a host, which may have begun to answer.
     Dialling {
-        host: HostId,
+        host: ProcessId,
         heard: bool,
     },
     /// Somebody is calling us, and has proved nothing yet.

@@ -29,7 +29,7 @@ fn assert_gets_nothing(mut stranger: Party, host: &mut Party) {
 #[test]
 fn every_message_names_its_sender() {
     let cases = [
-        (Identity::Host(A), Peer::Host(A)),
+        (Identity::Host(A.into()), Peer::Host(A)),
         (Identity::Operator, Peer::Operator(1)),
         (Identity::Client(grant()), Peer::Client(grant())),
     ];
@@ -70,13 +70,36 @@ fn a_token_edited_to_name_another_session_gets_nothing() {
 #[test]
 fn a_host_cannot_answer_for_another_or_for_another_cluster() {
     let (key, other) = (ClusterKey::generate(), ClusterKey::generate());
-    for impostor in [key.host(HostId(9)), other.host(B)] {
+    for impostor in [key.host(HostId(9)), other.host(B), key.host(B.in_cell(CellId(1)))] {
         let address = own_address();
         let mut impostor = Party::new(config(&key, impostor, address, &[]));
         assert_gets_nothing(
             Party::new(config(&key, key.host(A), any_port(), &[(B, address)])),
             &mut impostor,
         );
+    }
+}
+
+#[test]
+fn another_cell_admits_only_operators_and_its_own_host() {
+    let (key, address, called) = (ClusterKey::generate(), own_address(), B.in_cell(CellId(1)));
+    let book =
+        AddressBook::listing([HostAddress { host: B, cell: called.cell, live: address, bulk: address }]);
+    for (credential, heard_as) in [
+        (key.host(A.in_cell(called.cell)), Some(Peer::Host(A))),
+        (key.host(B), Some(Peer::OtherCell(B.into()))),
+        (key.operator(), Some(Peer::Operator(1))),
+        (key.host(A), None),
+        (key.token(grant()), None),
+    ] {
+        let mut host = Party::new(config(&key, key.host(called), address, &[]));
+        let mut caller =
+            Party::new(Config::new(any_port(), Plane::Live, book.clone(), key.authority(), credential));
+        let to = caller.endpoint.peer_for(called);
+        caller.endpoint.send(to, Lane(0), numbered(0, 10)).unwrap();
+        let gave_up = |caller: &Party| caller.events.contains(&Event::Disconnected(to));
+        run([&mut caller, &mut host], |[caller, host]| gave_up(caller) || !host.events.is_empty());
+        assert_eq!(host.events.first(), heard_as.map(Event::Connected).as_ref());
     }
 }
 

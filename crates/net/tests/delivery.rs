@@ -9,7 +9,7 @@ use statite_net::*;
 
 #[test]
 fn lanes_keep_their_order_under_loss() {
-    let mut pair = Pair::connected(Identity::Host(A));
+    let mut pair = Pair::connected(Identity::Host(A.into()));
     pair.path.lose(5);
     let sizes = [0, 1, 80, 1200, 20_000, 300_000];
     let sent: Vec<_> = (0..120).map(|n| numbered(n, sizes[n % sizes.len()])).collect();
@@ -24,7 +24,7 @@ fn lanes_keep_their_order_under_loss() {
 
 #[test]
 fn a_base_crosses_a_long_lossy_path_on_one_connection_with_its_window_open() {
-    let mut pair = Pair::new(Identity::Host(A), Duration::from_millis(30), |c| c.plane = Plane::Bulk);
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::from_millis(30), |c| c.plane = Plane::Bulk);
     pair.connect();
     pair.path.lose(1);
     let (chunk, mut sent, mut widest) = (numbered(0, 256 << 10), 0, 0);
@@ -43,14 +43,17 @@ fn a_base_crosses_a_long_lossy_path_on_one_connection_with_its_window_open() {
 
 #[test]
 fn a_full_lane_says_so_and_has_room_again_once_it_has_drained() {
-    let mut pair = Pair::new(Identity::Host(A), Duration::ZERO, |config| config.queue_bytes = 10_000);
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, |config| config.queue_bytes = 10_000);
     let endpoint = &mut pair.caller.endpoint;
     endpoint.send(B, Lane(0), numbered(0, 50_000)).unwrap();
     assert_eq!(endpoint.room(B, Lane(0)), 0);
     assert_eq!(endpoint.send(B, Lane(0), numbered(1, 1)), Err(SendError::Full));
     assert_eq!(endpoint.send(B, Lane(1), numbered(2, 1)), Ok(()));
     assert_eq!(endpoint.send(B, Lane(32), numbered(3, 1)), Err(SendError::NoSuchLane(Lane(32))));
-    assert_eq!(endpoint.send(HostId(9), Lane(0), numbered(4, 1)), Err(SendError::UnknownHost(HostId(9))));
+    assert_eq!(
+        endpoint.send(HostId(9), Lane(0), numbered(4, 1)),
+        Err(SendError::UnknownHost(HostId(9).into()))
+    );
     run(pair.both(), |[caller, _]| caller.endpoint.is_settled(B));
     assert_eq!(pair.caller.endpoint.room(B, Lane(0)), 10_000);
     assert_eq!(pair.host.messages(Lane(0)), [numbered(0, 50_000)]);
@@ -58,7 +61,7 @@ fn a_full_lane_says_so_and_has_room_again_once_it_has_drained() {
 
 #[test]
 fn a_paced_lane_stays_under_its_rate() {
-    let mut pair = Pair::connected(Identity::Host(A));
+    let mut pair = Pair::connected(Identity::Host(A.into()));
     let began = std::time::Instant::now();
     pair.caller.endpoint.set_rate(B, 1_000_000);
     pair.caller.endpoint.send(B, Lane(0), numbered(0, 540_000)).unwrap();

@@ -9,7 +9,7 @@ use statite_net::*;
 
 #[test]
 fn a_restarted_host_resets_the_old_connection_and_is_dialled_again() {
-    let mut pair = Pair::connected(Identity::Host(A));
+    let mut pair = Pair::connected(Identity::Host(A.into()));
     pair.restart_host();
     pair.path.lose(0);
     let sent_before = pair.caller.endpoint.path(B).unwrap().sent_packets;
@@ -27,7 +27,7 @@ fn a_restarted_host_resets_the_old_connection_and_is_dialled_again() {
 
 #[test]
 fn a_partition_is_probed_without_backing_off_and_loses_nothing() {
-    let mut pair = Pair::connected(Identity::Host(A));
+    let mut pair = Pair::connected(Identity::Host(A.into()));
     pair.path.lose(100);
     pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
     // QUIC's own probes would take many minutes to number 30.
@@ -40,7 +40,7 @@ fn a_partition_is_probed_without_backing_off_and_loses_nothing() {
 
 #[test]
 fn a_peer_that_stays_silent_is_given_up() {
-    let mut pair = Pair::connected(Identity::Host(A));
+    let mut pair = Pair::connected(Identity::Host(A.into()));
     pair.path.lose(100);
     pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
     run([&mut pair.caller], |[caller]| caller.was_disconnected());
@@ -65,14 +65,14 @@ fn a_host_that_rises_late_is_called_afresh_until_it_answers() {
 
 #[test]
 fn a_path_longer_than_the_dialling_interval_still_connects() {
-    let mut pair = Pair::new(Identity::Host(A), Duration::from_millis(170), |_| ());
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::from_millis(170), |_| ());
     pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
     run(pair.both(), |[_, host]| !host.messages(Lane(0)).is_empty());
 }
 
 #[test]
 fn a_host_that_never_answers_is_reported_and_forgotten() {
-    let mut pair = Pair::new(Identity::Host(A), Duration::ZERO, |_| ());
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, |_| ());
     pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
     run([&mut pair.caller], |[caller]| caller.was_disconnected());
     let endpoint = &pair.caller.endpoint;
@@ -82,7 +82,7 @@ fn a_host_that_never_answers_is_reported_and_forgotten() {
 #[test]
 fn idle_connections_close_and_leave_no_timer() {
     let idle = |config: &mut Config| config.idle_timeout = Duration::from_millis(700);
-    let mut pair = Pair::new(Identity::Host(A), Duration::ZERO, idle);
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, idle);
     pair.connect();
     run(pair.both(), |both| {
         both.iter().all(|party| party.endpoint.connections() == 0 && party.endpoint.next_deadline().is_none())

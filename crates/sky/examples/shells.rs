@@ -45,6 +45,7 @@ fn main() -> Result<(), ConfigError> {
         let session = |(site, salt)| SessionDemand {
             site,
             salt,
+            cell: <_>::default(),
             copy: Resources::default(),
             base_mib: 256.0,
             log_mbit: 8.0,

@@ -8,6 +8,7 @@
 //! seconds of orbit time as `f64`, which runs `speedup` times faster.
 
 mod advice;
+mod cells;
 mod config;
 pub mod forecast;
 mod geometry;
@@ -23,6 +24,7 @@ mod sky;
 mod written;
 
 pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
+pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};
 pub use orbital::{ElementSets, Satellite, Shell};

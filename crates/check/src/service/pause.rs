@@ -20,6 +20,8 @@ use crate::violation::{Check, require};
 use crate::{Distribution, Limits, Spread, Subject};
 
 const MARGIN: Duration = Duration::from_millis(500);
+/// The switch is the same figure over a span so short that few of the machine's own stalls fall in it.
+const SWITCH_MARGIN: Duration = Duration::from_millis(50);
 const BASELINE: Duration = Duration::from_secs(2);
 
 /// One change of host, as the clients saw it.
@@ -38,6 +40,9 @@ pub struct Handover {
     pub planned: bool,
     /// `None` if no input was due in the span.
     pub pause_ms: Option<f64>,
+    /// The pause with 50 ms in place of each 0.5 s. No promise is judged by it.
+    #[serde(default)]
+    pub switch_ms: Option<f64>,
     /// The median latency that was subtracted.
     pub baseline_ms: Option<f64>,
     /// The light time from the old host to the new, if there was a path.
@@ -62,7 +67,11 @@ struct Change {
 
 impl Change {
     fn span(&self) -> (SkyTime, SkyTime) {
-        (self.old.last_output.saturating_sub(MARGIN), self.new.last_output + MARGIN)
+        self.span_with(MARGIN)
+    }
+
+    fn span_with(&self, margin: Duration) -> (SkyTime, SkyTime) {
+        (self.old.last_output.saturating_sub(margin), self.new.last_output + margin)
     }
 
     fn planned(&self, faults: &Faults) -> bool {
@@ -128,6 +137,8 @@ impl Pauses {
                 term: new.term,
                 planned: change.planned(faults),
                 pause_ms: pause.map(|(pause, _)| millis(pause)),
+                switch_ms: pause_in(change.span_with(SWITCH_MARGIN), samples)
+                    .map(|(switch, _)| millis(switch)),
                 baseline_ms: pause.map(|(_, baseline)| millis(baseline)),
                 hop_ms: sky.route(old.host, new.host, old.last_output).map(|route| millis(route.delay)),
                 gap_ms: millis(new.last_output.saturating_sub(old.last_output)),

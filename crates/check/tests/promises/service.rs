@@ -32,6 +32,12 @@ fn a_pause_is_the_worst_latency_anywhere_in_its_span() {
 }
 
 #[test]
+fn the_switch_holds_only_the_stalls_next_to_the_move() {
+    let switch = |at| Story::new().moving(10_000).stalled(at..at + 19).verdict().figures.switch_ms.max;
+    assert_eq!([9_900, 9_960, 10_030, 10_100].map(switch), [0.0, 15.0, 15.0, 0.0].map(Some));
+}
+
+#[test]
 fn a_move_that_goes_wrong_keeps_its_whole_pause() {
     let verdict = Story::new().moving(10_000).stalled(10_000..18_004).verdict();
     assert_eq!(verdict.figures.pause_ms.max, Some(8_000.0));

@@ -1,5 +1,6 @@
 //! `statite deploy`: put an app on a running cluster.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -8,6 +9,7 @@ use serde_json::json;
 use statite_client::operator::OperatorError;
 use statite_membrane::Bundle;
 
+use crate::cluster_files::hosts_or_processes;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
 
@@ -30,7 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let bundle = movable_bundle(&args.project)?;
     let mut operator = args.operator.connect()?;
-    let hosts = operator.cluster().file.book.host_ids();
+    let hosts = operator.cluster().file.book.processes();
     let (mut holding, mut silent, mut refusals) = (Vec::new(), Vec::new(), Vec::new());
     for (&host, result) in hosts.iter().zip(operator.upload(&hosts, bundle.bytes())) {
         match result {
@@ -47,12 +49,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 
     let (name, hash) = (&bundle.manifest().name, blake3::Hash::from(bundle.hash()).to_string());
-    let mut text = format!("{name} is on {} of {} hosts\n", holding.len(), hosts.len());
+    let what = hosts_or_processes(operator.cluster());
+    let mut text = format!("{name} is on {} of {} {what}\n", holding.len(), hosts.len());
     if !silent.is_empty() {
         text += &format!("These did not answer, and will fetch it when they need it: {}\n", list(&silent));
     }
     refusals.iter().for_each(|refusal| text += &format!("{refusal}\n"));
     text += &format!("Start a session with:\n  statite session create NAME --site SITE --app {hash}");
+    // A host has the app once all its processes do.
+    let lacking: BTreeSet<_> =
+        hosts.iter().filter(|it| holding.binary_search(it).is_err()).map(|it| it.host).collect();
+    let holding: BTreeSet<_> = holding.iter().map(|it| it.host).filter(|it| !lacking.contains(it)).collect();
+    let silent: BTreeSet<_> = silent.iter().map(|it| it.host).collect();
     let json = json!({ "name": name, "app": hash, "hosts": holding, "silent": silent, "refusals": refusals });
     args.operator.print(json, &text);
     Ok(ExitCode::SUCCESS)

@@ -67,9 +67,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (lab, site) = (standing.lab.handle(), SiteId(0));
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
-    let id = standing.operator()?.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
+    let mut operator = standing.operator()?;
+    let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
-    let token = standing.key.token(Grant { session: id.0, client: 0, site });
+    let token = standing.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
     let session = Session::open(&standing.cluster, token, Options::default()).into_diagnostic()?;
     println!(
         "{name} is session {id}. The console is at {}\n\

@@ -11,14 +11,14 @@ use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_host::{Host, HostConfig, RealEnvironment};
 use statite_lab::Rig;
-use statite_protocol::HostId;
+
 use statite_protocol::wire::Role;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::exit;
-use crate::operator_args::{OperatorArgs, host_id};
+use crate::operator_args::{HostOrProcess, OperatorArgs};
 use crate::output::list;
 
 /// Lines beyond these are dropped, so that a stuck terminal or journal cannot stop the live thread.
@@ -79,8 +79,9 @@ Examples:
   statite host drain 7 --wait 0s --json
   statite host drain 7 --undo")]
 struct Drain {
-    #[arg(value_parser = host_id)]
-    host: HostId,
+    /// A host with all its cells, such as 7, or one of its processes, such as 7.2
+    #[arg(value_parser = HostOrProcess::parse)]
+    host: HostOrProcess,
     /// Let the host take sessions again
     #[arg(long)]
     undo: bool,
@@ -122,17 +123,28 @@ fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
 }
 
 fn drain(args: &Drain) -> Result<ExitCode> {
-    let (host, mut operator) = (args.host, args.operator.connect()?);
-    operator.drain(host, !args.undo).into_diagnostic()?;
+    let mut operator = args.operator.connect()?;
+    let processes = args.host.processes(operator.cluster().file.book.cells());
+    let (host, cells) = (processes[0].host, processes.iter().map(|it| it.cell).collect::<Vec<_>>());
+    let name = match args.host {
+        HostOrProcess::Host(host) => host.to_string(),
+        HostOrProcess::Process(process) => format!("{host}.{}", process.cell),
+    };
+    operator.drain_each(&processes, !args.undo).into_diagnostic()?;
     if args.undo {
-        args.operator
-            .print(json!({ "host": host, "draining": false }), &format!("{host} takes sessions again"));
+        args.operator.print(
+            json!({ "host": host, "cells": cells, "draining": false }),
+            &format!("{name} takes sessions again"),
+        );
         return Ok(ExitCode::SUCCESS);
     }
 
     let give_up = Instant::now() + args.wait;
     let remaining = loop {
-        let mut sessions = operator.status_of(&[host]).remove(0).into_diagnostic()?.sessions;
+        let mut sessions = Vec::new();
+        for status in operator.status_of(&processes) {
+            sessions.extend(status.into_diagnostic()?.sessions);
+        }
         sessions.retain(|held| held.role != Role::Remnant && !held.is_closed());
         if sessions.is_empty() || Instant::now() >= give_up {
             break sessions;
@@ -141,11 +153,11 @@ fn drain(args: &Drain) -> Result<ExitCode> {
     };
     let ids: Vec<_> = remaining.iter().map(|held| held.session.to_string()).collect();
     let text = match &remaining[..] {
-        [] => format!("{host} is drained, and may be stopped"),
+        [] => format!("{name} is drained, and may be stopped"),
         some => {
-            format!("{host} is draining, but is still needed by {}", list(some.iter().map(|held| &held.name)))
+            format!("{name} is draining, but is still needed by {}", list(some.iter().map(|held| &held.name)))
         }
     };
-    args.operator.print(json!({ "host": host, "draining": true, "remaining": ids }), &text);
+    args.operator.print(json!({ "host": host, "cells": cells, "draining": true, "remaining": ids }), &text);
     Ok(exit::verdict(remaining.is_empty()))
 }

@@ -1,15 +1,17 @@
 //! `statite keys`: a cluster's key, its cluster file, and credentials for hosts and operators.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{AddrParseError, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::{ClusterFile, ClusterKey, write_secret};
-use statite_net::{AddressBook, HostAddress, HostId};
+use statite_net::{AddressBook, CellId, HostAddress, HostId, ProcessId};
 use statite_sky::{SkyConfig, Train};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_key};
@@ -21,6 +23,7 @@ const STALE_AFTER: Duration = Duration::from_secs(7 * 86_400);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite keys new fleet --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400,10.0.0.4:7400
+  statite keys new fleet --cells 2 --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400+10.0.1.3:7400
   statite keys host 4 --key fleet/cluster.key --out host-4.credential
   statite keys operator --key fleet/cluster.key --out alice.credential
 
@@ -35,16 +38,22 @@ enum Action {
     /// Fill a directory with cluster.key, cluster.toml, operator.credential and each host-N.credential
     New {
         directory: PathBuf,
-        /// The UDP address of host 0, host 1 and so on. Each also uses the next port, for bases
+        /// The UDP address of host 0, host 1 and so on. Each also uses the next port, for bases.
+        /// A host whose cells are on several machines has an address for each, joined by +
         #[arg(long, required = true, value_delimiter = ',', value_name = "IP:PORT,...")]
-        hosts: Vec<SocketAddr>,
+        hosts: Vec<HostAddresses>,
+        /// How many processes each host has. One without an address of its own takes the two ports after
+        /// those of the one before it [default: as many as any host has addresses]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+        cells: Option<u16>,
         /// A TOML file with a [sky] table, such as a scenario [default: the hosts take turns over one site, "farm"]
         #[arg(long, value_name = "FILE")]
         sky: Option<PathBuf>,
     },
     /// Issue a credential for a host
     Host {
-        number: u32,
+        /// The host's number, such as 4, or with a cell other than 0, such as 4.2
+        number: ProcessId,
         #[command(flatten)]
         issue: Issue,
     },
@@ -62,11 +71,23 @@ struct Issue {
     out: PathBuf,
 }
 
+/// Of one host's processes, from cell 0 on.
+#[derive(Clone)]
+struct HostAddresses(Vec<SocketAddr>);
+
+impl FromStr for HostAddresses {
+    type Err = AddrParseError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.split('+').map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Action::New { directory, hosts, sky } => new(&directory, &hosts, sky.as_deref())?,
+        Action::New { directory, hosts, cells, sky } => new(&directory, &hosts, cells, sky.as_deref())?,
         Action::Host { number, issue } => {
-            write_secret(&issue.out, &read_key(&issue.key)?.host(HostId(number))).into_diagnostic()?;
+            write_secret(&issue.out, &read_key(&issue.key)?.host(number)).into_diagnostic()?;
         }
         Action::Operator(issue) => {
             write_secret(&issue.out, &read_key(&issue.key)?.operator()).into_diagnostic()?
@@ -75,11 +96,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()> {
+fn new(directory: &Path, hosts: &[HostAddresses], cells: Option<u16>, sky: Option<&Path>) -> Result<()> {
     let key_path = directory.join(KEY_FILE);
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
     ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
-    let book = address_book(hosts)?;
+    let book = address_book(hosts, cells)?;
     let mut sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
     sky.pin().into_diagnostic().context("the sky is wrong")?;
     let epoch = choose_epoch(&mut sky)?;
@@ -95,8 +116,8 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write_secret(&key_path, &key).into_diagnostic()?;
     write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
-    for host in book.host_ids() {
-        write_secret(&directory.join(format!("host-{}.credential", host.0)), &key.host(host))
+    for host in book.processes() {
+        write_secret(&directory.join(format!("host-{}.credential", host.number())), &key.host(host))
             .into_diagnostic()?;
     }
     let file = ClusterFile::new(key.authority(), epoch, book, sky);
@@ -104,7 +125,7 @@ fn new(directory: &Path, hosts: &[SocketAddr], sky: Option<&Path>) -> Result<()>
     println!(
         "Wrote to {}:
   cluster.toml         for every host, terminal and operator; it holds no secret
-  host-N.credential    for host N alone
+  host-N.credential    for host N alone; its process in cell C has host-N.C.credential
   operator.credential  for operators
   cluster.key          signs credentials and tokens; keep it off the hosts",
         directory.display()
@@ -126,15 +147,30 @@ fn choose_epoch(sky: &mut SkyConfig) -> Result<SystemTime> {
     Ok(real.unwrap_or(now))
 }
 
-fn address_book(hosts: &[SocketAddr]) -> Result<AddressBook> {
-    let entry = |(number, &live): (u32, &SocketAddr)| {
-        let port = live.port().checked_add(1).ok_or_else(|| miette!("{live} has no next port for bases"))?;
-        let bulk = SocketAddr::new(live.ip(), port);
-        let clashes = hosts.iter().filter(|other| [live, bulk].contains(other)).count() > 1;
-        ensure!(!clashes, "host {number} uses {live} and {bulk}, and another host has one of them");
-        Ok(HostAddress { host: HostId(number), live, bulk })
+fn address_book(hosts: &[HostAddresses], cells: Option<u16>) -> Result<AddressBook> {
+    let most = hosts.iter().map(|given| given.0.len()).max().unwrap_or(1);
+    let cells = cells.unwrap_or(most as u16);
+    ensure!(most <= cells.into(), "a host has {most} addresses, and --cells is {cells}");
+    let next_port = |address: SocketAddr| {
+        let port = address.port().checked_add(1).ok_or_else(|| miette!("{address} has no next port"));
+        port.map(|port| SocketAddr::new(address.ip(), port))
     };
-    Ok(AddressBook::listing((0..).zip(hosts).map(entry).collect::<Result<Vec<_>>>()?))
+    let (mut entries, mut taken) = (Vec::<HostAddress>::new(), BTreeSet::new());
+    for (host, HostAddresses(given)) in (0..).map(HostId).zip(hosts) {
+        for cell in CellId::all(cells) {
+            let live = match given.get(usize::from(cell.0)) {
+                Some(&live) => live,
+                None => next_port(entries[entries.len() - 1].bulk)?,
+            };
+            let (bulk, number) = (next_port(live)?, host.in_cell(cell).number());
+            ensure!(
+                taken.insert(live) && taken.insert(bulk),
+                "host {number} uses {live} and {bulk}, and another host has one of them"
+            );
+            entries.push(HostAddress { host, cell, live, bulk });
+        }
+    }
+    Ok(AddressBook::listing(entries))
 }
 
 fn taking_turns(hosts: u32) -> SkyConfig {

@@ -42,9 +42,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (mut survey, mut surveyed) = (operator.survey().into_diagnostic()?, Instant::now());
     let session = args.session.as_deref().map(|name| survey.find(name)).transpose().into_diagnostic()?;
     let topic = if args.notices { Topic::Notices } else { Topic::AppLogs };
-    let mut reader = Reader::new(topic, session.map(|session| session.id()));
+    let mut reader = Reader::new(topic, session.as_ref().map(|session| session.id()));
     loop {
-        let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
+        let hosts = survey.answering_in(session.as_ref().map(|session| session.cell));
         let records = reader.read(&mut operator, &hosts);
         if reader.missed > 0 {
             eprintln!(
@@ -66,8 +66,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn line(survey: &Survey, host: HostId, record: &Record, as_json: bool) -> String {
     let (at, session) = (timestamp(record.at), record.session.to_string());
-    let held =
-        survey.answering().flat_map(|status| &status.sessions).find(|held| held.session == record.session);
+    let held = survey
+        .answering()
+        .flat_map(|(_, status)| &status.sessions)
+        .find(|held| held.session == record.session);
     let name = held.map_or(&session[..8], |held| &held.name);
     match (&record.what, as_json) {
         (Happening::Logged { level, line }, true) => {

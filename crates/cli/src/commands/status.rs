@@ -9,9 +9,10 @@ use serde_json::json;
 use statite_client::operator::{OperatorError, Sighting};
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State};
-use statite_sky::{Sky, SkyTime};
+use statite_sky::{CellId, ProcessId, Sky, SkyTime};
 
 use super::session::{condition, describe};
+use crate::cluster_files::hosts_or_processes;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{list, mib};
@@ -35,6 +36,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Row<'a> {
     host: HostId,
+    cell: CellId,
     state: &'static str,
     in_range_of: Vec<&'a str>,
     source_of: usize,
@@ -55,14 +57,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let mut text = String::from("HOST\tSTATE\tSOURCE OF\tFOLLOWS\tMEMORY\tIN RANGE OF\n");
     let shown: Vec<_> = rows.iter().filter(|row| args.all || !row.is_idle()).collect();
-    for Row { host, state, in_range_of, source_of, follower_of, state_bytes, .. } in &shown {
+    for Row { host, cell, state, in_range_of, source_of, follower_of, state_bytes, .. } in &shown {
         text += &format!(
-            "{host}\t{state}\t{source_of}\t{follower_of}\t{}\t{}\n",
+            "{}\t{state}\t{source_of}\t{follower_of}\t{}\t{}\n",
+            host.in_cell(*cell),
             mib(*state_bytes),
             list(in_range_of)
         );
     }
-    text += &format!("\n{} of {} hosts answer", survey.answering().count(), rows.len());
+    let what = hosts_or_processes(operator.cluster());
+    text += &format!("\n{} of {} {what} answer", survey.answering().count(), rows.len());
     if shown.len() < rows.len() {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
@@ -84,11 +88,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl<'a> Row<'a> {
-    fn new(sky: &'a Sky, now: SkyTime, host: HostId, status: &Result<HostStatus, OperatorError>) -> Self {
+    fn new(
+        sky: &'a Sky,
+        now: SkyTime,
+        process: ProcessId,
+        status: &Result<HostStatus, OperatorError>,
+    ) -> Self {
+        let ProcessId { host, cell } = process;
         let sessions = status.as_ref().map_or(&[][..], |status| &status.sessions);
         let below = sky.sites().filter(|&site| sky.ground_delay(host, site, now).is_some());
         Self {
             host,
+            cell,
             state: match status {
                 Ok(status) if status.draining => "draining",
                 Ok(_) => "up",

@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use miette::{Result, ensure};
-use statite_client::Grant;
+use miette::{IntoDiagnostic, Result, WrapErr, ensure};
+use statite_client::{CellId, Cluster, ClusterKey, Grant, Operator};
 use statite_protocol::SessionId;
 
 use crate::cluster_files::{CLUSTER_FILE, KEY_FILE, choose_site, load_cluster, read_key};
 
-/// Print a token that opens one session as one client. No host is asked
+/// Print a token that opens one session as one client. With one cell, no host is asked
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7
@@ -23,6 +23,9 @@ pub struct Args {
     /// The session's site [default: the only one]
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
+    /// The session's cell [default: the only one, or else the hosts are asked]
+    #[arg(long, value_name = "N")]
+    cell: Option<u16>,
     /// The cluster file
     #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
@@ -42,6 +45,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.cluster.display()
     );
     let (_, site) = choose_site(&cluster.sky, args.site.as_deref())?;
-    println!("{}", key.token(Grant { session: args.session.0, client: args.client, site }));
+    let cells = cluster.file.book.cells();
+    let cell = match args.cell.or((cells == 1).then_some(0)) {
+        Some(cell) => CellId(cell),
+        None => ask_for_cell(&cluster, &key, args.session)
+            .wrap_err("cannot find the session's cell; name it with --cell")?,
+    };
+    ensure!(cell.0 < cells, "the cluster has {cells} cells, numbered from 0");
+    println!("{}", key.token(Grant { session: args.session.0, client: args.client, site, cell }));
     Ok(ExitCode::SUCCESS)
+}
+
+fn ask_for_cell(cluster: &Cluster, key: &ClusterKey, session: SessionId) -> Result<CellId> {
+    let mut operator = Operator::new(cluster, key.operator(), None).into_diagnostic()?;
+    match operator.source_of(session) {
+        Ok(_) => Ok(operator.cell()),
+        Err(_) => operator.find(&session.to_string()).map(|found| found.cell).into_diagnostic(),
+    }
 }

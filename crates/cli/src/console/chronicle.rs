@@ -8,7 +8,7 @@ use statite_client::operator::{Happening, Record, Sighting, handovers};
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::scenario::Scenario;
 use statite_protocol::{HostId, MemberId, Notice, Position, SessionId, SiteId, Term};
-use statite_sky::Sky;
+use statite_sky::{ProcessId, Sky};
 
 use super::cost;
 use super::view::{Fault, Heading, Moment, Pause, SessionView, Story, View};
@@ -61,6 +61,7 @@ impl Chronicle {
             description: scenario.description.clone(),
             speedup: sky.speedup(),
             hosts: sky.host_count(),
+            cells: scenario.hosts.cells,
             sites: sky.sites().filter_map(|site| sky.site_name(site)).map(str::to_owned).collect(),
             limits: scenario.limits(),
             checked_sessions: plans.len(),
@@ -101,16 +102,19 @@ impl Chronicle {
                 push(&mut self.faults, self.kept, Fault { at_s, what, hosts, resumed_after_s: None });
             }
             Event::Violation { violation } => push(&mut self.violations, self.kept, violation),
-            Event::Notice { host, id, notice } => self.hear(at_s, host, id, Happening::Notice(notice)),
+            Event::Notice { host, cell, id, notice } => {
+                self.sessions.entry(id).or_default().view.cell = cell;
+                self.hear(at_s, host, id, Happening::Notice(notice));
+            }
             Event::Explained { host, id, what } => self.hear(at_s, host, id, what),
             _ => {}
         }
     }
 
     /// The hosts that may hold an open session.
-    pub fn crews(&self) -> Vec<HostId> {
+    pub fn crews(&self) -> Vec<ProcessId> {
         let open = self.sessions.values().filter(|session| !session.ended);
-        open.flat_map(|session| session.view.crew.iter().copied())
+        open.flat_map(|session| session.view.crew.iter().map(|host| host.in_cell(session.view.cell)))
             .collect::<BTreeSet<_>>()
             .into_iter()
             .collect()

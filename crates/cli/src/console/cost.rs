@@ -83,6 +83,7 @@ mod tests {
             term: Term(2),
             planned: true,
             pause_ms: None,
+            switch_ms: None,
             baseline_ms: None,
             hop_ms: None,
             gap_ms: 0.0,

@@ -5,6 +5,7 @@ use serde_json::Value;
 use statite_check::{Limits, Spread, Violation};
 use statite_lab::feed::Stage;
 use statite_protocol::{HostId, SiteId, Term};
+use statite_sky::CellId;
 
 use super::cost::Cost;
 use super::scene::Scene;
@@ -39,6 +40,7 @@ pub struct Heading {
     pub description: String,
     pub speedup: f64,
     pub hosts: u32,
+    pub cells: u16,
     pub sites: Vec<String>,
     pub limits: Limits,
     /// How many sessions have clients whose record is checked. Of any others, only hosts tell.
@@ -58,6 +60,7 @@ pub struct Live {
 pub struct SessionView {
     pub name: String,
     pub site: Option<SiteId>,
+    pub cell: CellId,
     pub source: Option<HostId>,
     pub successor: Option<HostId>,
     pub crew: Vec<HostId>,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use serde_json::Value;
+use statite_client::ProcessId;
 use tempfile::TempDir;
 
 pub const HOSTS: u32 = 4;
@@ -30,28 +31,40 @@ impl Drop for Process {
 impl Fleet {
     /// Every host is in range for a day.
     pub fn start() -> Self {
+        Self::with_cells(1)
+    }
+
+    /// Each process has an address to itself, as if on a machine of its own. Methods that take a host's
+    /// number take [`ProcessId::index`] for the other cells.
+    pub fn with_cells(cells: u16) -> Self {
         let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
         let passes: String =
             (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
         fs::write(fleet.path("sky.toml"), format!("[sky]\nsites = ['farm']\npasses = [{passes}]")).unwrap();
-        let [low, high, ..] = process::id().to_le_bytes();
+        let ([low, high, ..], count) = (process::id().to_le_bytes(), HOSTS * u32::from(cells));
         static STARTED: AtomicU32 = AtomicU32::new(0);
-        let first = STARTED.fetch_add(HOSTS, Ordering::Relaxed) + 1;
+        let first = STARTED.fetch_add(count, Ordering::Relaxed) + 1;
         let ip = |host| format!("127.{}.{low}.{}", high | 0x80, first + host);
-        let addresses: Vec<_> = (0..HOSTS).map(|host| format!("{}:7400", ip(host))).collect();
+        let of_host =
+            |host| Vec::from_iter((host..count).step_by(HOSTS as usize).map(|it| ip(it) + ":7400")).join("+");
+        let addresses: Vec<_> = (0..HOSTS).map(of_host).collect();
         fleet.text(&format!("keys new . --sky sky.toml --hosts {}", addresses.join(",")));
 
-        for host in 0..HOSTS {
+        for host in 0..count {
+            let process = ProcessId::at_index(host as usize, HOSTS);
+            let cell =
+                if process.cell.is_first() { String::new() } else { format!("\ncell = {}", process.cell) };
             let config = example_config()
-                .replace("id = 0", &format!("id = {host}"))
-                .replace("host-0", &format!("host-{host}"))
+                .replace("id = 0", &format!("id = {}{cell}", process.host.0))
+                .replace("host-0", &format!("host-{}", process.number()))
                 .replace("/var/lib/statite", &format!("data-{host}"))
                 .replace("0.0.0.0", &ip(host))
                 .replace("127.0.0.1", &ip(host));
             fs::write(fleet.path(&format!("host-{host}.toml")), config).unwrap();
             fleet.hosts.push(fleet.spawn(host));
         }
-        eventually("every host is up", || fleet.output("status").1.contains("4 of 4 hosts answer"));
+        let all = format!("{count} of {count} {} answer", if cells == 1 { "hosts" } else { "processes" });
+        eventually("every host is up", || fleet.output("status").1.contains(&all));
         fleet
     }
 

@@ -5,8 +5,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId, SiteName};
+use statite_sky::CellId;
 
-use super::{Call, Operator, OperatorError, Reply, done};
+use super::{Call, Callee, Operator, OperatorError, Reply, done};
 
 /// How many crews are tried before the last one's failure is reported. Each failure rules out one
 /// host, and over a crowded sea dozens of the nearest may be full.
@@ -26,12 +27,14 @@ pub struct NewSession {
     pub needs: Needs,
     /// Sessions with different salts spread over equally good hosts.
     pub salt: u64,
+    /// By default it is chosen by the site, and by the load that hosts measure.
+    pub cell: Option<CellId>,
 }
 
 impl NewSession {
     pub fn new(name: impl Into<String>, site: SiteId, bundle: Bytes) -> Self {
         let (args, needs) = <_>::default();
-        Self { name: name.into(), site, bundle, args, needs, salt: rand::random() }
+        Self { name: name.into(), site, bundle, args, needs, salt: rand::random(), cell: None }
     }
 
     fn charter(&self, site: SiteName, founders: [MemberId; 3]) -> Charter {
@@ -42,21 +45,22 @@ impl NewSession {
 
 impl Operator {
     /// Gives a bundle to those of `hosts` that lack it. The results are in the order of `hosts`.
-    pub fn upload(&mut self, hosts: &[HostId], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
+    pub fn upload(&mut self, hosts: &[impl Callee], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
         let held = self.call_each(hosts, &Call::HasBundle(blake3::hash(bundle).into()));
         let lacks = |held: &Result<_, _>| matches!(held, Ok(Reply::HasBundle(false)));
         let lacking: Vec<_> =
             hosts.iter().zip(&held).filter(|(_, held)| lacks(held)).map(|(h, _)| *h).collect();
         let mut stored = self.call_each(&lacking, &Call::PutBundle(bundle.clone())).into_iter();
-        let result = |(&host, held): (&HostId, Result<_, _>)| match held? {
+        let result = |(host, held): (HostId, Result<_, _>)| match held? {
             Reply::HasBundle(true) => Ok(()),
             Reply::HasBundle(false) => done(host, stored.next().expect("one answer for each host")),
             _ => Err(OperatorError::Garbled(host)),
         };
-        hosts.iter().zip(held).map(result).collect()
+        hosts.iter().map(|&host| self.process(host).host).zip(held).map(result).collect()
     }
 
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
+    /// Its cell becomes the current one.
     pub fn create(&mut self, new: &NewSession) -> Result<Charter, OperatorError> {
         let charter = self.choose_founders(new, |_, _| Ok(()))?;
         self.found(charter, |charter| Call::Node(Request::Found(charter)))
@@ -64,6 +68,22 @@ impl Operator {
 
     /// Returns a charter whose founders have reserved their identities, and have been `prepare`d.
     pub(super) fn choose_founders(
+        &mut self,
+        new: &NewSession,
+        prepare: impl Fn(&mut Self, &mut Charter) -> Result<(), (HostId, OperatorError)>,
+    ) -> Result<Charter, OperatorError> {
+        let mut first_failure = None;
+        for cell in new.cell.map_or_else(|| self.cells_for(new.site), |cell| vec![cell]) {
+            self.cell = cell;
+            match self.choose_in_cell(new, &prepare) {
+                Ok(charter) => return Ok(charter),
+                Err(failure) => _ = first_failure.get_or_insert(failure),
+            }
+        }
+        Err(first_failure.expect("there is at least one cell"))
+    }
+
+    fn choose_in_cell(
         &mut self,
         new: &NewSession,
         prepare: impl Fn(&mut Self, &mut Charter) -> Result<(), (HostId, OperatorError)>,

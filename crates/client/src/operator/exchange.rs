@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use statite_net::{Event, Peer};
-use statite_protocol::HostId;
+use statite_net::{Endpoint, Event, ProcessId};
+
 use statite_protocol::wire::{self, Response};
 
-use super::{Call, LANE, Operator, OperatorError, Reply};
+use super::{Call, Callee, LANE, Operator, OperatorError, Reply};
 
 /// Enough to ask 1,600 hosts in a few seconds without a storm of handshakes.
 const MAX_OUTSTANDING: usize = 128;
@@ -25,22 +25,27 @@ struct Outstanding {
 
 impl Operator {
     /// Makes the same call to each host. The answers are in the order of `hosts`, and a refusal is an error.
-    pub fn call_each(&mut self, hosts: &[HostId], call: &Call) -> Vec<Answer> {
+    pub fn call_each(&mut self, hosts: &[impl Callee], call: &Call) -> Vec<Answer> {
         let call = wire::encode(call);
-        self.exchange(&hosts.iter().map(|&host| (host, call.clone())).collect::<Vec<_>>())
+        self.exchange(&hosts.iter().map(|&host| (self.process(host), call.clone())).collect::<Vec<_>>())
     }
 
     /// Like [`call_each`](Self::call_each), with each host's own call.
-    pub fn call_all(&mut self, calls: impl IntoIterator<Item = (HostId, Call)>) -> Vec<Answer> {
-        self.exchange(&calls.into_iter().map(|(host, call)| (host, wire::encode(&call))).collect::<Vec<_>>())
+    pub fn call_all(&mut self, calls: impl IntoIterator<Item = (impl Callee, Call)>) -> Vec<Answer> {
+        self.exchange(
+            &calls
+                .into_iter()
+                .map(|(host, call)| (self.process(host), wire::encode(&call)))
+                .collect::<Vec<_>>(),
+        )
     }
 
-    fn exchange(&mut self, calls: &[(HostId, Bytes)]) -> Vec<Answer> {
+    fn exchange(&mut self, calls: &[(ProcessId, Bytes)]) -> Vec<Answer> {
         let hosts = calls.iter().map(|(host, _)| *host);
         let mut answers: Vec<Answer> =
             hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
         let mut waiting = hosts.enumerate().peekable();
-        let mut outstanding = BTreeMap::<HostId, Outstanding>::new();
+        let mut outstanding = BTreeMap::<ProcessId, Outstanding>::new();
         let mut events = Vec::new();
 
         // Whatever happened since the last call must not be taken for an answer to this one.
@@ -53,9 +58,10 @@ impl Operator {
             while outstanding.len() < MAX_OUTSTANDING
                 && let Some((at, host)) = waiting.next_if(|(_, host)| !outstanding.contains_key(host))
             {
-                let may_repeat = self.endpoint.is_connected(host);
+                let peer = self.endpoint.peer_for(host);
+                let may_repeat = self.endpoint.is_connected(peer);
                 let deadline = Instant::now() + self.timeout;
-                match self.endpoint.send(host, LANE, calls[at].1.clone()) {
+                match self.endpoint.send(peer, LANE, calls[at].1.clone()) {
                     Ok(()) => drop(outstanding.insert(host, Outstanding { at, deadline, may_repeat })),
                     Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),
                 }
@@ -64,7 +70,8 @@ impl Operator {
             let Some(deadline) = outstanding.values().map(|call| call.deadline).min() else { return answers };
             self.endpoint.wait(Some(deadline));
             self.endpoint.receive(&mut events);
-            for (host, answer) in events.drain(..).filter_map(answer_in) {
+            for event in events.drain(..) {
+                let Some((host, answer)) = answer_in(event, &self.endpoint) else { continue };
                 let Some(mut pending) = outstanding.remove(&host) else { continue };
                 let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
                 if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1)
@@ -77,26 +84,30 @@ impl Operator {
             let now = Instant::now();
             for (host, _) in outstanding.extract_if(.., |_, call| call.deadline <= now) {
                 // Or its late answer would be taken for that of the next call.
-                self.endpoint.disconnect(host);
+                self.endpoint.disconnect(self.endpoint.peer_for(host));
             }
         }
     }
 
-    fn repeat(&mut self, host: HostId, call: &Bytes) -> bool {
-        self.endpoint.send(host, LANE, call.clone()).is_ok()
+    fn repeat(&mut self, host: ProcessId, call: &Bytes) -> bool {
+        self.endpoint.send(self.endpoint.peer_for(host), LANE, call.clone()).is_ok()
     }
 }
 
-fn answer_in(event: Event) -> Option<(HostId, Answer)> {
+fn answer_in(event: Event, endpoint: &Endpoint) -> Option<(ProcessId, Answer)> {
     match event {
-        Event::Message { from: Peer::Host(host), bytes, .. } => Some(match wire::decode(&bytes) {
-            Ok(Reply::Refused(reason) | Reply::Node(Response::Refused(reason))) => {
-                (host, Err(OperatorError::Refused { host, reason }))
-            }
-            reply => (host, reply.map_err(|_| OperatorError::Garbled(host))),
-        }),
+        Event::Message { from, bytes, .. } => {
+            endpoint.process_of(from).map(|host| match wire::decode(&bytes) {
+                Ok(Reply::Refused(reason) | Reply::Node(Response::Refused(reason))) => {
+                    (host, Err(OperatorError::Refused { host, reason }))
+                }
+                reply => (host, reply.map_err(|_| OperatorError::Garbled(host.host))),
+            })
+        }
         Event::Rejected { host, reason } => Some((host, Err(OperatorError::Rejected { host, reason }))),
-        Event::Disconnected(Peer::Host(host)) => Some((host, Err(OperatorError::Unreachable(host)))),
+        Event::Disconnected(peer) => {
+            endpoint.process_of(peer).map(|host| (host, Err(OperatorError::Unreachable(host))))
+        }
         _ => None,
     }
 }

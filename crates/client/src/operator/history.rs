@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use statite_protocol::{HostId, MoveCause, Notice, SessionId, Shunned, Term};
+use statite_sky::ProcessId;
 
-use super::{Call, Candidate, Cursor, Happening, Operator, Record, Reply, Topic};
+use super::{Call, Callee, Candidate, Cursor, Happening, Operator, Record, Reply, Topic};
 
 /// A host that logs faster than it can be read must not keep a reader from ever returning.
 const MOST_PAGES: usize = 64;
@@ -14,7 +15,7 @@ const MOST_PAGES: usize = 64;
 pub struct Reader {
     topic: Topic,
     session: Option<SessionId>,
-    cursors: BTreeMap<HostId, Cursor>,
+    cursors: BTreeMap<ProcessId, Cursor>,
     /// Records that hosts dropped between two reads.
     pub missed: u64,
 }
@@ -26,17 +27,18 @@ impl Reader {
     }
 
     /// What those of `hosts` that answer have added since the last read, in order of their clocks.
-    pub fn read(&mut self, operator: &mut Operator, hosts: &[HostId]) -> Vec<(HostId, Record)> {
-        let (mut hosts, mut records) = (hosts.to_vec(), Vec::new());
+    pub fn read(&mut self, operator: &mut Operator, hosts: &[impl Callee]) -> Vec<(HostId, Record)> {
+        let mut hosts: Vec<_> = hosts.iter().map(|&host| operator.process(host)).collect();
+        let mut records = Vec::new();
         for _ in 0..MOST_PAGES {
             let (topic, session) = (self.topic, self.session);
-            let call = |host: &HostId| {
+            let call = |host: &ProcessId| {
                 (*host, Call::Feed { topic, session, after: self.cursors.get(host).copied() })
             };
             let mut replies = operator.call_all(hosts.iter().map(call)).into_iter();
             hosts.retain(|&host| {
                 let Some(Ok(Reply::Feed(page))) = replies.next() else { return false };
-                records.extend(page.records.into_iter().map(|record| (host, record)));
+                records.extend(page.records.into_iter().map(|record| (host.host, record)));
                 self.cursors.insert(host, page.next);
                 self.missed += page.missed;
                 page.more

@@ -1,6 +1,7 @@
 //! The operator's client. It keeps no state about the cluster: every answer comes from asking hosts.
 
 mod calls;
+mod cells;
 mod create;
 mod exchange;
 mod feed;
@@ -11,11 +12,12 @@ mod survey;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use statite_net::{BindError, Credential, Endpoint, Identity};
+use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId};
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
 pub use self::calls::*;
+pub use self::cells::Callee;
 pub use self::create::NewSession;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
@@ -29,16 +31,16 @@ pub enum OperatorError {
     Bind(#[from] BindError),
     #[error("this needs an operator's credential, and the one given is that of {0}")]
     NotAnOperator(Identity),
-    #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.0)]
-    Unreachable(HostId),
+    #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.number())]
+    Unreachable(ProcessId),
     #[error("no host answers; check that the cluster runs, and that this is its cluster file")]
     NoHostAnswers,
-    #[error("host {} and this credential belong to different clusters ({reason})", host.0)]
-    Rejected { host: HostId, reason: String },
-    #[error("host {} refused: {reason}", host.0)]
-    Refused { host: HostId, reason: String },
-    #[error("cannot call host {}: {cause}", host.0)]
-    Unsendable { host: HostId, cause: statite_net::SendError },
+    #[error("host {} and this credential belong to different clusters or cells ({reason})", host.number())]
+    Rejected { host: ProcessId, reason: String },
+    #[error("host {} refused: {reason}", host.number())]
+    Refused { host: ProcessId, reason: String },
+    #[error("cannot call host {}: {cause}", host.number())]
+    Unsendable { host: ProcessId, cause: statite_net::SendError },
     #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]
     Garbled(HostId),
     #[error("no host is the source of session {0}; list the sessions to see what holds it")]
@@ -47,11 +49,14 @@ pub enum OperatorError {
     NoCrew(String),
     #[error("cannot make a base of the saved state: {0}")]
     UnwritableBase(std::io::Error),
+    #[error(transparent)]
+    Name(#[from] NameError),
 }
 
 pub struct Operator {
     cluster: Cluster,
     endpoint: Endpoint,
+    cell: CellId,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
 }
@@ -67,41 +72,47 @@ impl Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
         let endpoint = Endpoint::bind(cluster.caller(bind, credential))?;
-        Ok(Self { cluster: cluster.clone(), endpoint, timeout: Duration::from_secs(30) })
+        Ok(Self { cluster: cluster.clone(), endpoint, cell: CellId::FIRST, timeout: Duration::from_secs(30) })
     }
 
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
 
-    pub fn call(&mut self, host: HostId, call: &Call) -> Result<Reply, OperatorError> {
+    pub fn call(&mut self, host: impl Callee, call: &Call) -> Result<Reply, OperatorError> {
         self.call_each(&[host], call).pop().expect("one answer for each host")
     }
 
     /// Asks the hosts at once. The answers are in the order of `hosts`.
-    pub fn status_of(&mut self, hosts: &[HostId]) -> Vec<Result<HostStatus, OperatorError>> {
+    pub fn status_of(&mut self, hosts: &[impl Callee]) -> Vec<Result<HostStatus, OperatorError>> {
         let replies = self.call_each(hosts, &Call::Node(Request::Status));
-        let status = |(host, reply): (&HostId, Result<_, _>)| match reply? {
+        let status = |(host, reply): (HostId, Result<_, _>)| match reply? {
             Reply::Node(Response::Status(status)) => Ok(status),
-            _ => Err(OperatorError::Garbled(*host)),
+            _ => Err(OperatorError::Garbled(host)),
         };
-        hosts.iter().zip(replies).map(status).collect()
+        hosts.iter().map(|&host| self.process(host).host).zip(replies).map(status).collect()
     }
 
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
+    /// Its cell becomes the current one.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
-        let hosts = self.cluster.file.book.host_ids();
-        let (likely, others): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| overhead.contains(host));
-        for hosts in [likely, others] {
-            let statuses = self.status_of(&hosts).into_iter().flatten();
+        let mut processes = self.cluster.file.book.processes();
+        let current = self.cell;
+        let unlikeliness = |process: &ProcessId| (!overhead.contains(&process.host), process.cell != current);
+        processes.sort_by_cached_key(unlikeliness);
+        for group in processes.chunk_by(|a, b| unlikeliness(a) == unlikeliness(b)) {
+            let statuses = group.iter().zip(self.status_of(group));
             let source = statuses
-                .flat_map(|status| status.sessions.into_iter().map(move |held| (status.host, held)))
+                .flat_map(|(&process, status)| {
+                    status.into_iter().flat_map(|it| it.sessions).map(move |held| (process, held))
+                })
                 .filter(|(_, held)| held.session == session && matches!(held.role, Role::Source { .. }))
                 .max_by_key(|(_, held)| held.term);
-            if let Some(source) = source {
-                return Ok(source);
+            if let Some((process, held)) = source {
+                self.cell = process.cell;
+                return Ok((process.host, held));
             }
         }
         Err(OperatorError::NoSource(session))
@@ -114,14 +125,20 @@ impl Operator {
 
     /// Deletes a session from every host that was seen to hold it, with no source's help.
     pub fn discard(&mut self, session: &Sighting) -> Result<(), OperatorError> {
-        let hosts: Vec<_> = session.holders.iter().map(|(host, _)| *host).collect();
-        let replies = self.call_each(&hosts, &Call::Node(Request::Discard(session.id())));
-        hosts.into_iter().zip(replies).try_for_each(|(host, reply)| done(host, reply))
+        let holders = session.processes();
+        let replies = self.call_each(&holders, &Call::Node(Request::Discard(session.id())));
+        holders.into_iter().zip(replies).try_for_each(|(holder, reply)| done(holder.host, reply))
     }
 
-    /// Makes a host hand its sessions on and decline new ones, or stop doing so.
+    /// Makes a host hand its sessions on and decline new ones in every cell, or stop doing so.
     pub fn drain(&mut self, host: HostId, draining: bool) -> Result<(), OperatorError> {
-        done(host, self.call(host, &Call::Node(Request::Drain(draining))))
+        self.drain_each(&Vec::from_iter(host.processes(self.cluster.file.book.cells())), draining)
+    }
+
+    /// The same for some processes. All are told, even if one fails.
+    pub fn drain_each(&mut self, processes: &[ProcessId], draining: bool) -> Result<(), OperatorError> {
+        let replies = self.call_each(processes, &Call::Node(Request::Drain(draining)));
+        processes.iter().zip(replies).try_for_each(|(process, reply)| done(process.host, reply))
     }
 
     /// The source can change between being found and being told, so a failure gets a few more tries.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Trace};
 use statite_protocol::{Ancestor, Charter, HostId, MemberId, Progress, SessionId};
+use statite_sky::ProcessId;
 
 use super::{Call, NewSession, Operator, OperatorError, Reply, Sighting, Survey, done};
 
@@ -25,7 +26,7 @@ pub enum Fate {
     /// It is running, or will be again by itself.
     Alive(Sighting),
     /// These hosts may hold it, and do not answer. Without any, no host has heard of it.
-    Unknown { silent: Vec<HostId> },
+    Unknown { silent: Vec<ProcessId> },
 }
 
 impl Operator {
@@ -66,7 +67,7 @@ impl Operator {
     }
 
     pub fn fate(&mut self, survey: &Survey, session: SessionId) -> Fate {
-        let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
+        let hosts = survey.answering_in(None);
         let replies = self.call_each(&hosts, &Call::Node(Request::Inspect(session)));
         let trace = |(&host, reply)| match reply {
             Ok(Reply::Node(Response::Trace(trace))) => Some((host, trace)),
@@ -86,7 +87,7 @@ impl Operator {
         if let Some(sighting) = sighting.clone().filter(Sighting::may_run) {
             return Fate::Alive(sighting);
         }
-        let best_informed = sighting.as_ref().map(|it| it.holders[0].0);
+        let best_informed = sighting.as_ref().map(|it| it.processes()[0]);
         if let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
             traces.iter().find(|(host, _)| Some(*host) == best_informed)
         {
@@ -94,7 +95,10 @@ impl Operator {
         }
 
         // Any other word may come from old disks, while the session lives on hosts that they know nothing of.
-        let mut silent = self.cluster.file.book.host_ids();
+        let mut silent = self.cluster.file.book.processes();
+        // A session never leaves its cell, so any sign of it rules the other cells out.
+        let sign = traces.iter().find(|(_, trace)| matches!(trace, Trace::Held { .. } | Trace::Retired(_)));
+        silent.retain(|process| sign.is_none_or(|(knowing, _)| knowing.cell == process.cell));
         silent.retain(|host| traces.iter().all(|(other, _)| other != host));
         let is_known = sighting.is_some() || tombstones().any(|tombstone| tombstone.ending.is_some());
         if is_known && silent.is_empty() { Fate::Stopped(None) } else { Fate::Unknown { silent } }

@@ -4,19 +4,21 @@ use std::collections::BTreeMap;
 
 use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
 use statite_protocol::{HostId, SessionId};
+use statite_sky::{CellId, ProcessId};
 
-use super::{Operator, OperatorError};
+use super::{Callee, Operator, OperatorError};
 
 /// Hosts are asked at slightly different instants, so a session in mid-move may show two sources.
 /// The one with the later term counts.
 #[derive(Debug)]
 pub struct Survey {
-    pub hosts: Vec<(HostId, Result<HostStatus, OperatorError>)>,
+    pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
 }
 
 /// One session, as each host that holds it sees it.
 #[derive(Clone, Debug)]
 pub struct Sighting {
+    pub cell: CellId,
     /// Never empty. The best informed comes first.
     pub holders: Vec<(HostId, SessionStatus)>,
 }
@@ -30,9 +32,16 @@ pub enum NameError {
 }
 
 impl Operator {
-    /// Asks every host in the address book. Fails only if none answers.
+    /// Finds a session as [`Survey::find`] does. Its cell becomes the current one.
+    pub fn find(&mut self, name: &str) -> Result<Sighting, OperatorError> {
+        let session = self.survey()?.find(name)?;
+        self.cell = session.cell;
+        Ok(session)
+    }
+
+    /// Asks every process in the address book. Fails only if none answers.
     pub fn survey(&mut self) -> Result<Survey, OperatorError> {
-        let ids = self.cluster.file.book.host_ids();
+        let ids = self.cluster.file.book.processes();
         let hosts: Vec<_> = ids.iter().copied().zip(self.status_of(&ids)).collect();
         if hosts.iter().any(|(_, status)| status.is_ok()) {
             return Ok(Survey { hosts });
@@ -43,14 +52,14 @@ impl Operator {
         Err(telling.unwrap_or(OperatorError::NoHostAnswers))
     }
 
-    pub fn survey_of(&mut self, hosts: &[HostId]) -> Survey {
-        Survey { hosts: hosts.iter().copied().zip(self.status_of(hosts)).collect() }
+    pub fn survey_of(&mut self, hosts: &[impl Callee]) -> Survey {
+        let statuses = self.status_of(hosts);
+        Survey { hosts: hosts.iter().map(|&host| self.process(host)).zip(statuses).collect() }
     }
 
     /// Asks only those that held the session before, which spares waiting for hosts that are silent.
     pub fn look_again(&mut self, session: &Sighting) -> Option<Sighting> {
-        let ids: Vec<_> = session.holders.iter().map(|(host, _)| *host).collect();
-        self.survey_of(&ids).get(session.id())
+        self.survey_of(&session.processes()).get(session.id())
     }
 
     /// A newer look at a session. Every host is asked only if those that held it show no source.
@@ -61,19 +70,25 @@ impl Operator {
 }
 
 impl Survey {
-    pub fn answering(&self) -> impl Iterator<Item = &HostStatus> {
-        self.hosts.iter().filter_map(|(_, status)| status.as_ref().ok())
+    pub fn answering(&self) -> impl Iterator<Item = (ProcessId, &HostStatus)> {
+        self.hosts.iter().filter_map(|(process, status)| Some((*process, status.as_ref().ok()?)))
+    }
+
+    /// The processes that answer, in one cell or in all.
+    pub fn answering_in(&self, cell: Option<CellId>) -> Vec<ProcessId> {
+        let processes = self.answering().map(|(process, _)| process);
+        processes.filter(|process| cell.is_none_or(|cell| process.cell == cell)).collect()
     }
 
     /// In order of name.
     pub fn sessions(&self) -> Vec<Sighting> {
-        let mut by_session = BTreeMap::<(&str, SessionId), Vec<_>>::new();
-        for status in self.answering() {
+        let mut by_session = BTreeMap::<(&str, SessionId, CellId), Vec<_>>::new();
+        for (ProcessId { host, cell }, status) in self.answering() {
             for held in &status.sessions {
-                by_session.entry((&held.name, held.session)).or_default().push((status.host, held.clone()));
+                by_session.entry((&held.name, held.session, cell)).or_default().push((host, held.clone()));
             }
         }
-        by_session.into_values().map(Sighting::new).collect()
+        by_session.into_iter().map(|((.., cell), holders)| Sighting::new(cell, holders)).collect()
     }
 
     pub fn get(&self, session: SessionId) -> Option<Sighting> {
@@ -105,13 +120,18 @@ impl Survey {
 }
 
 impl Sighting {
-    fn new(mut holders: Vec<(HostId, SessionStatus)>) -> Self {
+    fn new(cell: CellId, mut holders: Vec<(HostId, SessionStatus)>) -> Self {
         holders.sort_by_key(|(_, held)| std::cmp::Reverse((held.term, leads(held), held.log_end)));
-        Self { holders }
+        Self { cell, holders }
     }
 
     pub fn id(&self) -> SessionId {
         self.status().session
+    }
+
+    /// Its holders, in its cell.
+    pub fn processes(&self) -> Vec<ProcessId> {
+        self.holders.iter().map(|(host, _)| host.in_cell(self.cell)).collect()
     }
 
     pub fn status(&self) -> &SessionStatus {

@@ -106,7 +106,7 @@ fn a_fetch_fails_when_the_donor_is_absent_or_cut_off_and_leaves_nothing_behind()
 
     let fetch = receiver.fetch(session(0), 0, NOW);
     eventually("writing", || disk.used_bytes() > 0);
-    world.emulator.impose(Rule::isolate([Party::Host(HostId(0))]));
+    world.emulator.impose(Rule::isolate([Party::Host(HostId(0).into())]));
     assert!(matches!(fetch.end().0, Err(Error::Lost)));
     eventually("cleaning up", || disk.used_bytes() == 0);
 }
@@ -115,7 +115,7 @@ fn a_fetch_fails_when_the_donor_is_absent_or_cut_off_and_leaves_nothing_behind()
 fn a_donor_that_has_restarted_is_found_again() {
     let (world, donor, receiver, _) = pair(2500.0, 0.0, 1);
     receiver.fetch(session(0), 0, NOW).end().0.unwrap();
-    let unheard = world.emulator.impose(Rule::isolate([Party::Host(HostId(0))]));
+    let unheard = world.emulator.impose(Rule::isolate([Party::Host(HostId(0).into())]));
     drop(donor);
     let donor = host(&world, 0, &MemoryDisk::default(), Settings::default());
     donor.run(session(0), memory(0, 1));

@@ -77,7 +77,7 @@ impl World {
         let (host, addresses) = (HostId(number), self.emulator.addresses());
         let address = |host| {
             let [live, bulk] = Lane::ALL.map(|lane| addresses.reach(host, lane));
-            HostAddress { host, live, bulk }
+            HostAddress { host, cell: <_>::default(), live, bulk }
         };
         let (bind, book) =
             (addresses.bind_host(host, Lane::Bulk), AddressBook::listing(self.sky.hosts().map(address)));

@@ -6,7 +6,7 @@ use statite_sky::HostId;
 use crate::world::*;
 
 pub fn from_host(host: u32, harm: Harm) -> Rule {
-    Rule { from: Parties::one(Party::Host(HostId(host))), to: Parties::All, both_ways: false, harm }
+    Rule { from: Parties::one(Party::Host(HostId(host).into())), to: Parties::All, both_ways: false, harm }
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn a_one_way_partition_cuts_one_way_until_it_is_lifted() {
 fn isolated_parties_hear_only_each_other() {
     let emulator = start(&sky(), settings());
     let [a, b, c] = [0, 1, 2].map(|host| Socket::live(&emulator, host));
-    emulator.impose(Rule::isolate([0, 1].map(|host| Party::Host(HostId(host)))));
+    emulator.impose(Rule::isolate([0, 1].map(|host| Party::Host(HostId(host).into()))));
     Socket::terminal(&emulator, 0).send(1, [1]);
     c.send(1, [2]);
     b.send(2, [3]);

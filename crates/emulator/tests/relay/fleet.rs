@@ -8,16 +8,18 @@ use crate::faults::from_host;
 use crate::world::*;
 
 /// Three machines on loopback, started apart so that their clocks differ. The terminals are on
-/// machine 0, host 0 on machine 1, and the other hosts on machine 2.
+/// machine 0, host 0 on machine 1, and the other hosts on machine 2. The second cell is all on machine 0.
 fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
     let [x, y]: [u8; 2] = rand::random();
     let machines: Vec<SocketAddr> =
         (1..=3).map(|z| (Ipv4Addr::new(127, 248 + x % 7, y, z), 7410).into()).collect();
-    let base = Settings { queue: ms(queue_ms), ..settings() };
+    let base = Settings { queue: ms(queue_ms), cells: 2, ..settings() };
     let emulators = [0, 1, 2].map(|this| {
         std::thread::sleep(ms(70));
-        let fleet =
-            Fleet { datagram_bytes: 9_000, ..Fleet::new(machines.clone(), this, vec![1, 2, 2, 2, 2]) };
+        let fleet = Fleet {
+            datagram_bytes: 9_000,
+            ..Fleet::new(machines.clone(), this, [[1, 2, 2, 2, 2], [0; 5]].concat())
+        };
         start(sky, Settings { fleet: Some(fleet), ..base.clone() })
     });
     let strangers = |a: usize| (0..3).any(|b| a != b && emulators[a].silence(b).is_none());
@@ -53,7 +55,7 @@ fn packets_cross_machines_in_order_and_no_sooner_than_light() {
 fn a_rule_acts_from_either_machine_but_only_once() {
     let ([_ground, first, second], _) = fleet(&sky(), 20);
     let (a, b) = (Socket::live(&first, 0), Socket::live(&second, 1));
-    let cut = second.impose(Rule::isolate([Party::Host(HostId(1))]));
+    let cut = second.impose(Rule::isolate([Party::Host(HostId(1).into())]));
     a.send(1, [1]);
     b.send(0, [2]);
     assert_eq!((a.rest(), b.rest()), (vec![], vec![]));
@@ -82,6 +84,29 @@ fn a_queue_on_one_machine_delays_another_that_shares_the_link() {
     a.send(2, [1]);
     while c.next().0 == 0 {}
     assert!(began.elapsed() >= ms(300), "{:?}", began.elapsed());
+}
+
+#[test]
+fn cells_on_different_machines_share_their_hosts_links_and_windows() {
+    // A packet of 1,000 bytes takes 10 ms of the link, so the second cell sends twice what it can carry.
+    let ([ground, first, second], _) = fleet(&SkyConfig { link_mbit: 0.8, ..sky() }, 60_000);
+    let (a, b, busy) = (Socket::live(&first, 0), Socket::live(&second, 1), Socket::in_cell(&ground, 0, 1));
+    for _ in 0..20 {
+        a.send(1, [0]);
+        busy.send_sized(1, [9; 10], 1000);
+        std::thread::sleep(ms(50));
+    }
+    let began = Instant::now();
+    a.send(1, [1]);
+    assert_eq!(b.take(21), [[0; 20].as_slice(), &[1]].concat());
+    assert!(began.elapsed() >= ms(300), "{:?}", began.elapsed());
+
+    let terminal = Socket::terminal(&ground, 0);
+    for host in [2, 3] {
+        let process = Socket::in_cell(&ground, host, 1);
+        terminal.udp.send_to(&[7], process.address_of(host)).unwrap();
+        assert_eq!(if host == 2 { process.take(1) } else { process.rest() }, vec![7; (host == 2).into()]);
+    }
 }
 
 #[test]

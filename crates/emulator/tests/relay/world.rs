@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use statite_emulator::{Addresses, Emulator, Lane, Settings, Terminal, TerminalId};
-use statite_sky::{HostId, SiteId, SkyConfig, WrittenPass};
+use statite_sky::{CellId, HostId, SiteId, SkyConfig, WrittenPass};
 
 /// Long enough that a packet which has not come will not.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -37,6 +37,8 @@ pub struct Socket {
     pub udp: UdpSocket,
     addresses: Addresses,
     lane: Lane,
+    /// The cell that it sends to.
+    cell: CellId,
 }
 
 impl Socket {
@@ -48,6 +50,11 @@ impl Socket {
         Self::host(emulator, host, Lane::Live)
     }
 
+    pub fn in_cell(emulator: &Emulator, host: u32, cell: u16) -> Self {
+        let address = emulator.addresses().bind_host(HostId(host).in_cell(CellId(cell)), Lane::Live);
+        Self { cell: CellId(cell), ..Self::bind(emulator, address, Lane::Live) }
+    }
+
     pub fn terminal(emulator: &Emulator, terminal: u32) -> Self {
         Self::bind(emulator, emulator.addresses().bind_terminal(TerminalId(terminal)), Lane::Live)
     }
@@ -57,11 +64,16 @@ impl Socket {
     }
 
     fn bind(emulator: &Emulator, address: SocketAddr, lane: Lane) -> Self {
-        Self { udp: UdpSocket::bind(address).unwrap(), addresses: emulator.addresses(), lane }
+        Self {
+            udp: UdpSocket::bind(address).unwrap(),
+            addresses: emulator.addresses(),
+            lane,
+            cell: CellId::FIRST,
+        }
     }
 
     pub fn address_of(&self, host: u32) -> SocketAddr {
-        self.addresses.reach(HostId(host), self.lane)
+        self.addresses.reach(HostId(host).in_cell(self.cell), self.lane)
     }
 
     /// Each packet takes `size` bytes of a link.

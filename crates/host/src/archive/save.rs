@@ -38,6 +38,7 @@ impl Archive {
     /// Saves into a directory that is new or empty. It is durable when this succeeds, and empty if not.
     pub fn save(&self, operator: &mut Operator, session: &Sighting) -> Result<Saved, ArchiveError> {
         self.prepare_directory()?;
+        operator.set_cell(session.cell);
         let (mut session, mut outcome) = (session.clone(), Err(ArchiveError::NoHolder));
         for _ in 0..ATTEMPTS {
             let (through, confirmed) = newest_end(operator, &mut session);

@@ -61,7 +61,10 @@ impl Live {
                         answer: ServiceAnswer::Failed,
                     }),
                 },
-                Action::Plan { session, situation } => self.planner.plan(session, situation),
+                Action::Plan { session, mut situation } => {
+                    self.siblings.widen(Instant::now(), session, &mut situation);
+                    self.planner.plan(session, situation);
+                }
                 Action::Notice { session, notice } => self.notice(session, notice),
             }
         }

@@ -31,6 +31,7 @@ use crate::mail::Mail;
 use crate::monitor::Vitals;
 use crate::planner::Planner;
 use crate::service::Caller;
+use crate::siblings::Siblings;
 use crate::threads::Worker;
 use crate::{HostConfig, HostError};
 
@@ -46,6 +47,7 @@ pub(crate) struct Live {
     endpoint: Endpoint,
     inbox: Receiver<Mail>,
     planner: Planner,
+    siblings: Siblings,
     shelf: Shelf,
     copies: HashMap<SessionId, LiveCopy>,
     callers: HashMap<SessionId, Caller>,
@@ -71,6 +73,7 @@ struct Leaving {
 impl Live {
     pub fn new(
         config: &HostConfig,
+        cells: u16,
         context: Arc<Context>,
         sky: Arc<Sky>,
         endpoint: Endpoint,
@@ -84,6 +87,7 @@ impl Live {
             callers: HashMap::new(),
             clerk: Worker::new("clerk", &context.spawner),
             planner: Planner::new(&context, sky),
+            siblings: Siblings::new(config.process(), cells),
             clients: HashMap::new(),
             greet_at: None,
             cadence: Cadence::new(config.protocol.round_interval),

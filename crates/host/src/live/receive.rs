@@ -1,5 +1,7 @@
 //! From packets to the node's inputs. Who a sender is comes from its certificate, never from its message.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use statite_net::{Event, Grant, Peer};
@@ -15,7 +17,7 @@ impl Live {
                 self.hear(now, from, &bytes)
             }
             Event::Rejected { host, reason } => {
-                tracing::warn!(peer = %host, reason, "a host's credential is not of this cluster");
+                tracing::warn!(peer = %host, reason, "a host's credential is not of this cluster and cell");
             }
             Event::Disconnected(Peer::Client(grant)) => {
                 let (session, client) = named_by(grant);
@@ -35,6 +37,13 @@ impl Live {
                 let (session, client) = named_by(grant);
                 self.clients.insert((session, client), grant);
                 self.decode(from, bytes).map(|message| Input::Client { session, client, message })
+            }
+            Peer::OtherCell(sibling) => {
+                if let Some(convoys) = self.decode(from, bytes) {
+                    self.context.metrics.sibling_reports.inc();
+                    self.siblings.hear(Instant::now(), sibling.cell, convoys);
+                }
+                return;
             }
             Peer::Operator(_) => return self.serve_operator(now, from, bytes),
         };

@@ -5,9 +5,11 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use statite_protocol::Notice;
 use statite_protocol::wire::{Duty, Role, State};
+use statite_sky::ProcessId;
 
 use super::Vitals;
 
@@ -22,6 +24,7 @@ pub(crate) struct Metrics {
     pub failed_calls: Counter,
     pub malformed: Counter,
     pub unsent: Counter,
+    pub sibling_reports: Counter,
     pub round_seconds: Histogram,
     pub cut_stop_seconds: Histogram,
     takeovers: Labelled<Counter>,
@@ -41,6 +44,7 @@ impl Metrics {
             failed_calls: Counter::default(),
             malformed: Counter::default(),
             unsent: Counter::default(),
+            sibling_reports: Counter::default(),
             round_seconds: from(1e-3 / 64.0),
             cut_stop_seconds: from(1e-3 / 64.0),
             takeovers: Family::default(),
@@ -71,8 +75,10 @@ impl Metrics {
     }
 
     /// In the OpenMetrics text format. `vitals` is missing if the live thread did not answer.
-    pub fn render(&self, vitals: Option<&Vitals>, log_bytes: u64) -> String {
+    pub fn render(&self, process: ProcessId, vitals: Option<&Vitals>, log_bytes: u64) -> String {
         let mut registry = Registry::with_prefix("statite");
+        let labels = [("host", process.host.0.to_string()), ("cell", process.cell.to_string())];
+        registry.register("process", "Which host and cell this process is", Info::new(labels));
         self.register_counts(&mut registry);
         registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
         let healthy = i64::from(super::complaint(vitals).is_none());
@@ -91,6 +97,7 @@ impl Metrics {
             ("service_calls_failed", "Calls that had to be made again", &self.failed_calls),
             ("messages_malformed", "Messages that could not be decoded", &self.malformed),
             ("messages_unsent", "Messages dropped for want of a connection, room or time", &self.unsent),
+            ("sibling_reports", "Load figures heard from this host's other cells", &self.sibling_reports),
         ] {
             registry.register(name, help, counter.clone());
         }

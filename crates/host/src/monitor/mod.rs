@@ -74,7 +74,15 @@ fn page(request: &Request, context: &Context) -> (&'static str, &'static str, St
     match [&*request.method, &*request.path] {
         ["GET", "/metrics"] => {
             let log_bytes = context.log.disk_bytes();
-            ("200 OK", OPEN_METRICS, context.metrics.render(examine(context).as_ref(), log_bytes))
+            (
+                "200 OK",
+                OPEN_METRICS,
+                context.metrics.render(
+                    context.id.in_cell(context.cell),
+                    examine(context).as_ref(),
+                    log_bytes,
+                ),
+            )
         }
         ["GET", "/health"] => match complaint(examine(context).as_ref()) {
             None => ("200 OK", TEXT, "ok\n".into()),

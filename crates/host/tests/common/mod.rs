@@ -82,7 +82,13 @@ impl Fleet {
         // Addresses of its own let a host come back on the same ports.
         let base = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), 1);
         let live_port = rand::random_range(10_000..30_000);
-        let book = AddressBook::following(AddressRule { base, count, live_port, bulk_port: live_port + 1 });
+        let book = AddressBook::following(AddressRule {
+            base,
+            count,
+            cells: 1,
+            live_port,
+            bulk_port: live_port + 1,
+        });
         let cluster_path = directory.path().join("cluster.toml");
         ClusterFile::new(key.authority(), SystemTime::now(), book.clone(), sky).save(&cluster_path).unwrap();
 
@@ -164,7 +170,8 @@ impl Fleet {
         let running: Vec<_> =
             (0..).zip(&self.hosts).filter_map(|(id, host)| host.as_ref().map(|_| HostId(id))).collect();
         eventually("the crew settles", || {
-            let hosts = running.iter().copied().zip(self.operator.status_of(&running)).collect();
+            let hosts =
+                running.iter().map(|&host| host.into()).zip(self.operator.status_of(&running)).collect();
             let session = statite_client::operator::Survey { hosts }.find("job").ok()?;
             let crew = &session.status().crew;
             let is_ready = |host| {

@@ -42,7 +42,12 @@ impl Technician {
         settings: &Settings,
         sink: Sink,
     ) -> Self {
-        let token = key.token(Grant { session: id.0, client: ME.0, site: "farm".parse().unwrap() });
+        let token = key.token(Grant {
+            session: id.0,
+            client: ME.0,
+            site: "farm".parse().unwrap(),
+            cell: <_>::default(),
+        });
         let session = Arc::new(Session::open(cluster, token, Options::default()).unwrap());
         let (tired, gap) = (Arc::<AtomicBool>::default(), Duration::from_secs_f64(1.0 / settings.input_rate));
         let (theirs, is_tired) = (session.clone(), tired.clone());

@@ -1,4 +1,4 @@
-//! A cluster on this machine: keys, emulated links, and one process for each host.
+//! A cluster on this machine: keys, emulated links, and one process for each host and cell.
 
 mod damage;
 mod process;
@@ -20,7 +20,7 @@ use statite_host::HostConfig;
 use statite_host::config::Bind;
 use statite_net::{AddressBook, AddressRule};
 use statite_protocol::{HostId, SiteId};
-use statite_sky::Sky;
+use statite_sky::{ProcessId, Sky};
 
 use self::process::Launch;
 pub(crate) use self::process::{HostProcess, Watcher};
@@ -41,7 +41,7 @@ pub(crate) struct Testbed {
     pub key: ClusterKey,
     pub cluster: Cluster,
     pub emulator: Emulator,
-    pub hosts: BTreeMap<HostId, Arc<HostProcess>>,
+    pub hosts: BTreeMap<ProcessId, Arc<HostProcess>>,
     /// Whether hosts keep unsynced writes where a power loss can drop them.
     pub volatile: bool,
     pub cores: Cores,
@@ -80,7 +80,7 @@ impl Testbed {
             std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
                 .doing("start the link emulator")?;
         let key = blueprint.fleet.key.clone();
-        let book = address_book(&emulator, sky);
+        let book = address_book(&emulator, sky, scenario.hosts.cells);
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
         let mut testbed = Self {
@@ -97,7 +97,7 @@ impl Testbed {
         let cluster_path = testbed.scratch.directory().join("cluster.toml");
         testbed.cluster.file.save(&cluster_path).doing("describe the cluster")?;
         fs::create_dir_all(blueprint.output).doing(format_args!("make {}", blueprint.output.display()))?;
-        for host in blueprint.fleet.hosts_here() {
+        for host in blueprint.fleet.processes_here() {
             let process = testbed.prepare(host, &cluster_path, blueprint)?;
             process.start().doing(format_args!("start {}", blueprint.program.display()))?;
             testbed.hosts.insert(host, process);
@@ -111,27 +111,28 @@ impl Testbed {
 
     fn prepare(
         &self,
-        host: HostId,
+        host: ProcessId,
         cluster: &Path,
         blueprint: &Blueprint,
     ) -> Result<Arc<HostProcess>, Error> {
-        let file = |extension| self.scratch.directory().join(format!("host-{}.{extension}", host.0));
-        let (addresses, traits) = (self.emulator.addresses(), blueprint.sky.traits(host));
+        let file = |extension| self.scratch.directory().join(format!("host-{}.{extension}", host.number()));
+        let (addresses, traits) = (self.emulator.addresses(), blueprint.sky.traits(host.host));
         let [live, bulk] = Lane::ALL.map(|lane| addresses.bind_host(host, lane));
         let (disk, bind) = (self.scratch.disk(host), Bind { live, bulk, metrics: None });
         let config = HostConfig {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
+            cell: host.cell.0,
             share_scrap: true,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
             limits: blueprint.scenario.hosts.limits,
             protocol: blueprint.scenario.hosts.protocol.clone(),
-            ..HostConfig::new(host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
+            ..HostConfig::new(host.host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
         };
         write_secret(&config.credentials, &self.key.host(host)).doing("give a host its key")?;
         config.save(&file("toml")).doing("configure a host")?;
 
-        let output = blueprint.output.join(format!("{}.log", host.0));
+        let output = blueprint.output.join(format!("{}.log", host.number()));
         fs::write(&output, "").doing(format_args!("write {}", output.display()))?;
         let launch = Launch {
             program: blueprint.program.to_owned(),
@@ -141,7 +142,7 @@ impl Testbed {
             volatile: self.volatile,
             watcher: blueprint.fleet.clone(),
         };
-        let least_turn_time = blueprint.scenario.hosts.least_turn_time(host);
+        let least_turn_time = blueprint.scenario.hosts.least_turn_time(host.host);
         let conditions = Conditions { speed: traits.speed, least_turn_time, ..Conditions::default() };
         Ok(HostProcess::new(host, disk, conditions, launch))
     }
@@ -171,12 +172,13 @@ fn emulation(
     let trunks = || emulator::Fleet {
         machines: fleet.place.machines.clone(),
         this: fleet.place.this,
-        host_machines: fleet.layout.hosts.clone(),
+        host_machines: fleet.layout.processes.clone(),
         datagram_bytes: scenario.fleet.datagram_bytes,
         linger: millis(scenario.fleet.linger_ms),
     };
     let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());
     emulator::Settings {
+        cells: scenario.hosts.cells,
         doors: doors.clone(),
         ground: quality(scenario.links.ground),
         laser: quality(scenario.links.laser),
@@ -193,9 +195,9 @@ fn emulation(
     }
 }
 
-fn address_book(emulator: &Emulator, sky: &Sky) -> AddressBook {
+fn address_book(emulator: &Emulator, sky: &Sky, cells: u16) -> AddressBook {
     let [live, bulk]: [SocketAddr; 2] = Lane::ALL.map(|lane| emulator.addresses().reach(HostId(0), lane));
     let IpAddr::V4(base) = live.ip() else { unreachable!("the emulator's addresses are IPv4") };
     let count = sky.host_count();
-    AddressBook::following(AddressRule { base, count, live_port: live.port(), bulk_port: bulk.port() })
+    AddressBook::following(AddressRule { base, count, cells, live_port: live.port(), bulk_port: bulk.port() })
 }

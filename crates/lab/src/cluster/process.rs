@@ -1,5 +1,6 @@
 //! One host's process, through all its deaths and restarts.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::os::fd::OwnedFd;
@@ -15,7 +16,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use parking_lot::{Condvar, Mutex};
-use statite_protocol::HostId;
+use statite_protocol::{Notice, SessionId};
+use statite_sky::ProcessId;
 
 use super::scratch::HostDisk;
 use super::usage::{self, Usage};
@@ -23,9 +25,9 @@ use crate::rig::wire::{self, Conditions, Order, Report, Setup, Trap};
 
 /// Hears from every host's process, on that process's watching thread.
 pub(crate) trait Watcher: Send + Sync {
-    fn report(&self, host: HostId, report: Report);
+    fn report(&self, host: ProcessId, report: Report);
     /// The process ended, and no fault had asked it to.
-    fn crashed(&self, host: HostId, how: String);
+    fn crashed(&self, host: ProcessId, how: String);
     /// The traps that a new process starts with.
     fn traps(&self) -> Vec<Trap>;
 }
@@ -41,7 +43,7 @@ pub(crate) struct Launch {
 }
 
 pub(crate) struct HostProcess {
-    pub id: HostId,
+    pub id: ProcessId,
     pub disk: HostDisk,
     launch: Launch,
     state: Mutex<State>,
@@ -62,10 +64,24 @@ struct Life {
     orders: UnixStream,
     listening: bool,
     doomed: bool,
+    /// The sessions of which it says that it has a copy.
+    copies: BTreeSet<SessionId>,
+}
+
+impl Life {
+    fn note(&mut self, session: SessionId, notice: &Notice) {
+        match notice {
+            Notice::Seeding { .. } | Notice::Duty(_) | Notice::Hot { .. } | Notice::TookOver { .. } => {
+                _ = self.copies.insert(session)
+            }
+            Notice::Retired => _ = self.copies.remove(&session),
+            _ => {}
+        }
+    }
 }
 
 impl HostProcess {
-    pub fn new(id: HostId, disk: HostDisk, conditions: Conditions, launch: Launch) -> Arc<Self> {
+    pub fn new(id: ProcessId, disk: HostDisk, conditions: Conditions, launch: Launch) -> Arc<Self> {
         let state = Mutex::new(State { life: None, conditions, spent: Duration::ZERO, disk_felt: 0 });
         Arc::new(Self { id, disk, launch, state, changed: Condvar::new() })
     }
@@ -94,11 +110,16 @@ impl HostProcess {
             .stderr(output)
             .process_group(*process_group)
             .spawn()?;
-        state.life =
-            Some(Life { pid: Pid::from_raw(child.id() as i32), orders, listening: false, doomed: false });
+        state.life = Some(Life {
+            pid: Pid::from_raw(child.id() as i32),
+            orders,
+            listening: false,
+            doomed: false,
+            copies: BTreeSet::new(),
+        });
         let this = self.clone();
         thread::Builder::new()
-            .name(format!("watch-{}", self.id.0))
+            .name(format!("watch-{}", self.id.number()))
             .spawn(move || this.watch(child, reports))?;
         Ok(())
     }
@@ -111,6 +132,9 @@ impl HostProcess {
                     self.changed.notify_all();
                 }
                 Report::DiskFelt => self.state.lock().disk_felt += 1,
+                Report::Notice(session, ref notice) => {
+                    self.state.lock().life.iter_mut().for_each(|life| life.note(session, notice));
+                }
                 _ => {}
             }
             self.launch.watcher.report(self.id, report);
@@ -188,6 +212,10 @@ impl HostProcess {
     /// How many full or slow disks it has felt.
     pub fn disk_felt(&self) -> u64 {
         self.state.lock().disk_felt
+    }
+
+    pub fn copies(&self) -> usize {
+        self.state.lock().life.as_ref().map_or(0, |life| life.copies.len())
     }
 
     pub fn usage(&self) -> Usage {

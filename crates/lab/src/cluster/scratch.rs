@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{fs, path};
 
-use statite_protocol::HostId;
+use statite_sky::ProcessId;
 
 use crate::error::{Doing, Error};
 use crate::scenario::LabSettings;
@@ -77,8 +77,9 @@ impl Scratch {
         &self.logs
     }
 
-    pub fn disk(&self, host: HostId) -> HostDisk {
-        let [log, bases] = ["log", "bases"].map(|what| format!("{what}-{}", host.0));
+    pub fn disk(&self, process: ProcessId) -> HostDisk {
+        let [log, bases] =
+            ["log", "bases"].map(|what| format!("{what}-{}", process.number().replace('.', "-")));
         HostDisk { log: self.logs.join(log), bases: self.bases.join(bases) }
     }
 }

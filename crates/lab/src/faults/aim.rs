@@ -8,11 +8,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, Notice, SessionId};
+use statite_sky::{CellId, ProcessId};
 
 use super::Director;
 use crate::hearsay::Sprung;
 use crate::rig::wire::{Order, Trap, TrapId};
-use crate::scenario::{Fault, Phase, Role, Target};
+use crate::scenario::{Cells, Fault, Phase, Role, Target};
 
 /// How often a target that does not exist yet is looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -21,16 +22,24 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(super) struct Aim {
     /// The session whose roles were meant.
     pub session: Option<SessionId>,
-    pub source: Option<HostId>,
+    pub source: Option<ProcessId>,
     pub victim: Victim,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Victim {
-    Hosts(BTreeSet<HostId>),
+    Hosts(BTreeSet<ProcessId>),
     /// The first client of the session with this number.
     Client(usize),
     Sink,
+}
+
+impl Victim {
+    /// The hosts that it is all or part of.
+    pub fn hosts(&self) -> Vec<HostId> {
+        let Self::Hosts(processes) = self else { return Vec::new() };
+        processes.iter().map(|process| process.host).collect::<BTreeSet<_>>().into_iter().collect()
+    }
 }
 
 /// While this lives, the host that entered the phase stands still.
@@ -69,7 +78,7 @@ impl Director<'_> {
                     (named.or(drawn).or_else(any), None, None)
                 }
             };
-            if let Some(aim) = self.resolve(&fault.target(), session, sprung.as_ref(), random) {
+            if let Some(aim) = self.resolve(fault, session, sprung.as_ref(), random) {
                 return Some((aim, hold));
             }
             drop(hold);
@@ -97,7 +106,7 @@ impl Director<'_> {
 
     fn resolve(
         &self,
-        target: &Target,
+        fault: &Fault,
         session: Option<SessionId>,
         sprung: Option<&Sprung>,
         random: &mut impl Rng,
@@ -110,12 +119,15 @@ impl Director<'_> {
             Some((host, &Notice::TookOver { fenced_from, .. })) => (fenced_from, Some(host)),
             _ => (roles.source, roles.successor()),
         };
-        let aim = |victim| Some(Aim { session, source, victim });
+        let cell = session.map(|id| world.hearsay.cell(id));
+        let aim = |victim| {
+            Some(Aim { session, source: source.zip(cell).map(|(host, cell)| host.in_cell(cell)), victim })
+        };
         let mut follower = || {
             let others: Vec<_> = roles.followers().into_iter().filter(|&host| Some(host) != source).collect();
             others.choose(random).copied()
         };
-        let hosts: Vec<HostId> = match target {
+        let hosts: Vec<HostId> = match &fault.target() {
             Target::Host(host) => vec![HostId(*host)],
             Target::Hosts(hosts) => hosts.iter().copied().map(HostId).collect(),
             Target::Role(Role::Source) => vec![source?],
@@ -134,9 +146,15 @@ impl Director<'_> {
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };
+        let cells: Vec<CellId> = match fault.cell {
+            Cells::All => CellId::all(world.scenario.hosts.cells).collect(),
+            Cells::Session => vec![cell?],
+            Cells::One(cell) => vec![CellId(cell)],
+        };
+        let processes = hosts.into_iter().flat_map(|host| cells.iter().map(move |&cell| host.in_cell(cell)));
         // Whether a host on another machine is up is for that machine to find.
-        let up = |host: &HostId| world.testbed.hosts.get(host).is_none_or(|process| process.is_up());
-        let hosts: BTreeSet<_> = hosts.into_iter().filter(up).collect();
+        let up = |host: &ProcessId| world.testbed.hosts.get(host).is_none_or(|process| process.is_up());
+        let hosts: BTreeSet<_> = processes.filter(up).collect();
         if hosts.is_empty() { None } else { aim(Victim::Hosts(hosts)) }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use statite_check::Severity;
 use statite_protocol::HostId;
+use statite_sky::CellId;
 
 use super::aim::Victim;
 use crate::roles::Roles;
@@ -13,6 +14,7 @@ use crate::scenario::{Aftermath, Kind, Peers};
 /// One session, as it stands when a fault reaches it.
 pub(super) struct Exposure {
     pub session: usize,
+    pub cell: CellId,
     pub roles: Roles,
     pub in_range: BTreeSet<HostId>,
 }
@@ -29,8 +31,11 @@ impl Exposure {
                 _ if disables(kind) => Severity::Outage,
                 _ => Severity::Single,
             }),
-            Victim::Hosts(hosts) if self.roles.members().is_disjoint(hosts) => None,
-            Victim::Hosts(hosts) => {
+            Victim::Hosts(processes) => {
+                let hosts = &processes.iter().filter(|it| it.cell == self.cell).map(|it| it.host).collect();
+                if self.roles.members().is_disjoint(hosts) {
+                    return None;
+                }
                 let (majority, sky) = (self.roles.needs_some_of(hosts), self.in_range.is_subset(hosts));
                 Some(match kind {
                     Kind::Kill { disk } if disk != Aftermath::Kept && majority => Severity::Fatal,
@@ -81,13 +86,22 @@ mod tests {
     fn a_fault_excuses_only_what_it_could_cause() {
         let mut roles = Roles::default();
         roles.founded([0, 1, 2].map(|host| MemberId::new(HostId(host), 0)));
-        let exposure = Exposure { session: 0, roles, in_range: [HostId(0), HostId(1)].into() };
+        let exposure =
+            Exposure { session: 0, cell: CellId(1), roles, in_range: [HostId(0), HostId(1)].into() };
         let on = |kind, hosts: &[u32]| {
-            exposure.severity(kind, &Victim::Hosts(hosts.iter().copied().map(HostId).collect()))
+            exposure.severity(
+                kind,
+                &Victim::Hosts(hosts.iter().flat_map(|&host| HostId(host).processes(2)).collect()),
+            )
+        };
+        let on_processes = |kind, names: [&str; 2]| {
+            exposure.severity(kind, &Victim::Hosts(names.map(|name| name.parse().unwrap()).into()))
         };
         let [kill, wipe] = [Aftermath::Kept, Aftermath::Emptied].map(|disk| Kind::Kill { disk });
 
         assert_eq!(on(wipe, &[7]), None);
+        assert_eq!(on_processes(wipe, ["0", "2"]), None);
+        assert_eq!(on_processes(wipe, ["0", "2.1"]), Some(Severity::Single));
         assert_eq!(on(Kind::Drain {}, &[0]), None);
         assert_eq!(on(wipe, &[0, 7]), Some(Severity::Single));
         assert_eq!(on(Kind::ClockJump { by_s: 9.0 }, &[0, 1, 2]), Some(Severity::Single));

@@ -198,9 +198,7 @@ impl<'a> Director<'a> {
         let blow = self.strike(number, fault.kind, aim);
         drop(hold);
         record.at_s = Some(began.as_secs_f64());
-        if let Victim::Hosts(hosts) = &aim.victim {
-            record.hosts = hosts.iter().copied().collect();
-        }
+        record.hosts = aim.victim.hosts();
         if let Kind::Move { to } = fault.kind {
             let session = self.world.fleet.roster().iter().position(|&id| Some(id) == aim.session);
             record.moved = session.map(|session| (session as u32, to.map(HostId)));
@@ -242,6 +240,7 @@ impl<'a> Director<'a> {
             let in_range = windows.iter().map(|window| window.host).collect();
             Exposure {
                 session: session.number as usize,
+                cell: session.cell,
                 roles: self.world.hearsay.roles(session.id),
                 in_range,
             }

@@ -106,7 +106,7 @@ impl Director<'_> {
         awaited.remove(&number);
         let record = FaultRecord {
             at_s: Some(at.as_secs_f64()),
-            hosts: world.fleet.layout.hosts_on(machine).collect(),
+            hosts: Victim::Hosts(world.fleet.layout.processes_on(machine).collect()).hosts(),
             machine: Some(machine),
             ..FaultRecord::new(number, format!("{} machine={machine}", declared[number].what), false)
         };
@@ -133,7 +133,7 @@ impl Director<'_> {
         least: Severity,
         delays_packets: bool,
     ) {
-        let victim = Victim::Hosts(self.world.fleet.layout.hosts_on(down.machine).collect());
+        let victim = Victim::Hosts(self.world.fleet.layout.processes_on(down.machine).collect());
         for (session, exposure) in self.world.sessions.iter().zip(exposures) {
             let severity = exposure.severity(Kind::Kill { disk: Aftermath::Kept }, &victim);
             let Some(severity) = severity.filter(|&severity| severity >= least) else { continue };

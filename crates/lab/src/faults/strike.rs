@@ -127,7 +127,7 @@ impl Director<'_> {
                 Kind::SlowDisk { .. } => host.change_conditions(|it| it.sync_delay = Duration::ZERO),
                 Kind::ClockJump { by_s } => host.change_conditions(|it| it.clock_offset_s -= by_s),
                 Kind::Speed { .. } => {
-                    host.change_conditions(|it| it.speed = testbed.cluster.sky.traits(host.id).speed);
+                    host.change_conditions(|it| it.speed = testbed.cluster.sky.traits(host.id.host).speed);
                 }
                 _ => {}
             }
@@ -156,9 +156,8 @@ impl Director<'_> {
     fn drain(&self, blow: &Blow, draining: bool) -> Outcome {
         let mut operator = self.world.operator.lock();
         let Victim::Hosts(hosts) = &blow.aim.victim else { return Ok(()) };
-        let mut up =
-            hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
-        up.try_for_each(|&host| operator.drain(host, draining)).map_err(|error| error.to_string())
+        let up = hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
+        operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
     }
 
     fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
@@ -182,7 +181,7 @@ impl Director<'_> {
         let others = match peers {
             Peers::Everyone => Parties::AllBut(victims.clone()),
             Peers::Hosts => {
-                let hosts = self.world.testbed.cluster.sky.hosts().map(Party::Host);
+                let hosts = self.world.testbed.cluster.file.book.processes().into_iter().map(Party::Host);
                 Parties::Only(hosts.filter(|host| !victims.contains(host)).collect())
             }
             Peers::Clients => Parties::Terminals,

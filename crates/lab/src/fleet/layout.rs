@@ -1,54 +1,77 @@
-//! Which machine each host and each session's clients live on.
+//! Which machine each host process and each session's clients live on.
 //!
-//! The first few machines are the ground: clients, checkers and sinks. The rest hold the hosts.
+//! The first few machines are the ground: clients, checkers and sinks. The rest hold the processes,
+//! each placed by itself, so one host's may be on as many machines as it has cells.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, SiteId};
-use statite_sky::Sky;
+use statite_sky::forecast::Placement;
+use statite_sky::{CellId, ProcessId, Sky};
 
-use crate::scenario::SessionPlan;
+use crate::scenario::{Scenario, SessionPlan};
+use crate::sizing;
 
 /// The sky is looked at in steps of this much orbit time, and at most this often.
 const STEP_S: f64 = 20.0;
 const MOST_STEPS: f64 = 500.0;
+/// Seeding starts before a host rises, so look a little past the end.
+const STEPS_PAST_THE_END: u32 = 4;
 /// How many sessions' crews are tried at each site and step.
 const CREWS_TRIED: u64 = 4;
+/// A fault, or a choice between equals, can take a session to any host near its site. This much of
+/// its weight is spread over those, besides what the forecast puts on its crew.
+const UNFORESEEN: f64 = 1.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     /// How many machines are the ground.
     pub ground: usize,
-    /// By host.
-    pub hosts: Vec<usize>,
+    /// How many processes each cell has.
+    hosts: u32,
+    /// By [`ProcessId::index`].
+    pub processes: Vec<usize>,
     /// By session.
     pub sessions: Vec<usize>,
+    /// By session, the cell that the layout counts on. Empty on one machine, where the operator chooses.
+    pub cells: Vec<CellId>,
 }
 
-/// What one host is expected to do.
+/// What a scenario's processes are expected to do, however many machines they get.
+pub(crate) struct Outlook {
+    hosts: u32,
+    plans: Vec<SessionPlan>,
+    cells: Vec<CellId>,
+    /// By [`ProcessId::index`].
+    processes: Vec<Expected>,
+    step: Duration,
+    steps: usize,
+}
+
 #[derive(Clone, Default)]
-struct Outlook {
-    /// Its share of the sites' work, by step.
+struct Expected {
+    /// The weight of its sessions, by step.
     load: BTreeMap<usize, f64>,
-    /// The hosts that it may share a crew with, and how much work that concerns.
-    mates: BTreeMap<HostId, f64>,
+    /// The processes that it may share a crew with, and how much weight that concerns.
+    mates: BTreeMap<usize, f64>,
 }
 
 impl Layout {
-    /// A machine by itself is the ground, and has all the hosts too.
-    pub fn new(machines: usize, ground: usize, sky: &Sky, plans: &[SessionPlan], duration: Duration) -> Self {
+    pub fn new(machines: usize, ground: usize, scenario: &Scenario, sky: &Sky) -> Self {
         if machines == 1 {
-            return Self {
-                ground: 1,
-                hosts: sky.hosts().map(|_| 0).collect(),
-                sessions: vec![0; plans.len()],
-            };
+            Self::alone(scenario, sky)
+        } else {
+            Outlook::of(scenario, sky).lay_out(machines, ground)
         }
-        let hosts = spread_hosts(machines - ground, &outlooks(sky, plans, duration));
-        let hosts = hosts.into_iter().map(|machine| ground + machine).collect();
-        Self { ground, hosts, sessions: spread_sessions(ground, plans) }
+    }
+
+    /// A machine by itself is the ground, and has all the hosts too.
+    pub fn alone(scenario: &Scenario, sky: &Sky) -> Self {
+        let (hosts, sessions) = (sky.host_count(), scenario.session_plans(sky).len());
+        let processes = vec![0; hosts as usize * usize::from(scenario.hosts.cells)];
+        Self { ground: 1, hosts, processes, sessions: vec![0; sessions], cells: Vec::new() }
     }
 
     /// Those of the plans whose clients live on a machine, each with its session's number.
@@ -60,8 +83,144 @@ impl Layout {
         (0..).zip(plans).filter(move |&(number, _)| self.sessions[number as usize] == machine)
     }
 
-    pub fn hosts_on(&self, machine: usize) -> impl Iterator<Item = HostId> {
-        (0..).zip(&self.hosts).filter(move |&(_, &home)| home == machine).map(|(host, _)| HostId(host))
+    pub fn processes_on(&self, machine: usize) -> impl Iterator<Item = ProcessId> {
+        let here = self.processes.iter().enumerate().filter(move |&(_, &home)| home == machine);
+        here.map(|(index, _)| ProcessId::at_index(index, self.hosts))
+    }
+
+    pub fn machine_of(&self, process: ProcessId) -> usize {
+        self.processes[process.index(self.hosts)]
+    }
+}
+
+impl Outlook {
+    pub fn of(scenario: &Scenario, sky: &Sky) -> Self {
+        let step = (STEP_S / sky.speedup()).max(scenario.duration.as_secs_f64() / MOST_STEPS);
+        let step = Duration::from_secs_f64(step);
+        let steps = scenario.duration.div_duration_f64(step) as u32 + STEPS_PAST_THE_END;
+        // Not the draw by which a run is sized, so that sizing cannot flatter the layout.
+        let mut demand = sizing::demand(scenario, sky, 1);
+        demand.duration = step * steps;
+        let mut outlook = Self {
+            hosts: sky.host_count(),
+            plans: scenario.session_plans(sky),
+            cells: demand.sessions.iter().map(|session| session.cell).collect(),
+            processes: vec![
+                Expected::default();
+                sky.host_count() as usize * usize::from(scenario.hosts.cells)
+            ],
+            step,
+            steps: steps as usize,
+        };
+        let weights = weights(&outlook.plans);
+        outlook.expect_forecast(sky.forecast(&demand).placements, &weights);
+        outlook.expect_unforeseen(sky, &weights);
+        outlook
+    }
+
+    fn expect_forecast(&mut self, mut placements: Vec<Placement>, weights: &[f64]) {
+        placements.sort_by_key(|placement| placement.session);
+        for of_session in placements.chunk_by(|a, b| a.session == b.session) {
+            for Placement { session, host, from, until, .. } in of_session {
+                let (cell, weight) = (self.cells[*session], weights[*session]);
+                let [first, last] = [from, until].map(|at| at.div_duration_f64(self.step) as usize);
+                (first..self.steps.min(last + 1))
+                    .for_each(|step| self.add_load(host.in_cell(cell), step, weight));
+                for mate in of_session.iter().filter(|mate| (*from..*until).contains(&mate.from)) {
+                    self.add_mates(cell, [*host, mate.host], weight);
+                }
+            }
+        }
+    }
+
+    fn expect_unforeseen(&mut self, sky: &Sky, weights: &[f64]) {
+        let mut sites = BTreeMap::<SiteId, BTreeMap<CellId, f64>>::new();
+        for ((plan, &cell), weight) in self.plans.iter().zip(&self.cells).zip(weights) {
+            *sites.entry(plan.site).or_default().entry(cell).or_default() += UNFORESEEN * weight;
+        }
+        for (site, cells) in sites {
+            let mut before = BTreeSet::new();
+            for step in 0..self.steps {
+                let at = self.step * step as u32;
+                let crews = (0..CREWS_TRIED).filter_map(|salt| sky.first_crew(site, salt, &[], at)).flatten();
+                let near: BTreeSet<HostId> =
+                    sky.in_range(site, at).iter().map(|it| it.host).chain(crews).collect();
+                for (&cell, weight) in &cells {
+                    let share = weight / near.len() as f64;
+                    for &host in &near {
+                        self.add_load(host.in_cell(cell), step, share);
+                        // A crew changes one member at a time, so those of the step before are mates too.
+                        near.union(&before).for_each(|&mate| self.add_mates(cell, [host, mate], share));
+                    }
+                }
+                before = near;
+            }
+        }
+    }
+
+    fn add_load(&mut self, process: ProcessId, step: usize, weight: f64) {
+        *self.processes[process.index(self.hosts)].load.entry(step).or_default() += weight;
+    }
+
+    fn add_mates(&mut self, cell: CellId, hosts: [HostId; 2], weight: f64) {
+        let [a, b] = hosts.map(|host| host.in_cell(cell).index(self.hosts));
+        for (one, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+            *self.processes[one].mates.entry(other).or_default() += weight;
+        }
+    }
+
+    pub fn lay_out(&self, machines: usize, ground: usize) -> Layout {
+        let processes =
+            self.spread_processes(machines - ground).into_iter().map(|machine| ground + machine).collect();
+        Layout {
+            ground,
+            hosts: self.hosts,
+            processes,
+            sessions: self.spread_sessions(ground),
+            cells: self.cells.clone(),
+        }
+    }
+
+    /// The heaviest first, each to the machine that has least so far.
+    pub fn spread_sessions(&self, machines: usize) -> Vec<usize> {
+        let mut order: Vec<usize> = (0..self.plans.len()).collect();
+        order.sort_by(|&a, &b| work(&self.plans[b]).total_cmp(&work(&self.plans[a])));
+        let (mut homes, mut loads) = (vec![0; self.plans.len()], vec![0.0; machines]);
+        for session in order {
+            homes[session] = least(machines, |machine| [loads[machine]]);
+            loads[homes[session]] += work(&self.plans[session]);
+        }
+        homes
+    }
+
+    /// The busiest process first. Each goes where it has the fewest mates; among those, where the
+    /// least is going on while it is busy; and among those, where there are the fewest processes.
+    fn spread_processes(&self, machines: usize) -> Vec<usize> {
+        let peak = |expected: &Expected| expected.load.values().copied().fold(0.0, f64::max);
+        let mut order: Vec<_> = self.processes.iter().map(peak).enumerate().collect();
+        order.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+
+        let mut homes: Vec<Option<usize>> = vec![None; self.processes.len()];
+        let (mut loads, mut counts) = (vec![vec![0.0; self.steps]; machines], vec![0.0; machines]);
+        for (process, _) in order {
+            let Expected { load, mates } = &self.processes[process];
+            let mut mates_on = vec![0.0; machines];
+            mates.iter().for_each(|(&mate, weight)| {
+                homes[mate].into_iter().for_each(|home| mates_on[home] += weight)
+            });
+            let home = least(machines, |machine| {
+                // Cubes, so that one high peak costs more than several low ones.
+                let growth = |(&step, ours): (&usize, &f64)| {
+                    let theirs: f64 = loads[machine][step];
+                    (theirs + ours).powi(3) - theirs.powi(3)
+                };
+                [mates_on[machine], load.iter().map(growth).sum(), counts[machine]]
+            });
+            homes[process] = Some(home);
+            counts[home] += 1.0;
+            load.iter().for_each(|(&step, ours)| loads[home][step] += ours);
+        }
+        homes.into_iter().flatten().collect()
     }
 }
 
@@ -71,67 +230,11 @@ fn work(plan: &SessionPlan) -> f64 {
     plan.load.input_rate() * (plan.load.compute_us + HANDLING_US) / 1e6
 }
 
-/// The heaviest first, each to the machine that has least so far.
-fn spread_sessions(machines: usize, plans: &[SessionPlan]) -> Vec<usize> {
-    let mut order: Vec<usize> = (0..plans.len()).collect();
-    order.sort_by(|&a, &b| work(&plans[b]).total_cmp(&work(&plans[a])));
-    let (mut homes, mut loads) = (vec![0; plans.len()], vec![0.0; machines]);
-    for session in order {
-        homes[session] = least(machines, |machine| [loads[machine]]);
-        loads[homes[session]] += work(&plans[session]);
-    }
-    homes
-}
-
-fn outlooks(sky: &Sky, plans: &[SessionPlan], duration: Duration) -> Vec<Outlook> {
-    let mut sites = BTreeMap::<SiteId, f64>::new();
-    plans.iter().for_each(|plan| *sites.entry(plan.site).or_default() += work(plan));
-    let step = Duration::from_secs_f64((STEP_S / sky.speedup()).max(duration.as_secs_f64() / MOST_STEPS));
-    let mut outlooks = vec![Outlook::default(); sky.host_count() as usize];
-    for (site, work) in sites {
-        let mut before = BTreeSet::new();
-        // Seeding starts before a host rises, so look a little past the end.
-        for number in 0..duration.div_duration_f64(step) as u32 + 4 {
-            let at = step * number;
-            let crews = (0..CREWS_TRIED).filter_map(|salt| sky.first_crew(site, salt, &[], at)).flatten();
-            let busy: BTreeSet<HostId> =
-                sky.in_range(site, at).iter().map(|it| it.host).chain(crews).collect();
-            for &host in &busy {
-                *outlooks[host.0 as usize].load.entry(number as usize).or_default() +=
-                    work / busy.len() as f64;
-                // A crew changes one member at a time, so those of the step before are mates too.
-                for &mate in busy.union(&before).filter(|&&mate| mate != host) {
-                    *outlooks[host.0 as usize].mates.entry(mate).or_default() += work;
-                    *outlooks[mate.0 as usize].mates.entry(host).or_default() += work;
-                }
-            }
-            before = busy;
-        }
-    }
-    outlooks
-}
-
-/// The busiest host first. Each goes where it has the fewest mates; among those, where the least is
-/// going on while it is busy; and among those, where there are the fewest hosts.
-fn spread_hosts(machines: usize, outlooks: &[Outlook]) -> Vec<usize> {
-    let peak = |host: usize| outlooks[host].load.values().copied().fold(0.0, f64::max);
-    let mut order: Vec<usize> = (0..outlooks.len()).collect();
-    order.sort_by(|&a, &b| peak(b).total_cmp(&peak(a)));
-
-    let mut homes: Vec<Option<usize>> = vec![None; outlooks.len()];
-    let (mut loads, mut counts) = (vec![BTreeMap::<usize, f64>::new(); machines], vec![0.0; machines]);
-    for host in order {
-        let Outlook { load, mates } = &outlooks[host];
-        let home = least(machines, |machine| {
-            let mates = mates.iter().filter(|(mate, _)| homes[mate.0 as usize] == Some(machine));
-            let overlap = load.iter().filter_map(|(step, ours)| Some(ours * loads[machine].get(step)?));
-            [mates.map(|(_, work)| work).sum(), overlap.sum(), counts[machine]]
-        });
-        homes[host] = Some(home);
-        counts[home] += 1.0;
-        load.iter().for_each(|(&step, ours)| *loads[home].entry(step).or_default() += ours);
-    }
-    homes.into_iter().flatten().collect()
+/// Each session's part of all the work, plus its part of all the state: a machine can run short of either.
+fn weights(plans: &[SessionPlan]) -> Vec<f64> {
+    let state = |plan: &SessionPlan| f64::from(plan.load.state_mib);
+    let (all_work, all_state): (f64, f64) = (plans.iter().map(work).sum(), plans.iter().map(state).sum());
+    plans.iter().map(|plan| work(plan) / all_work + state(plan) / all_state).collect()
 }
 
 /// The first of the machines whose costs are least, compared in order.
@@ -143,23 +246,43 @@ fn least<const N: usize>(machines: usize, costs: impl Fn(usize) -> [f64; N]) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::Scenario;
+
+    fn lay_out(machines: usize, sessions: u32, cells: u16) -> (Layout, Sky) {
+        let text = format!(
+            r#"
+            duration = "1500s"
+            sky = {{ sites = ["north"], train = {{ hosts = 24, window_s = [83, 242], in_range = 2 }} }}
+            hosts.cells = {cells}
+            sessions = [{{ site = "north", count = {sessions} }}]"#
+        );
+        let scenario: Scenario = toml::from_str(&text).unwrap();
+        let sky = scenario.sky.build().unwrap();
+        (Layout::new(machines, 2, &scenario, &sky), sky)
+    }
+
+    fn crews(sky: &Sky) -> impl Iterator<Item = [HostId; 3]> {
+        let crew_at = |second| sky.first_crew(SiteId(0), second, &[], Duration::from_secs(second)).unwrap();
+        (0..1500).step_by(7).map(crew_at)
+    }
 
     #[test]
     fn crews_are_split_and_the_ground_holds_no_host() {
-        let text = r#"
-            sky = { sites = ["north"], train = { hosts = 24, window_s = [83, 242], in_range = 2 } }
-            sessions = [{ site = "north", count = 6 }]"#;
-        let scenario: Scenario = toml::from_str(text).unwrap();
-        let sky = scenario.sky.build().unwrap();
-        let layout = Layout::new(8, 2, &sky, &scenario.session_plans(&sky), Duration::from_secs(1500));
-
+        let (layout, sky) = lay_out(8, 6, 1);
         assert_eq!(layout.sessions, [0, 1, 0, 1, 0, 1]);
-        assert_eq!(BTreeSet::from_iter(layout.hosts.iter().copied()), BTreeSet::from_iter(2..8));
-        for second in (0..1500).step_by(7) {
-            let crew = sky.first_crew(SiteId(0), second, &[], Duration::from_secs(second)).unwrap();
-            let machines = BTreeSet::from(crew.map(|host| layout.hosts[host.0 as usize]));
-            assert_eq!(machines.len(), 3, "{crew:?} at {second} s");
+        assert_eq!(BTreeSet::from_iter(layout.processes.iter().copied()), BTreeSet::from_iter(2..8));
+        for crew in crews(&sky) {
+            assert_eq!(BTreeSet::from(crew.map(|host| layout.machine_of(host.into()))).len(), 3, "{crew:?}");
+        }
+    }
+
+    #[test]
+    fn the_busy_processes_of_one_host_get_different_machines() {
+        let (layout, sky) = lay_out(22, 48, 3);
+        assert_eq!(layout.cells, [[CellId(0); 16], [CellId(1); 16], [CellId(2); 16]].concat());
+        for crew in crews(&sky) {
+            let machines =
+                crew.iter().flat_map(|host| host.processes(3)).map(|process| layout.machine_of(process));
+            assert_eq!(BTreeSet::from_iter(machines).len(), 9, "{crew:?}");
         }
     }
 }

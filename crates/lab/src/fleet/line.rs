@@ -8,8 +8,8 @@ use std::time::Duration;
 use crossbeam_channel::{Sender, bounded};
 use serde::{Deserialize, Serialize};
 use statite_client::ClusterKey;
-use statite_protocol::{HostId, MemberId, Notice, SessionId};
-use statite_sky::SkyTime;
+use statite_protocol::{MemberId, Notice, SessionId};
+use statite_sky::{CellId, ProcessId, SkyTime};
 
 use super::{Layout, Milestone};
 use crate::faults::Strike;
@@ -36,11 +36,12 @@ pub(super) enum Message {
     Created {
         number: u32,
         id: SessionId,
+        cell: CellId,
         founders: [MemberId; 3],
     },
     Heard {
         at: SkyTime,
-        host: HostId,
+        host: ProcessId,
         id: SessionId,
         notice: Notice,
     },

@@ -60,7 +60,7 @@ impl Place {
     /// How many machines are the ground, if the scenario can be run on these at all.
     pub(crate) fn ground(&self, scenario: &Scenario) -> Result<usize, Error> {
         let machines = self.machines.len();
-        let ground = scenario.fleet.ground_machines.unwrap_or(machines.div_ceil(4));
+        let ground = scenario.fleet.ground_among(machines);
         let mut named = scenario.fleet.outages.iter().filter_map(|outage| outage.machine);
         let problem = if self.is_alone() {
             if scenario.fleet.outages.is_empty() {

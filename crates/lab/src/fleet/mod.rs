@@ -20,10 +20,10 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use statite_client::ClusterKey;
-use statite_protocol::{HostId, MemberId, SessionId};
-use statite_sky::SkyTime;
+use statite_protocol::{MemberId, SessionId};
+use statite_sky::{CellId, ProcessId, SkyTime};
 
-pub(crate) use self::layout::Layout;
+pub(crate) use self::layout::{Layout, Outlook};
 use self::line::{Line, Message, Outbox};
 pub(crate) use self::meeting::Meeting;
 pub use self::meeting::Place;
@@ -114,8 +114,8 @@ impl Fleet {
         self.place.this < self.layout.ground
     }
 
-    pub fn hosts_here(&self) -> impl Iterator<Item = HostId> {
-        self.layout.hosts_on(self.place.this)
+    pub fn processes_here(&self) -> impl Iterator<Item = ProcessId> {
+        self.layout.processes_on(self.place.this)
     }
 
     /// Tells this run's results from any other's.
@@ -141,8 +141,8 @@ impl Fleet {
         }
     }
 
-    pub fn created(&self, number: u32, id: SessionId, founders: [MemberId; 3]) {
-        self.tell(Message::Created { number, id, founders });
+    pub fn created(&self, number: u32, id: SessionId, cell: CellId, founders: [MemberId; 3]) {
+        self.tell(Message::Created { number, id, cell, founders });
     }
 
     /// Every session of the run, in order, once all are created. Only the ground is told.
@@ -213,8 +213,11 @@ impl Fleet {
     fn heed(&self, message: Message) {
         match message {
             Message::Passed(milestone, at) => _ = self.state.lock().passed.insert(milestone, at),
-            Message::Created { number, id, founders } => {
-                self.hearsay.story(id, |story| story.roles.founded(founders));
+            Message::Created { number, id, cell, founders } => {
+                self.hearsay.story(id, |story| {
+                    story.cell = cell;
+                    story.roles.founded(founders);
+                });
                 self.state.lock().roster.insert(number, id);
             }
             Message::Heard { at, host, id, notice } => self.hearsay.hear(at, host, id, &notice),
@@ -259,14 +262,14 @@ fn listen(fleet: &Weak<Fleet>, machine: usize, mut line: Line) {
 
 /// What this machine's hosts say is heard here as usual, and on the ground too.
 impl Watcher for Fleet {
-    fn report(&self, host: HostId, report: Report) {
+    fn report(&self, host: ProcessId, report: Report) {
         if let Report::Notice(id, notice) = &report {
             self.tell(Message::Heard { at: self.clock.now(), host, id: *id, notice: notice.clone() });
         }
         self.hearsay.report(host, report);
     }
 
-    fn crashed(&self, host: HostId, how: String) {
+    fn crashed(&self, host: ProcessId, how: String) {
         self.hearsay.crashed(host, how);
     }
 

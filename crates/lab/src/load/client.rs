@@ -64,10 +64,10 @@ impl<'a> Client<'a> {
 
     /// Opens the session, or opens it again where the last driver stopped.
     pub fn open(&mut self) -> Result<(), Error> {
-        let (testbed, Session { id, plan, terminals, .. }) = (&self.world.testbed, self.session);
+        let (testbed, Session { id, cell, plan, terminals, .. }) = (&self.world.testbed, self.session);
         let site =
             testbed.cluster.sky.stable_name(plan.site).expect("sessions are planned at the sky's sites");
-        let token = testbed.key.token(Grant { session: id.0, client: self.id.0, site });
+        let token = testbed.key.token(Grant { session: id.0, client: self.id.0, site, cell: *cell });
         let start = match self.outputs {
             Seq(0) => Start::Fresh,
             outputs => Start::At { acknowledged: self.acknowledged, outputs, digest: Some(self.digest) },

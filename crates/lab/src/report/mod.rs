@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use statite_check::{Coverage, Distribution, Figures, Findings, Promise, Spread, Violation};
 use statite_emulator::Record;
 use statite_protocol::SiteId;
-use statite_sky::Sky;
+use statite_sky::{CellId, ProcessId, Sky};
 
-use self::sections::ratio;
 pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
+use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
 use crate::faults::FaultRecord;
+use crate::meter::ProcessPeak;
 use crate::scenario::Scenario;
 
 const FILES: [&str; 3] = ["report.json", "handovers.csv", Evidence::FILE];
@@ -43,6 +44,15 @@ pub struct Evidence {
     pub cpu_s: f64,
     /// Of the lab, its link emulator and its checkers, while load was offered.
     pub lab_cpu_s: f64,
+    /// The same from its start to its end, as `cpu_s` is.
+    #[serde(default)]
+    pub whole_lab_cpu_s: f64,
+    /// Of each process that held a copy.
+    #[serde(default)]
+    pub peaks: Vec<(ProcessId, ProcessPeak)>,
+    /// By session.
+    #[serde(default)]
+    pub cells: BTreeMap<u32, CellId>,
     pub load_lateness: Distribution,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
@@ -69,6 +79,8 @@ pub struct Report {
     pub duration_s: f64,
     pub machines: u32,
     pub hosts: u32,
+    pub cells: u16,
+    pub sessions_by_cell: Vec<usize>,
     pub sites: u32,
     pub sessions: u32,
     pub state_mib: u32,
@@ -80,6 +92,10 @@ pub struct Report {
     /// From an operator's `move` until the session's clients heard from the new host.
     pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
+    pub lab_us_per_input: Option<f64>,
+    pub disk_mib_per_copy: Option<f64>,
+    /// No probe measures it yet.
+    pub bare_path_ms: Option<Spread>,
     pub link: Link,
     pub usage: HostUsage,
     pub lab: LabHealth,
@@ -111,6 +127,10 @@ impl Report {
             duration_s: evidence.duration_s,
             machines: evidence.machines,
             hosts: sky.host_count(),
+            cells: scenario.hosts.cells,
+            sessions_by_cell: CellId::all(scenario.hosts.cells)
+                .map(|cell| evidence.cells.values().filter(|&&it| it == cell).count())
+                .collect(),
             sites: sky.site_count(),
             sessions: plans.len() as u32,
             state_mib: state_mib.clone().max().unwrap_or(0),
@@ -119,6 +139,9 @@ impl Report {
             pushed_back: evidence.pushed_back,
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
+            lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
+            disk_mib_per_copy: disk_mib_per_copy(&evidence.peaks),
+            bare_path_ms: None,
             link: Link::of(&evidence.links, &figures, scenario.links.mtu),
             usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
             lab: LabHealth::of(evidence),
@@ -133,7 +156,7 @@ impl Report {
     pub fn write(&self, evidence: &Evidence, sky: &Sky, directory: &Path) -> io::Result<()> {
         let [report, handovers, kept] = FILES.map(|name| directory.join(name));
         fs::write(kept, serde_json::to_vec(evidence)?)?;
-        write_handovers(&evidence.findings, sky, &handovers)?;
+        write_handovers(evidence, sky, &handovers)?;
         fs::write(report, serde_json::to_string_pretty(self)? + "\n")
     }
 
@@ -146,14 +169,15 @@ impl Report {
     }
 }
 
-fn write_handovers(findings: &Findings, sky: &Sky, path: &Path) -> io::Result<()> {
+fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(
-        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms".split(','),
+        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell"
+            .split(','),
     )?;
-    for it in &findings.handovers {
+    for it in &evidence.findings.handovers {
         let site = |site: SiteId| sky.site_name(site).unwrap_or_default();
-        let times = (it.pause_ms, it.baseline_ms, it.hop_ms, it.gap_ms);
+        let times = (it.pause_ms, it.baseline_ms, it.hop_ms, it.gap_ms, it.switch_ms);
         csv.serialize((
             it.at_s,
             it.session,
@@ -164,6 +188,7 @@ fn write_handovers(findings: &Findings, sky: &Sky, path: &Path) -> io::Result<()
             it.term,
             it.planned,
             times,
+            evidence.cells.get(&it.session),
         ))?;
     }
     csv.flush()

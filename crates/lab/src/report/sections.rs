@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 use statite_check::{Figures, Spread, Usage};
 use statite_emulator::{Drops, Lateness, Record, TrunkRecord};
+use statite_sky::ProcessId;
 
 use super::Evidence;
 use crate::faults::FaultRecord;
+use crate::meter::ProcessPeak;
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -38,6 +40,8 @@ pub struct HostUsage {
     /// Mean memory over the sum of the sessions' states.
     pub memory_per_state: Option<f64>,
     pub peak_disk_mib: f64,
+    /// The most that one process held at once, by its own word.
+    pub most_copies: usize,
 }
 
 /// The lab's own delays count as the runtime's. These figures show when they were the cause.
@@ -68,6 +72,12 @@ impl Network {
 
 pub(super) fn ratio(over: f64, under: f64) -> Option<f64> {
     (under > 0.0).then(|| over / under)
+}
+
+/// Of the process that took the most disk.
+pub(super) fn disk_mib_per_copy(peaks: &[(ProcessId, ProcessPeak)]) -> Option<f64> {
+    let (_, largest) = peaks.iter().max_by_key(|(_, peak)| peak.disk_bytes)?;
+    ratio(largest.disk_bytes as f64 / MIB, largest.copies as f64)
 }
 
 impl Faults {
@@ -121,6 +131,7 @@ impl HostUsage {
             peak_memory_mib: peak_mib(|usage| usage.memory_bytes),
             memory_per_state: ratio(mean_memory_mib, state_mib),
             peak_disk_mib: peak_mib(|usage| usage.disk_bytes),
+            most_copies: evidence.peaks.iter().map(|(_, peak)| peak.copies).max().unwrap_or(0),
         }
     }
 }

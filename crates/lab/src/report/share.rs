@@ -96,6 +96,9 @@ impl Evidence {
         self.pushed_back += other.pushed_back;
         self.cpu_s += other.cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;
+        self.whole_lab_cpu_s += other.whole_lab_cpu_s;
+        self.peaks.extend(other.peaks);
+        self.cells.extend(other.cells);
         self.load_lateness.merge(&other.load_lateness);
         for problem in other.problems {
             if !self.problems.contains(&problem) {

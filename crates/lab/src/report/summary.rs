@@ -25,6 +25,9 @@ impl Display for Report {
             f,
             "{name}, seed {seed}: {sessions} sessions of {state_mib} MiB on {hosts} hosts for {duration_s:.0} s"
         )?;
+        if self.cells > 1 {
+            writeln!(f, "{} cells, with {:?} sessions", self.cells, self.sessions_by_cell)?;
+        }
         let (inputs, moves) = (figures.inputs, figures.handovers);
         writeln!(
             f,
@@ -103,6 +106,7 @@ impl Report {
         )?;
         for (name, Spread { count, p50, p95, p99, p999, max }) in [
             ("pause, ms", figures.pause_ms),
+            ("switch, ms", figures.switch_ms),
             ("control, ms", figures.control_ms),
             ("hop, ms", figures.hop_ms),
             ("latency, ms", figures.latency_ms.spread),

@@ -14,6 +14,9 @@ pub struct Fault {
     /// Whom it hits. The default is the session's source, or its client for a client's fault.
     #[serde(default)]
     pub target: Option<Target>,
+    /// Which processes of the target's hosts it hits: `"all"`, the `"session"`'s, or one cell's by number.
+    #[serde(default)]
+    pub cell: Cells,
     /// The name of the session whose roles are meant, such as `north-3`. The default is drawn.
     #[serde(default)]
     pub session: Option<String>,
@@ -124,6 +127,18 @@ pub enum Target {
     Role(Role),
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cells {
+    /// The whole host.
+    #[default]
+    All,
+    /// The cell of the session whose roles are meant.
+    Session,
+    #[serde(untagged)]
+    One(u16),
+}
+
 /// A target that is looked up when the fault fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -203,6 +218,7 @@ impl Fault {
         Self {
             kind,
             target: Some(target),
+            cell: Cells::All,
             session: None,
             at: None,
             phase: None,
@@ -250,6 +266,9 @@ impl fmt::Display for Fault {
             serde_json::to_string(&value).unwrap_or_default().replace('"', "")
         }
         write!(f, "{} target={}", self.kind, word(self.target()))?;
+        if self.cell != Cells::All {
+            write!(f, " cell={}", word(self.cell))?;
+        }
         if let Some(phase) = self.phase {
             write!(f, " phase={}", word(phase))?;
         }

@@ -24,6 +24,12 @@ impl Default for FleetSettings {
     }
 }
 
+impl FleetSettings {
+    pub(crate) fn ground_among(&self, machines: usize) -> usize {
+        self.ground_machines.unwrap_or(machines.div_ceil(4))
+    }
+}
+
 /// A machine with hosts falls silent for a second or more while load is offered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -19,7 +19,7 @@ use statite_host::config::{Limits, Tuning};
 use statite_protocol::{ClientSettings, HostId};
 use statite_sky::SkyConfig;
 
-pub use self::fault::{Aftermath, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
+pub use self::fault::{Aftermath, Cells, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
 pub use self::fleet::{FleetSettings, Outage};
 pub use self::load::{Load, SessionGroup, SessionPlan};
 pub use self::source::{Override, ScenarioError, Source};
@@ -135,13 +135,22 @@ impl Default for LinkQuality {
 }
 
 /// Settings for every host. Speeds and engines are the sky's `classes`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Hosts {
+    /// How many processes each host has. They share its windows, its links and its faults.
+    pub cells: u16,
+    /// Of each process.
     pub limits: Limits,
     pub protocol: Tuning,
     /// Hosts that are slow by the same amount on any machine, which a `speed` cannot promise.
     pub capped: Vec<Cap>,
+}
+
+impl Default for Hosts {
+    fn default() -> Self {
+        Self { cells: 1, limits: Limits::default(), protocol: Tuning::default(), capped: Vec::new() }
+    }
 }
 
 impl Hosts {

@@ -178,6 +178,8 @@ mod tests {
             ("[[faults]]\nkind = 'freeze'\ndisk = 'emptied'", "disk = 'emptied'"),
             ("[[faults]]\nkind = 'kill'\ntarget = 99", "target = 99"),
             ("[[faults]]\nkind = 'kill'\nat = 'soon'", "at = 'soon'"),
+            ("[[faults]]\nkind = 'kill'\ncell = 1", "cell = 1"),
+            ("[hosts]\ncells = 0", "cells = 0"),
             ("[links]\nmtu = = 3", "mtu = = 3"),
         ] {
             let error = parse(rest, &[]).unwrap_err();

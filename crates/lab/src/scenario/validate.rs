@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use statite_emulator::MAX_PROCESSES;
 use statite_protocol::MAX_PAYLOAD;
 use statite_sky::Sky;
 
-use super::{Aftermath, Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
+use super::{Aftermath, Cells, Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
@@ -64,6 +65,7 @@ impl Scenario {
         within("fleet.ground_machines", self.fleet.ground_machines.unwrap_or(1), 1..=1000)?;
         within("fleet.datagram_bytes", self.fleet.datagram_bytes, 1200..=65_000)?;
         within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
+        within("hosts.cells", self.hosts.cells.into(), 1..=MAX_PROCESSES / sky.host_count() as usize)?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
@@ -77,7 +79,9 @@ impl Scenario {
         }
         let plans = self.session_plans(&sky);
         for (i, fault) in self.faults.iter().enumerate() {
-            fault.validate(&sky, &plans).map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
+            fault
+                .validate(&sky, self.hosts.cells, &plans)
+                .map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
         }
         Ok(())
     }
@@ -134,7 +138,7 @@ impl Load {
 }
 
 impl Fault {
-    pub(crate) fn validate(&self, sky: &Sky, sessions: &[SessionPlan]) -> Checked {
+    pub(crate) fn validate(&self, sky: &Sky, cells: u16, sessions: &[SessionPlan]) -> Checked {
         self.kind.validate(sky)?;
         within("times", self.times, 1..=100_000)?;
         bounded("at", self.at).and(bounded("for", self.lasts)).and(bounded("every", self.every))?;
@@ -149,6 +153,11 @@ impl Fault {
         }
 
         let target = self.target();
+        if let Cells::One(cell) = self.cell {
+            within("cell", cell, 0..=cells - 1)?;
+        }
+        let is_on_hosts = !matches!(target, Target::Role(Role::Client | Role::Sink));
+        require(is_on_hosts || self.cell == Cells::All, "cell", "only hosts have cells; leave this out")?;
         let hosts = match &target {
             Target::Host(host) => std::slice::from_ref(host),
             Target::Hosts(hosts) => hosts,

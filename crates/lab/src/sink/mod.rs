@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use statite_check::Event;
-use statite_protocol::{Digest, HostId, Seq, SessionId, Term};
+use statite_protocol::{Digest, Seq, SessionId, Term};
+use statite_sky::ProcessId;
 
 use self::http::{Request, Response, Server};
 use crate::clock::Clock;
@@ -42,7 +43,7 @@ struct Account {
 #[derive(Clone, Debug)]
 pub(crate) struct Cut {
     /// `None` is every host.
-    pub hosts: Option<BTreeSet<HostId>>,
+    pub hosts: Option<BTreeSet<ProcessId>>,
     /// Requests still arrive and are applied, and only their answers are lost.
     pub answers_only: bool,
 }
@@ -84,7 +85,8 @@ impl Books {
         let term = request.header("statite-term").map(Term);
         // Every host calls from the same address, but a term has only one source.
         let caller = self.hearsay.story(session, |story| {
-            term.and_then(|term| story.sources.get(&term).copied()).or(story.roles.source)
+            let source = term.and_then(|term| story.sources.get(&term).copied()).or(story.roles.source);
+            source.map(|host| host.in_cell(story.cell))
         });
         let (mut arrives, mut answered) = (true, true);
         for (cut, harmed) in self.cuts.lock().values_mut() {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, EndpointEvent, VarInt};
-use statite_sky::HostId;
+use statite_sky::ProcessId;
 
 use super::route::Route;
 use super::{Endpoint, Event, Peer, SendError};
@@ -35,12 +35,12 @@ const MAX_CONNECTIONS_PER_PEER: usize = 4;
 /// The hosts being called, which `flush` visits when `due` has come.
 #[derive(Default)]
 pub(super) struct Calling {
-    hosts: Vec<HostId>,
+    hosts: Vec<ProcessId>,
     pub due: Option<Instant>,
 }
 
 impl Calling {
-    fn add(&mut self, host: HostId, due: Instant) {
+    fn add(&mut self, host: ProcessId, due: Instant) {
         if !self.hosts.contains(&host) {
             self.hosts.push(host);
         }
@@ -82,15 +82,16 @@ pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
 impl Endpoint {
     /// The way to a peer. If it is a host and not connected, the next flush calls it.
     pub(super) fn route(&mut self, peer: Peer) -> Result<&mut Route, SendError> {
-        let route = match (self.routes.entry(peer), peer) {
+        let process = self.process_of(peer);
+        let route = match (self.routes.entry(peer), process) {
             (Entry::Occupied(entry), _) => entry.into_mut(),
-            (Entry::Vacant(entry), Peer::Host(host)) => {
+            (Entry::Vacant(entry), Some(host)) => {
                 self.config.book.address(host, self.config.plane).ok_or(SendError::UnknownHost(host))?;
                 entry.insert(Route::new(self.config.rate, Instant::now()))
             }
             (Entry::Vacant(_), _) => return Err(SendError::NotConnected),
         };
-        if let (None, Peer::Host(host)) = (route.current(), peer) {
+        if let (None, Some(host)) = (route.current(), process) {
             route.wanted_at = Instant::now();
             self.calling.add(host, route.dial_after);
         }
@@ -106,8 +107,9 @@ impl Endpoint {
     }
 
     /// Dials if that is due. Returns when to look again, unless the host is connected or given up.
-    fn call(&mut self, host: HostId, now: Instant) -> Option<Instant> {
-        let route = self.routes.get_mut(&host.into()).filter(|route| route.current().is_none())?;
+    fn call(&mut self, host: ProcessId, now: Instant) -> Option<Instant> {
+        let peer = self.peer_for(host);
+        let route = self.routes.get_mut(&peer).filter(|route| route.current().is_none())?;
         if now < route.dial_after {
             return Some(route.dial_after);
         }
@@ -119,15 +121,15 @@ impl Endpoint {
             self.dial(host, now);
         } else if route.attempts.is_empty() {
             if !route.is_empty() {
-                self.events.push(Event::Disconnected(host.into()));
+                self.events.push(Event::Disconnected(peer));
             }
-            self.routes.remove(&host.into());
+            self.routes.remove(&peer);
             return None;
         }
         Some(now + DIAL_INTERVAL)
     }
 
-    fn dial(&mut self, host: HostId, now: Instant) {
+    fn dial(&mut self, host: ProcessId, now: Instant) {
         let Some(address) = self.config.book.address(host, self.config.plane) else { return };
         let gauge = Arc::new(Gauge::default());
         let mut config = ClientConfig::new(self.dialling.clone());
@@ -136,27 +138,27 @@ impl Endpoint {
             Ok((handle, quic)) => {
                 self.links
                     .insert(handle, Link::new(quic, gauge, Stage::Dialling { host, heard: false }, now));
-                self.routes.entry(host.into()).and_modify(|route| route.attempts.push(handle));
+                self.routes.entry(self.peer_for(host)).and_modify(|route| route.attempts.push(handle));
             }
-            Err(error) => tracing::warn!(host = host.0, %address, %error, "cannot dial"),
+            Err(error) => tracing::warn!(%host, %address, %error, "cannot dial"),
         }
     }
 
     /// Takes a connection into use once its handshake has named the peer.
     pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<Peer, Ending> {
-        let link = self.links.get_mut(handle);
-        let peer = match tls::peer_identity(&link.quic) {
-            Some(Identity::Host(host)) => Peer::Host(host),
-            Some(Identity::Client(grant)) if self.config.plane == Plane::Live => Peer::Client(grant),
-            Some(Identity::Operator) => {
+        let identity = tls::peer_identity(&self.links.get(handle).quic).filter(|&it| self.admits(it));
+        let peer = match identity.ok_or(Ending::Lost)? {
+            Identity::Host(process) => self.peer_for(process),
+            Identity::Client(grant) => Peer::Client(grant),
+            Identity::Operator => {
                 self.operators += 1;
                 Peer::Operator(self.operators)
             }
-            _ => return Err(Ending::Lost),
         };
+        let link = self.links.get_mut(handle);
         match link.stage {
             Stage::Accepting => self.handshakes -= 1,
-            Stage::Dialling { host, .. } if peer == Peer::Host(host) => {}
+            Stage::Dialling { host, .. } if identity == Some(Identity::Host(host)) => {}
             _ => return Err(Ending::Lost),
         }
         (link.stage, link.since) = (Stage::Open(peer), now);
@@ -166,10 +168,10 @@ impl Endpoint {
         let mut replaced = route.open.clone();
         route.open.push(handle);
         match peer {
-            Peer::Host(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
+            Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
                 replaced.retain(|&old| self.links.get(old).since + CROSSING_TIME < now);
             }
-            Peer::Host(_) => {}
+            Peer::Host(_) | Peer::OtherCell(_) => {}
             _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
         }
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
@@ -178,16 +180,30 @@ impl Endpoint {
         Ok(peer)
     }
 
+    /// Cells share host numbers, so a process of another cell would pass for a host that has lost its
+    /// disk. Only the processes of one host may speak across cells, and they are told apart from hosts.
+    fn admits(&self, identity: Identity) -> bool {
+        let is_live = self.config.plane == Plane::Live;
+        match (self.config.credential.identity(), identity) {
+            (Identity::Operator, _) | (_, Identity::Operator) => true,
+            (own, Identity::Client(grant)) => is_live && own.cell() == Some(grant.cell),
+            (own, Identity::Host(other)) if own.cell() == Some(other.cell) => true,
+            (Identity::Host(own), Identity::Host(other)) => is_live && own.host == other.host,
+            (Identity::Client(_), Identity::Host(_)) => false,
+        }
+    }
+
     /// Discards a connection, and tells the owner if that can have cost it anything.
     pub(super) fn end(&mut self, handle: ConnectionHandle, ending: Ending, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
         self.discard(handle, now);
         let peer = match stage {
             Stage::Accepting => return,
-            Stage::Dialling { host, .. } => Peer::Host(host),
+            Stage::Dialling { host, .. } => self.peer_for(host),
             Stage::Open(peer) => peer,
         };
-        if let (Ending::Rejected(reason), Peer::Host(host)) = (ending, peer) {
+        let process = self.process_of(peer);
+        if let (Ending::Rejected(reason), Some(host)) = (ending, process) {
             self.events.push(Event::Rejected { host, reason });
         }
         let Some(route) = self.routes.get_mut(&peer) else { return };
@@ -202,10 +218,10 @@ impl Endpoint {
         if (used || at == 0) && !carries_on {
             self.events.push(Event::Disconnected(peer));
         }
-        match peer {
+        match process {
             _ if !route.open.is_empty() => {}
             // The route remembers the last call, so that a host that rejects us is not called in a loop.
-            Peer::Host(host) if now < route.dial_after => {
+            Some(host) if now < route.dial_after => {
                 self.calling.add(host, route.dial_after);
             }
             _ => drop(self.routes.remove(&peer)),

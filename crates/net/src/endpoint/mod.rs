@@ -17,7 +17,7 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
-use statite_sky::HostId;
+use statite_sky::{CellId, HostId, ProcessId};
 
 use self::door::Door;
 use self::lifecycle::Calling;
@@ -36,7 +36,10 @@ use crate::waker::Waker;
 /// Somebody who has proved who they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Peer {
+    /// A host's process in this endpoint's own cell. An operator's is cell 0.
     Host(HostId),
+    /// A process of another cell. It admits only operators, and the other processes of its own host.
+    OtherCell(ProcessId),
     /// If several connections hold the same token, answers go to the one that spoke last.
     Client(Grant),
     /// Operators share a credential, so each connection gets a number that is never reused.
@@ -67,7 +70,7 @@ pub enum Event {
     Disconnected(Peer),
     /// The host did not accept our credential, or we did not accept its own.
     Rejected {
-        host: HostId,
+        host: ProcessId,
         reason: String,
     },
 }
@@ -79,8 +82,8 @@ pub enum SendError {
     Full,
     #[error("there is no connection to this peer")]
     NotConnected,
-    #[error("host {} is not in the address book", .0.0)]
-    UnknownHost(HostId),
+    #[error("host {} is not in the address book", .0.number())]
+    UnknownHost(ProcessId),
     #[error("a message of {size} bytes exceeds the limit of {limit}")]
     TooLarge { size: usize, limit: usize },
     #[error("there is no lane {}; they are numbered below {}", .0.0, Lane::COUNT)]
@@ -167,6 +170,24 @@ impl Endpoint {
 
     pub fn waker(&self) -> Waker {
         self.waker.clone()
+    }
+
+    /// What this endpoint calls a process.
+    pub fn peer_for(&self, process: ProcessId) -> Peer {
+        if process.cell == self.cell() { Peer::Host(process.host) } else { Peer::OtherCell(process) }
+    }
+
+    /// The process that a peer is. Only those can be dialled.
+    pub fn process_of(&self, peer: Peer) -> Option<ProcessId> {
+        match peer {
+            Peer::Host(host) => Some(host.in_cell(self.cell())),
+            Peer::OtherCell(process) => Some(process),
+            Peer::Client(_) | Peer::Operator(_) => None,
+        }
+    }
+
+    fn cell(&self) -> CellId {
+        self.config.credential.identity().cell().unwrap_or_default()
     }
 
     /// Dials `host` ahead of need, unless it is connected. Calling goes on for about a second.

@@ -17,7 +17,7 @@ use statite_net::*;
 pub const A: HostId = HostId(1);
 pub const B: HostId = HostId(2);
 pub fn grant() -> Grant {
-    Grant { session: [7; 16], client: 3, site: "farm".parse().unwrap() }
+    Grant { session: [7; 16], client: 3, site: "farm".parse().unwrap(), cell: <_>::default() }
 }
 
 pub fn any_port() -> SocketAddr {
@@ -30,7 +30,12 @@ pub fn own_address() -> SocketAddr {
 }
 
 pub fn config(key: &ClusterKey, own: Credential, bind: SocketAddr, book: &[(HostId, SocketAddr)]) -> Config {
-    let book = book.iter().map(|&(host, address)| HostAddress { host, live: address, bulk: address });
+    let book = book.iter().map(|&(host, address)| HostAddress {
+        host,
+        cell: CellId::FIRST,
+        live: address,
+        bulk: address,
+    });
     Config::new(bind, Plane::Live, AddressBook::listing(book), key.authority(), own)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Demand, HostPeak, LinkPeak, Resources, SessionDemand};
 use crate::advice::{HostId, SkyTime};
+use crate::cells::ProcessId;
 use crate::routing::Link;
 use crate::sky::Sky;
 
@@ -28,7 +29,7 @@ struct Holding {
 pub(super) struct Load<'a> {
     sky: &'a Sky,
     limit: Resources,
-    held: BTreeMap<HostId, Holding>,
+    held: BTreeMap<ProcessId, Holding>,
     routes: BTreeMap<(HostId, HostId), Vec<Link>>,
     routes_expire: SkyTime,
     /// What was asked of each link in the last step.
@@ -56,18 +57,21 @@ impl<'a> Load<'a> {
     /// A copy runs on one thread, so a host on which it needs more than a core cannot keep up.
     pub fn has_room(&self, host: HostId, session: &SessionDemand) -> bool {
         let copy = self.copy_on(host, session);
-        copy.cores < 1.0 && (self.held.get(&host).copied().unwrap_or_default().used + copy).fits(self.limit)
+        let held = self.held.get(&host.in_cell(session.cell)).copied().unwrap_or_default();
+        copy.cores < 1.0 && (held.used + copy).fits(self.limit)
     }
 
     pub fn hold(&mut self, host: HostId, session: &SessionDemand) {
         let copy = self.copy_on(host, session);
-        let holding = self.held.entry(host).or_default();
+        let holding = self.held.entry(host.in_cell(session.cell)).or_default();
         *holding = Holding { copies: holding.copies + 1, used: holding.used + copy };
     }
 
     pub fn release(&mut self, host: HostId, session: &SessionDemand) {
-        if let Some(Holding { copies: copies @ 2.., used }) = self.held.remove(&host) {
-            self.held.insert(host, Holding { copies: copies - 1, used: used - self.copy_on(host, session) });
+        let process = host.in_cell(session.cell);
+        if let Some(Holding { copies: copies @ 2.., used }) = self.held.remove(&process) {
+            self.held
+                .insert(process, Holding { copies: copies - 1, used: used - self.copy_on(host, session) });
         }
     }
 
@@ -103,7 +107,12 @@ impl<'a> Load<'a> {
         let mut led: BTreeMap<HostId, usize> = BTreeMap::new();
         sources.for_each(|host| *led.entry(host).or_default() += 1);
         let mut fleet = Resources::default();
-        for (&host, holding) in &self.held {
+        let mut by_host: BTreeMap<HostId, Holding> = BTreeMap::new();
+        for (process, holding) in &self.held {
+            let sum = by_host.entry(process.host).or_default();
+            *sum = Holding { copies: sum.copies + holding.copies, used: sum.used + holding.used };
+        }
+        for (host, holding) in by_host {
             let peak = self.hosts.entry(host).or_insert_with(|| HostPeak { host, ..HostPeak::default() });
             if holding.copies > peak.copies {
                 (peak.copies, peak.at) = (holding.copies, now);

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 pub use self::verdict::Verdict;
 use crate::advice::{HostId, SiteId, SkyTime};
+use crate::cells::CellId;
 use crate::sky::Sky;
 
 /// An amount of each thing that a host can run out of.
@@ -80,6 +81,7 @@ impl Sub for Resources {
 pub struct SessionDemand {
     pub site: SiteId,
     pub salt: u64,
+    pub cell: CellId,
     /// What each copy takes on a host of speed 1.
     pub copy: Resources,
     /// The size of a base on the wire.
@@ -94,7 +96,7 @@ pub struct Demand {
     pub sessions: Vec<SessionDemand>,
     /// How far to look, in real time.
     pub duration: Duration,
-    /// A host declines a copy that would take it past this.
+    /// One of a host's processes declines a copy that would take it past this.
     pub host_limit: Resources,
 }
 
@@ -105,6 +107,8 @@ pub struct Forecast {
     pub speedup: f64,
     /// In order of session, then of time.
     pub stays: Vec<Stay>,
+    /// In order of their beginning.
+    pub placements: Vec<Placement>,
     /// One for each site that has sessions.
     pub sites: Vec<SiteOutlook>,
     /// Every host that holds a copy at some time, busiest first.
@@ -119,6 +123,18 @@ pub struct Forecast {
     pub declined: usize,
     /// How many successors get their base less than 4 s before their source sets.
     pub late_successors: usize,
+}
+
+/// The time for which one host holds a copy of one session.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Placement {
+    /// An index into [`Demand::sessions`].
+    pub session: usize,
+    pub host: HostId,
+    pub from: SkyTime,
+    /// When its base has arrived. A session's first members need none, so theirs is `from`.
+    pub seeded: SkyTime,
+    pub until: SkyTime,
 }
 
 /// One session's time on one source.
@@ -165,7 +181,7 @@ pub struct SiteOutlook {
     pub plane_s: [f64; 3],
 }
 
-/// The most that one host holds. The peaks need not fall together.
+/// The most that one host holds, in all its cells. The peaks need not fall together.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct HostPeak {
     pub host: HostId,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::load::{Flow, Load};
-use super::{Demand, Forecast, Hop, SessionDemand, SiteOutlook, Stay};
+use super::{Demand, Forecast, Hop, Placement, SessionDemand, SiteOutlook, Stay};
 use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
 use crate::sky::Sky;
 
@@ -23,6 +23,8 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         now: Duration::ZERO,
         load: Load::new(sky, demand),
         convoys: BTreeMap::new(),
+        duration: demand.duration,
+        placed: BTreeMap::new(),
         forecast: Forecast::default(),
     };
     let mut sites: Vec<_> = sky.sites().map(|site| SiteOutlook { site, ..SiteOutlook::default() }).collect();
@@ -98,6 +100,30 @@ struct Stage<'a> {
     /// The MiB of bases that were bound from each source to each successor at the last step.
     convoys: BTreeMap<(HostId, HostId), f64>,
     forecast: Forecast,
+    duration: Duration,
+    /// Where in the forecast each session's present placement on each host is.
+    placed: BTreeMap<(usize, HostId), usize>,
+}
+
+impl Stage<'_> {
+    fn hold(&mut self, host: HostId, session: &Session, seeded: SkyTime) {
+        self.load.hold(host, session.demand);
+        self.placed.insert((session.index, host), self.forecast.placements.len());
+        let (from, until) = (self.now, self.duration);
+        self.forecast.placements.push(Placement { session: session.index, host, from, seeded, until });
+    }
+
+    fn note_seeded(&mut self, host: HostId, session: &Session) {
+        let placement = &mut self.forecast.placements[self.placed[&(session.index, host)]];
+        placement.seeded = placement.seeded.min(self.now + self.step);
+    }
+
+    fn release(&mut self, host: HostId, session: &Session) {
+        self.load.release(host, session.demand);
+        if let Some(at) = self.placed.remove(&(session.index, host)) {
+            self.forecast.placements[at].until = self.now;
+        }
+    }
 }
 
 struct Session<'a> {
@@ -156,7 +182,7 @@ impl<'a> Session<'a> {
                 self.shun(full, stage);
                 continue;
             }
-            hosts.iter().for_each(|&host| stage.load.hold(host, self.demand));
+            hosts.iter().for_each(|&host| stage.hold(host, self, stage.now));
             let [source, voters @ ..] = hosts;
             return Some(Crew {
                 source,
@@ -172,7 +198,7 @@ impl<'a> Session<'a> {
     fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
         let expected = |host| advice.crew.contains(&host) || advice.upcoming.contains(&host);
         for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
-            stage.load.release(dropped.host, self.demand);
+            stage.release(dropped.host, self);
         }
         let step_s = stage.step.as_secs_f64();
         for &(host, within) in &advice.seed_within {
@@ -182,7 +208,7 @@ impl<'a> Session<'a> {
                     missing_mbit: self.demand.base_mib * 8.388_608,
                     rate_mbit: 0.0,
                 });
-                stage.load.hold(host, self.demand);
+                stage.hold(host, self, stage.duration);
                 stage.forecast.bases += 1;
             }
             if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
@@ -190,6 +216,9 @@ impl<'a> Session<'a> {
                 let (asked, granted) = stage.load.base_rate(crew.source, host, paced, stage.now);
                 learner.rate_mbit = asked;
                 learner.missing_mbit -= granted * step_s;
+                if learner.missing_mbit < 1e-6 {
+                    stage.note_seeded(host, self);
+                }
             }
         }
         for seeded in crew
@@ -206,7 +235,7 @@ impl<'a> Session<'a> {
             let leaving = crew.voters.iter_mut().filter(|voter| !advice.crew.contains(voter));
             let seat = leaving.min_by_key(|voter| advice.in_range.iter().any(|(host, _)| host == *voter));
             let retired = seat.map_or(seeded.host, |seat| std::mem::replace(seat, seeded.host));
-            stage.load.release(retired, self.demand);
+            stage.release(retired, self);
         }
     }
 

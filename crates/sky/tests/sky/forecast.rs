@@ -1,15 +1,21 @@
 //! Placement followed for a long time, and what the forecast makes of it.
 
 use statite_sky::forecast::{Demand, Forecast, Resources, SessionDemand};
-use statite_sky::{SiteId, Sky};
+use statite_sky::{CellId, SiteId, Sky};
 
 use crate::{REFERENCE_SHELL, secs, sky};
 
 fn demand(sky: &Sky, per_site: usize, seconds: f64) -> Demand {
     let copy = Resources { cores: 0.05, memory_mib: 256.0, disk_mib: 512.0, ..Resources::default() };
     let sites = sky.sites().flat_map(|site| std::iter::repeat_n(site, per_site));
-    let sessions =
-        sites.zip(0..).map(|(site, salt)| SessionDemand { site, salt, copy, base_mib: 256.0, log_mbit: 8.0 });
+    let sessions = sites.zip(0..).map(|(site, salt)| SessionDemand {
+        site,
+        salt,
+        cell: CellId::FIRST,
+        copy,
+        base_mib: 256.0,
+        log_mbit: 8.0,
+    });
     Demand { sessions: sessions.collect(), duration: secs(seconds), host_limit: Resources::UNLIMITED }
 }
 
@@ -45,6 +51,19 @@ fn a_chain_that_visits_every_host_costs_one_base_per_handover() {
     let forecast = sky.forecast(&demand(&sky, 4, 4000.0));
     assert!(forecast.bases <= forecast.hops_ms(None).values().len() + 4, "{forecast}");
     assert_eq!(broken(&forecast), [""; 0]);
+}
+
+#[test]
+fn limits_are_of_one_process_and_every_copy_is_placed() {
+    let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
+    let host_limit = Resources { memory_mib: 12.0 * 256.0, ..Resources::UNLIMITED };
+    let mut demand = Demand { host_limit, ..demand(&sky, 24, 900.0) };
+    demand.sessions[12..].iter_mut().for_each(|session| session.cell = CellId(1));
+    let forecast = sky.forecast(&demand);
+    assert!(forecast.declined == 0 && !forecast.host_needs().fits(host_limit));
+    let busiest = &forecast.hosts[0];
+    let there = forecast.placements.iter().filter(|it| it.host == busiest.host);
+    assert_eq!(there.filter(|it| (it.from..it.until).contains(&busiest.at)).count(), busiest.copies);
 }
 
 #[test]

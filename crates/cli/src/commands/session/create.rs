@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
-use statite_client::Operator;
 use statite_client::operator::{Call, NewSession, Reply, Survey};
-use statite_protocol::{HostId, MemberId};
+use statite_client::{CellId, Operator, ProcessId};
+use statite_protocol::MemberId;
 
 use super::within;
 use crate::cluster_files::choose_site;
@@ -36,26 +36,37 @@ pub struct Args {
     /// Given to the app's first turn
     #[arg(long, default_value = "", hide_default_value = true)]
     args: String,
+    /// The cell to put it in [default: chosen by its site, and by the load that hosts measure]
+    #[arg(long, value_name = "N")]
+    cell: Option<u16>,
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let sky = operator.cluster().sky.clone();
     let (site, _) = choose_site(&sky, args.site.as_deref())?;
+    let cells = operator.cluster().file.book.cells();
+    if args.cell.is_some_and(|cell| cell >= cells) {
+        bail!("the cluster has {cells} cells, numbered from 0");
+    }
     let survey = operator.survey().into_diagnostic()?;
     ensure_name_is_free(&survey, &args.name)?;
     let bundle = match blake3::Hash::from_hex(&args.app) {
-        Ok(hash) => deployed(operator, survey.answering().map(|status| status.host), hash)?,
+        Ok(hash) => deployed(operator, survey.answering().map(|(process, _)| process), hash)?,
         Err(_) => movable_bundle(Path::new(&args.app))?.bytes().clone(),
     };
 
-    let new = NewSession { args: args.args.into(), ..NewSession::new(&args.name, site, bundle) };
+    let new = NewSession {
+        args: args.args.into(),
+        cell: args.cell.map(CellId),
+        ..NewSession::new(&args.name, site, bundle)
+    };
     let charter = operator.create(&new).into_diagnostic()?;
-    let (id, crew) = (charter.id(), charter.founders.map(MemberId::host));
+    let (id, cell, crew) = (charter.id(), operator.cell(), charter.founders.map(MemberId::host));
     // So that the next command finds it served.
     within(STARTING_TIME, || operator.source_of(id).ok());
-    let text = format!("Created {} as {id}, on {}", args.name, list(crew));
+    let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
-        json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "crew": crew }),
+        json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
         &text,
     );
     Ok(ExitCode::SUCCESS)
@@ -72,7 +83,7 @@ pub fn ensure_name_is_free(survey: &Survey, name: &str) -> Result<()> {
 
 fn deployed(
     operator: &mut Operator,
-    mut hosts: impl Iterator<Item = HostId>,
+    mut hosts: impl Iterator<Item = ProcessId>,
     hash: blake3::Hash,
 ) -> Result<Bytes> {
     let fetch = |host| match operator.call(host, &Call::GetBundle(hash.into())) {

@@ -18,6 +18,7 @@ pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
             format!("{:?}", session.id()),
             printable(&status.name),
             site_name(sky, status.site),
+            session.cell.to_string(),
             session.state_name().into(),
             or_dash(session.source()),
             or_dash(successor),
@@ -28,7 +29,7 @@ pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
         ];
         columns.join("\t") + "\n"
     };
-    let head = "ID\tNAME\tSITE\tSTATE\tSOURCE\tSUCCESSOR\tMOVES IN\tSTANDBY\tCLIENTS\tMEMORY\n";
+    let head = "ID\tNAME\tSITE\tCELL\tSTATE\tSOURCE\tSUCCESSOR\tMOVES IN\tSTANDBY\tCLIENTS\tMEMORY\n";
     head.to_owned() + &sessions.iter().map(row).collect::<String>() + &waiting(sessions)
 }
 
@@ -49,6 +50,7 @@ pub fn details(sky: &Sky, session: &Sighting) -> String {
         text += &format!("Restored from\t{original}\n");
     }
     text += &format!("Site\t{}\n", site_name(sky, status.site));
+    text += &format!("Cell\t{}\n", session.cell);
     text += &format!("State\t{}, in term {}\n", session.state_name(), status.term);
     if let Some(waiting) = waits_for(session) {
         text += &format!("Waits for\t{waiting}\n");
@@ -96,6 +98,7 @@ pub fn json(sky: &Sky, session: &Sighting) -> Value {
         "site": status.site,
         "site_known": sky.site_named(&status.site).is_some(),
         "restored_from": status.restored_from.last().map(ToString::to_string),
+        "cell": session.cell,
         "state": session.state_name(),
         "waits_for": waits_for(session),
         "unanswered_effects": status.unanswered_effects,

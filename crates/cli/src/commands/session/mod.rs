@@ -108,7 +108,7 @@ fn list(operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
 fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -> Result<ExitCode> {
     let survey = operator.survey().into_diagnostic()?;
     let session = survey.find(name).into_diagnostic()?;
-    let hosts: Vec<_> = survey.answering().map(|status| status.host).collect();
+    let hosts = survey.answering_in(Some(session.cell));
     let mut handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
     // A restored session is founded one term later than others.
     handovers
@@ -154,7 +154,7 @@ fn hand_over(
 }
 
 fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {
-    operator.survey().into_diagnostic()?.find(name).into_diagnostic()
+    operator.find(name).into_diagnostic()
 }
 
 /// Looks until something is found or the time is up.

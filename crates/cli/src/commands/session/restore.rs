@@ -67,7 +67,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     ensure_name_is_free(&survey, &args.name)?;
 
     let charter = state.restore(operator, &args.name, site).into_diagnostic()?;
-    let (id, crew) = (charter.id(), charter.founders.map(MemberId::host));
+    let (id, cell, crew) = (charter.id(), operator.cell(), charter.founders.map(MemberId::host));
     // Only a founder that has the base on disk takes part in a commit.
     let has_committed =
         || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);
@@ -76,7 +76,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let saved = Progress::of(&state.ledger);
     let missing = reached.map(|reached| Missing::between(&saved, &reached));
     let mut text = match durable {
-        true => format!("Restored {} as {id}, on {}\n", args.name, list(crew)),
+        true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
             "{} ({id}) has not started yet; keep the save, and see `statite session show`\n",
             args.name
@@ -84,7 +84,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     };
     text += &explain(&state, &saved, missing.as_ref());
     let json = json!({
-        "id": id.to_string(), "name": args.name, "site": site_name, "crew": crew, "durable": durable,
+        "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
         "unanswered_effects": state.ledger.unanswered_effects(), "after_the_save": missing,

@@ -47,6 +47,7 @@ pub struct Args {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let survey = operator.survey().into_diagnostic()?;
     let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
+    operator.set_cell(session.cell);
     let bar = args.bar.iter().copied().map(ClientId).collect();
     let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
     // A source that has just taken over may have yet to learn why the session stopped.

@@ -1,0 +1,46 @@
+//! `statite plan`, against runs that were really made.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+fn repository() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+fn read(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+fn sizing(line: &str) -> Value {
+    let (out, mut plan) = (tempfile::tempdir().unwrap(), Command::new(env!("CARGO_BIN_EXE_statite")));
+    plan.current_dir(repository()).arg("plan").args(line.split(' ')).arg("--out").arg(out.path());
+    let output = plan.output().unwrap();
+    assert_ne!(output.status.code(), Some(2), "{}", String::from_utf8_lossy(&output.stderr));
+    read(&out.path().join("sizing.json"))
+}
+
+#[test]
+fn its_figures_are_within_a_quarter_of_a_recorded_runs() {
+    let report = read(&repository().join("docs/results/fleet-24/report.json"));
+    let planned = &sizing("scenarios/fleet-24.toml --machines 16")["run"];
+    let usage = ["cores", "mean_memory_mib", "peak_memory_mib", "peak_disk_mib"]
+        .map(|key| (key, &report["usage"][key]));
+    for (key, measured) in usage.into_iter().chain([("lab_cores", &report["lab"]["cores"])]) {
+        let ratio = planned[key].as_f64().unwrap() / measured.as_f64().unwrap();
+        assert!((0.75..=1.25).contains(&ratio), "{key} is planned at {ratio:.2} of what was measured");
+    }
+}
+
+#[test]
+fn smaller_machines_take_more_cells_and_more_machines() {
+    let on = |machine| {
+        let sizing = sizing(&format!("scenarios/dense.toml --set hosts.cells=1 --machine {machine}"));
+        (sizing["least_cells"].as_u64(), sizing["run"]["machines"].as_u64())
+    };
+    assert_eq!(on("cores=128"), (Some(2), Some(1)));
+    let (cells, machines) = on("cores=128,log_disk_gib=7");
+    assert!(cells > Some(2) && machines > Some(4), "{cells:?} cells on {machines:?} machines");
+    assert_eq!(on("cores=128,memory_gib=0.2"), (None, None));
+}

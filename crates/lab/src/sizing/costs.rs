@@ -1,0 +1,67 @@
+//! What things cost. Every figure here was fitted to runs; `journal/sizing.md` says which.
+
+use crate::scenario::{Load, Scenario};
+
+pub(super) const MIB: f64 = (1 << 20) as f64;
+
+/// What the log adds to each input: its framing, its host calls and its outcome.
+const LOG_BYTES_PER_INPUT: f64 = 65.0;
+/// The share of a state's compressible part that is left in a base.
+const PACKED: f64 = 0.15;
+/// A turn's processor time over its `compute_us`. A slow host sleeps, which takes none.
+const TURN_TIME: f64 = 1.15;
+
+/// The most that a process spends on waking up, syncing and sending. Its sessions share those.
+const ROUND_CORES: f64 = 0.8;
+/// The inputs a second at which it spends half of that.
+const HALF_BUSY_RATE: f64 = 20_000.0;
+/// What each copy spends on an input however many share a round.
+const COPY_US: f64 = 4.5;
+/// Cutting, packing, sending and storing a base, for each MiB of it.
+pub(super) const BASE_CORE_S_PER_MIB: f64 = 0.011;
+
+pub(super) const IDLE_PROCESS_CORES: f64 = 0.00005;
+/// Resident, as a report counts it. Most of that is the program itself, which processes share.
+pub(super) const IDLE_PROCESS_MIB: f64 = 18.0;
+/// What a log with entries keeps for freeing itself.
+pub(super) const LOG_RESERVE_MIB: f64 = 32.0;
+/// A copy's memory over its state.
+pub(super) const COPY_MEMORY: f64 = 1.1;
+
+/// The lab's time for each input: on the ground besides the reference run, and beside each copy.
+const GROUND_US: f64 = 17.0;
+const RELAY_US: f64 = 6.0;
+/// What a machine's lab spends on being part of a fleet.
+pub(super) const FLEET_MACHINE_CORES: f64 = 0.5;
+
+pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
+    load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT
+}
+
+/// A log is trimmed at this length. Its files are then kept for the next one.
+pub(super) fn longest_log_mib(scenario: &Scenario, load: &Load) -> f64 {
+    f64::from(load.state_mib).max(scenario.hosts.protocol.least_log_mib as f64)
+}
+
+pub(super) fn base_mib(load: &Load) -> f64 {
+    f64::from(load.state_mib) * (load.incompressible + PACKED * (1.0 - load.incompressible))
+}
+
+/// Of one copy, for its turns alone.
+pub(super) fn app_cores(load: &Load) -> f64 {
+    load.input_rate() * load.compute_us * TURN_TIME / 1e6
+}
+
+/// Of one process whose copies together take so many inputs a second, for all but their turns.
+pub(super) fn runtime_cores(rate: f64) -> f64 {
+    ROUND_CORES * rate / (rate + HALF_BUSY_RATE) + rate * COPY_US / 1e6
+}
+
+pub(super) fn relay_cores(rate: f64) -> f64 {
+    rate * RELAY_US / 1e6
+}
+
+/// Offering one session's inputs, and checking them against a run that never moves.
+pub(super) fn ground_cores(load: &Load) -> f64 {
+    app_cores(load) + load.input_rate() * GROUND_US / 1e6
+}

@@ -1,0 +1,137 @@
+//! How many cells a scenario needs, how many machines, and what a run on them will use.
+//!
+//! The sky's forecast says where each copy is and when. [`costs`] prices that for each process, and
+//! the fleet's own layout puts the processes on machines.
+
+mod costs;
+mod demand;
+mod machine;
+mod sizer;
+mod summary;
+mod timeline;
+
+use serde::Serialize;
+use statite_emulator::MAX_PROCESSES;
+use statite_sky::Sky;
+use statite_sky::forecast::{Demand, Forecast, Resources};
+
+pub use self::demand::demand;
+pub use self::machine::Machine;
+use self::machine::USABLE_CORES;
+use self::sizer::Sizer;
+use self::timeline::Timeline;
+pub use self::timeline::{Traffic, Use};
+
+use crate::error::Error;
+
+use crate::scenario::Scenario;
+
+/// One event loop is full at about this many.
+const MOST_SOURCES: f64 = 25.0;
+/// Of what is safe to use of a machine. The rest is for the lab, and for other processes.
+const LARGEST_PROCESS: f64 = 0.8;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Sizing {
+    /// The fewest with which every process fits its event loop, and the machine if one was given.
+    /// `None` if no number does.
+    pub least_cells: Option<u16>,
+    /// The scenario's, or `least_cells` if that is more. All other figures are for this many.
+    pub cells: u16,
+    pub busiest_process: Use,
+    /// All its processes together.
+    pub busiest_host: Use,
+    pub machine: Option<Machine>,
+    /// On one machine if none was given, and `None` if no number of them is enough.
+    pub run: Option<Run>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Run {
+    pub machines: usize,
+    pub ground_machines: usize,
+    /// Of those with hosts, the lab's own use included.
+    pub busiest_machine: Use,
+    /// For 95% of its time, a copy is on a machine with no more cores busy than this.
+    pub busy_cores_p95: f64,
+    pub busiest_pair_mbit: Traffic,
+    /// On one large machine the lab's threads poll, on cores that `busiest_machine` leaves out.
+    pub polling_cores: usize,
+    /// These are named as in a report's `usage`, and mean the same.
+    pub cores: f64,
+    pub mean_memory_mib: f64,
+    pub peak_memory_mib: f64,
+    pub peak_disk_mib: f64,
+    pub lab_cores: f64,
+}
+
+impl Sizing {
+    /// `forecast` is of the scenario as it stands. `machines` fixes their number instead of finding it.
+    pub fn of(
+        scenario: &Scenario,
+        sky: &Sky,
+        forecast: &Forecast,
+        machine: Option<Machine>,
+        machines: Option<usize>,
+    ) -> Result<Self, Error> {
+        let plans = scenario.session_plans(sky);
+        // Limits that bind in too few cells would hide part of the load.
+        let unlimited = (forecast.declined > 0)
+            .then(|| sky.forecast(&Demand { host_limit: Resources::UNLIMITED, ..demand(scenario, sky, 0) }));
+        let timeline = |cells, forecast| {
+            Timeline::of(scenario, &plans, &demand::deal_cells(&plans, sky, cells), forecast)
+        };
+        let fits = |&cells: &u16| {
+            let busiest = timeline(cells, unlimited.as_ref().unwrap_or(forecast)).busiest();
+            busiest.sources <= MOST_SOURCES
+                && machine.is_none_or(|machine| machine.strain(&busiest).1 <= LARGEST_PROCESS)
+        };
+        let most_cells = (MAX_PROCESSES / sky.host_count() as usize).min(plans.len()).max(1);
+        let least_cells = (1..=most_cells as u16).find(fits);
+
+        let mut sized = scenario.clone();
+        sized.hosts.cells = scenario.hosts.cells.max(least_cells.unwrap_or(1));
+        let another =
+            (sized != *scenario && unlimited.is_some()).then(|| sky.forecast(&demand(&sized, sky, 0)));
+        let forecast = another.as_ref().unwrap_or(forecast);
+        let sizer = Sizer {
+            scenario: &sized,
+            sky,
+            plans: &plans,
+            timeline: timeline(sized.hosts.cells, forecast),
+            machine,
+        };
+        let run = match (machines, machine) {
+            (Some(machines), _) => Some(sizer.on_so_many(machines)?),
+            (None, Some(machine)) => sizer.on_fewest(&machine),
+            (None, None) => Some(sizer.alone()),
+        };
+        Ok(Self {
+            least_cells,
+            cells: sized.hosts.cells,
+            busiest_process: sizer.timeline.busiest(),
+            busiest_host: sizer.busiest_host(),
+            machine,
+            run,
+        })
+    }
+
+    pub fn fits(&self) -> bool {
+        let run = self.run.as_ref();
+        self.least_cells.is_some()
+            && self.machine.is_none_or(|machine| run.is_some_and(|run| run.fits(&machine)))
+    }
+}
+
+impl Run {
+    fn strain(&self, machine: &Machine) -> (&'static str, f64) {
+        // Some machine is always unlucky for a moment. Its cores may then be all busy, but no more.
+        let cores = self.busy_cores_p95.max(self.busiest_machine.cores() * USABLE_CORES);
+        let used = Use { host_cores: cores, lab_cores: 0.0, ..self.busiest_machine };
+        machine.less_cores(self.polling_cores as f64).strain(&used)
+    }
+
+    fn fits(&self, machine: &Machine) -> bool {
+        self.strain(machine).1 <= 1.0 && machine.carries(self.busiest_pair_mbit.logs)
+    }
+}

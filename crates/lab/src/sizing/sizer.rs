@@ -1,0 +1,186 @@
+//! Adding processes up by machine, and finding how many machines are enough.
+
+use std::collections::BTreeMap;
+
+use statite_sky::{ProcessId, Sky};
+
+use super::timeline::Timeline;
+use super::{Machine, Run, Traffic, Use, costs};
+use crate::cores;
+use crate::error::Error;
+use crate::fleet::{Layout, Outlook};
+use crate::scenario::{Scenario, SessionPlan};
+
+const MOST_MACHINES: usize = 1000;
+/// With fewer machines for hosts, losing one could take two members of a crew.
+const LEAST_HOST_MACHINES: usize = 4;
+
+pub(super) struct Sizer<'a> {
+    pub scenario: &'a Scenario,
+    pub sky: &'a Sky,
+    pub plans: &'a [SessionPlan],
+    pub timeline: Timeline,
+    pub machine: Option<Machine>,
+}
+
+impl Sizer<'_> {
+    pub fn alone(&self) -> Run {
+        self.run(1, &Layout::alone(self.scenario, self.sky))
+    }
+
+    pub fn on_so_many(&self, machines: usize) -> Result<Run, Error> {
+        let ground = self.scenario.fleet.ground_among(machines);
+        match machines {
+            1 => Ok(self.alone()),
+            _ if ground < machines => {
+                Ok(self.run(machines, &Outlook::of(self.scenario, self.sky).lay_out(machines, ground)))
+            }
+            _ => Err(Error::failed(
+                "size the run",
+                format!("{ground} of {machines} machines would be the ground"),
+            )),
+        }
+    }
+
+    pub fn on_fewest(&self, machine: &Machine) -> Option<Run> {
+        let alone = self.alone();
+        if self.scenario.fleet.outages.is_empty() && alone.fits(machine) {
+            return Some(alone);
+        }
+        let outlook = Outlook::of(self.scenario, self.sky);
+        let ground_fits = |&ground: &usize| {
+            let homes = outlook.spread_sessions(ground);
+            (0..ground).all(|home| machine.holds(&self.ground_use(&homes, home, true)))
+        };
+        let ground = self.scenario.fleet.ground_machines.or_else(|| (1..MOST_MACHINES).find(ground_fits))?;
+        // One machine more does not always help, so each answer must hold for the next size tried too.
+        let sizes = std::iter::successors(Some(LEAST_HOST_MACHINES), |size| Some(size + 1 + size / 20));
+        let needed_at_least = machine.strain(&Use::mean(&self.sum_of(|_| true))).1 as usize;
+        let sizes = sizes
+            .skip_while(|&size| size < needed_at_least)
+            .take_while(|size| ground + size <= MOST_MACHINES);
+        let mut earlier = None;
+        for run in sizes.map(|size| self.run(ground + size, &outlook.lay_out(ground + size, ground))) {
+            match (run.fits(machine), earlier.take()) {
+                (true, Some(earlier)) => return Some(earlier),
+                (fits, _) => earlier = fits.then_some(run),
+            }
+        }
+        earlier
+    }
+
+    fn run(&self, machines: usize, layout: &Layout) -> Run {
+        let polling_cores = self.polling_cores().filter(|_| machines == 1).unwrap_or(0);
+        let mut run = Run {
+            machines,
+            ground_machines: layout.ground,
+            polling_cores,
+            lab_cores: polling_cores as f64,
+            busiest_pair_mbit: self.busiest_pair(layout),
+            ..Run::default()
+        };
+        let mut with_hosts = Vec::new();
+        for machine in 0..machines {
+            let (mut hosts, mut lab) =
+                (self.hosts_use(layout, machine), self.ground_use(&layout.sessions, machine, machines > 1));
+            if polling_cores > 0 {
+                // Only the reference runs are left.
+                hosts.iter_mut().for_each(|used| used.lab_cores = 0.0);
+                lab.lab_cores = self.plans.iter().map(|plan| costs::app_cores(&plan.load)).sum();
+            }
+            let mean = Use::mean(&hosts);
+            run.cores += mean.host_cores;
+            run.lab_cores += mean.lab_cores + lab.lab_cores;
+            run.mean_memory_mib += mean.memory_mib;
+            run.peak_memory_mib += Use::peak(hosts.iter().copied()).memory_mib;
+            run.peak_disk_mib += hosts.iter().map(|used| used.log_mib + used.base_mib).fold(0.0, f64::max);
+            if machines == 1 || machine >= layout.ground {
+                with_hosts.extend(hosts.into_iter().map(|used| used.plus(lab)));
+            }
+        }
+        Run {
+            busiest_machine: Use::peak(with_hosts.iter().copied()),
+            busy_cores_p95: p95_by_copies(with_hosts),
+            ..run
+        }
+    }
+
+    /// By step, of all a machine's processes, idle ones too.
+    fn hosts_use(&self, layout: &Layout, machine: usize) -> Vec<Use> {
+        let count = layout.processes_on(machine).count() as f64;
+        let idle = Use {
+            host_cores: count * costs::IDLE_PROCESS_CORES,
+            memory_mib: count * costs::IDLE_PROCESS_MIB,
+            ..Use::default()
+        };
+        self.sum_of(|process| layout.machine_of(process) == machine)
+            .into_iter()
+            .map(|used| used.plus(idle))
+            .collect()
+    }
+
+    /// What a machine's lab takes besides relaying for its hosts. `homes` is by session.
+    fn ground_use(&self, homes: &[usize], machine: usize, is_fleet: bool) -> Use {
+        let lab =
+            Use { lab_cores: if is_fleet { costs::FLEET_MACHINE_CORES } else { 0.0 }, ..Use::default() };
+        let here = self.plans.iter().zip(homes).filter(|&(_, &home)| home == machine);
+        here.fold(lab, |sum, (SessionPlan { load, .. }, _)| {
+            let memory_mib = f64::from(load.state_mib) * costs::COPY_MEMORY;
+            sum.plus(Use { lab_cores: costs::ground_cores(load), memory_mib, ..Use::default() })
+        })
+    }
+
+    fn polling_cores(&self) -> Option<usize> {
+        let (relay, load) = cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
+
+        // One more keeps the disk's core awake.
+        Some(relay + load + 1)
+    }
+
+    fn sum_of(&self, counts: impl Fn(ProcessId) -> bool) -> Vec<Use> {
+        let mut sum = vec![Use::default(); self.timeline.steps()];
+        for (_, series) in self.timeline.processes.iter().filter(|&(&process, _)| counts(process)) {
+            sum.iter_mut().zip(series).for_each(|(sum, &used)| *sum = sum.plus(used));
+        }
+        sum
+    }
+
+    pub fn busiest_host(&self) -> Use {
+        let mut hosts: Vec<_> = self.timeline.processes.keys().map(|process| process.host).collect();
+        hosts.dedup();
+        Use::peak(hosts.into_iter().flat_map(|host| self.sum_of(|process| process.host == host)))
+    }
+
+    fn busiest_pair(&self, layout: &Layout) -> Traffic {
+        let mut most = Traffic::default();
+        for flows in &self.timeline.flows {
+            let mut pairs = BTreeMap::<_, Traffic>::new();
+            for &(from, to, traffic) in flows {
+                let ends = (layout.machine_of(from), layout.machine_of(to));
+                if ends.0 != ends.1 {
+                    let sum = pairs.entry(ends).or_default();
+                    *sum = Traffic {
+                        logs: sum.logs + traffic.logs,
+                        with_bases: sum.with_bases + traffic.with_bases,
+                    };
+                    most = Traffic {
+                        logs: most.logs.max(sum.logs),
+                        with_bases: most.with_bases.max(sum.with_bases),
+                    };
+                }
+            }
+        }
+        most
+    }
+}
+
+/// Of a machine's busy cores, each step counting as often as there are copies on it then.
+fn p95_by_copies(mut steps: Vec<Use>) -> f64 {
+    steps.sort_by(|a, b| b.cores().total_cmp(&a.cores()));
+    let mut left = 0.05 * steps.iter().map(|used| used.copies).sum::<f64>();
+    let is_past = |used: &&Use| {
+        left -= used.copies;
+        left <= 0.0
+    };
+    steps.iter().find(is_past).map_or(0.0, Use::cores)
+}

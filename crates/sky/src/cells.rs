@@ -1,0 +1,189 @@
+//! Cells: how one host is many processes.
+//!
+//! A cell is a set of sessions with a process of its own on every host. Sessions never talk to each
+//! other, so each cell is a whole cluster under the same sky, and capacity grows by adding cells.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::advice::{HostId, SiteId, SkyTime};
+use crate::sky::Sky;
+
+/// About one stay, in orbit time.
+const NEAR_S: f64 = 120.0;
+
+/// Numbered from zero. A cluster that names no cells has only cell 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellId(pub u16);
+
+/// One cell's process on one host. It is written `h7.2`, or `h7` in cell 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId {
+    pub host: HostId,
+    pub cell: CellId,
+}
+
+impl CellId {
+    pub const FIRST: Self = Self(0);
+
+    pub fn all(count: u16) -> impl Iterator<Item = Self> + Clone {
+        (0..count).map(Self)
+    }
+
+    pub fn is_first(&self) -> bool {
+        *self == Self::FIRST
+    }
+}
+
+impl HostId {
+    pub fn in_cell(self, cell: CellId) -> ProcessId {
+        ProcessId { host: self, cell }
+    }
+
+    /// This host's process in each of so many cells.
+    pub fn processes(self, cells: u16) -> impl Iterator<Item = ProcessId> + Clone {
+        CellId::all(cells).map(move |cell| self.in_cell(cell))
+    }
+}
+
+impl ProcessId {
+    /// Without the `h`, for sentences and file names: `7.2`, or `7`.
+    pub fn number(self) -> String {
+        if self.cell.is_first() { self.host.0.to_string() } else { format!("{}.{}", self.host.0, self.cell) }
+    }
+
+    /// Its place when all processes are listed cell by cell, each cell having `hosts` of them.
+    pub fn index(self, hosts: u32) -> usize {
+        usize::from(self.cell.0) * hosts as usize + self.host.0 as usize
+    }
+
+    pub fn at_index(index: usize, hosts: u32) -> Self {
+        HostId((index % hosts as usize) as u32).in_cell(CellId((index / hosts as usize) as u16))
+    }
+}
+
+impl From<HostId> for ProcessId {
+    fn from(host: HostId) -> Self {
+        host.in_cell(CellId::FIRST)
+    }
+}
+
+impl fmt::Display for CellId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("h{}", self.number()))
+    }
+}
+
+impl FromStr for ProcessId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.strip_prefix('h').unwrap_or(text);
+        let (host, cell) = text.split_once('.').unwrap_or((text, "0"));
+        let numbers = host.parse().ok().zip(cell.parse().ok());
+        let process = numbers.map(|(host, cell)| HostId(host).in_cell(CellId(cell)));
+        process.ok_or("expected a host's number such as 7, or with its cell such as 7.2")
+    }
+}
+
+impl Sky {
+    /// The hosts by whose load a new session's cell is chosen. Those that have just set or are about to
+    /// rise count too: their sessions are of the sites with which this one shares hosts.
+    pub fn hosts_near(&self, site: SiteId, now: SkyTime) -> Vec<HostId> {
+        let margin = self.timing.real(NEAR_S);
+        let mut hosts: Vec<_> = self
+            .windows(site, now.saturating_sub(margin), now + margin)
+            .iter()
+            .map(|window| window.host)
+            .collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+}
+
+/// What one cell holds on the hosts that are near a site, each session counted once.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Occupancy {
+    sessions: usize,
+    /// Those of that very site.
+    of_site: usize,
+    state_bytes: f64,
+    cores: f64,
+    /// The cell's processes there that take no session: they are down or draining.
+    pub unavailable: usize,
+}
+
+impl Occupancy {
+    /// One event loop slows its clients from about this many sources.
+    const FULL_SESSIONS: f64 = 16.0;
+    const FULL_STATE_BYTES: f64 = (4u64 << 30) as f64;
+    const FULL_CORES: f64 = 2.0;
+
+    pub fn add(&mut self, is_of_site: bool, state_bytes: f64, cores: f64) {
+        self.sessions += 1;
+        self.of_site += usize::from(is_of_site);
+        self.state_bytes += state_bytes;
+        self.cores += cores;
+    }
+
+    /// From 1 on, a further session is better off in another cell. This is no limit.
+    fn load(&self) -> f64 {
+        (self.sessions as f64 / Self::FULL_SESSIONS)
+            .max(self.state_bytes / Self::FULL_STATE_BYTES)
+            .max(self.cores / Self::FULL_CORES)
+    }
+}
+
+/// The cells in the order in which a new session should try them, given each one's occupancy.
+///
+/// An input costs less on a busy process, so a site's sessions stay together until their cell is
+/// full. Otherwise the cell with the least load comes first.
+pub fn rank_cells(cells: &[Occupancy]) -> Vec<CellId> {
+    let mut ranked: Vec<_> = CellId::all(cells.len() as u16).zip(cells).collect();
+    let class = |it: &Occupancy| (it.unavailable, Reverse(if it.load() < 1.0 { it.of_site } else { 0 }));
+    ranked.sort_by(|(_, a), (_, b)| class(a).cmp(&class(b)).then(a.load().total_cmp(&b.load())));
+    ranked.into_iter().map(|(cell, _)| cell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holding(of_site: usize, others: usize, cores_each: f64) -> Occupancy {
+        let mut cell = Occupancy::default();
+        (0..of_site + others).for_each(|number| cell.add(number < of_site, 1e6, cores_each));
+        cell
+    }
+
+    #[test]
+    fn a_site_fills_one_cell_and_then_goes_where_there_is_least() {
+        let first = |cells: &[Occupancy]| rank_cells(cells)[0].0;
+        let empty = Occupancy::default();
+        assert_eq!(first(&[empty, holding(15, 0, 0.0), empty]), 1);
+        assert_eq!(first(&[holding(0, 3, 0.0), holding(16, 0, 0.0), holding(0, 2, 0.0)]), 2);
+        assert_eq!(first(&[holding(18, 0, 0.0), holding(9, 8, 0.0)]), 1);
+        assert_eq!(first(&[holding(3, 0, 0.7), empty]), 1, "three sessions can fill a cell with their work");
+        assert_eq!(first(&[Occupancy { unavailable: 1, ..holding(3, 0, 0.0) }, holding(0, 30, 0.0)]), 1);
+    }
+
+    #[test]
+    fn a_process_is_read_as_it_is_written() {
+        for text in ["h7", "h7.2"] {
+            let process: ProcessId = text.parse().unwrap();
+            assert_eq!(process.to_string(), text);
+            assert_eq!(process.number().parse(), Ok(process));
+            assert_eq!(ProcessId::at_index(process.index(9), 9), process);
+        }
+        assert!("7.".parse::<ProcessId>().is_err());
+    }
+}
