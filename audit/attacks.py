@@ -12,14 +12,15 @@ import audit
 import history
 from load import Ground
 from scene import Scene
-from stories import STORIES
+from stories import stories_for
 
-SETTLE_S = 50
+HEAD_START_S, SETTLE_S = 3, 50
 
 
 class Attackers(Ground):
     def start(self):
-        names = os.environ.get("STORIES", " ".join(STORIES)).split()
+        self.stories = stories_for(self.options.plan)
+        names = os.environ.get("STORIES", " ".join(self.stories)).split()
         self.began, self.sink.reachable = time.time(), multiprocessing.Event()
         self.sink.reachable.set()
         self.deadline = self.began + self.options.duration + SETTLE_S
@@ -28,12 +29,13 @@ class Attackers(Ground):
         for index, name in enumerate(names):
             self.drivers.append(multiprocessing.Process(target=self.tell, args=(index, name)))
             self.drivers[-1].start()
+        time.sleep(HEAD_START_S)
 
     def tell(self, index, name):
         self.sink.socket.close()
         scene = Scene(self, index, name)
         try:
-            STORIES[name](scene)
+            self.stories[name](scene)
         except Exception:
             scene.expect("record", False, traceback.format_exc())
         scene.record.close()

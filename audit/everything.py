@@ -13,7 +13,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PLANS = {
-    "attacks": "crews disks links restless bedlam blackouts crews",
+    "attacks": "crews disks links restless bedlam blackouts crews all-old",
     "audit": "hostile disks links crews roaming writes gamble all-old all-empty",
     "loud": "majority peril endings",
 }

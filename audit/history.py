@@ -9,7 +9,7 @@ from itertools import takewhile
 
 import record
 from model import MASK, TOO_MANY, mix
-from safety import REOPENS
+from safety import ADMITS_LOSS, REOPENS
 
 JOINED, INPUT, TIMER, ANSWER = range(1, 5)
 PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP = range(11)
@@ -71,7 +71,7 @@ class Session:
     def __init__(self, name, limits, original, saved_at):
         self.name, self.limits, self.original, self.saved_at = name, limits, original, saved_at
         self.actors, self.turns, self.hosts, self.outputs, self.applied = [], {}, {}, {}, []
-        self.is_closing = self.is_forced = False
+        self.is_closing = self.is_forced = self.will_lose = False
         self.closed_at = self.left_as = None
 
 
@@ -165,8 +165,8 @@ class Story:
         self.counts[f"refused: {reason}"] += 1
         is_clear = REOPENS.get(reason) == refusal["can_reopen"] and refusal["message"]
         self.check("honest refusal", is_clear, f"{name} was told {refusal}")
-        # No plan of these attacks destroys data, so no log is ever shorter than what was acknowledged.
-        is_enough = saved >= actor.acknowledged or actor.role == "liar" or self.has_rival(actor, "liar")
+        admits_loss = actor.session.will_lose and reason in ADMITS_LOSS
+        is_enough = saved >= actor.acknowledged or admits_loss or actor.role == "liar" or self.has_rival(actor, "liar")
         self.check("honest refusal", is_enough, f"{name} had {actor.acknowledged} acknowledged, and got {refusal}")
         if not refusal["can_reopen"]:
             self.end(actor, reason)
@@ -189,7 +189,7 @@ class Story:
             "out_of_step": is_shared,
             "barred": is_shared,
             # After a recovery, a client that claims more than the log holds cannot be told from one that is right.
-            "lost": actor.role == "liar",
+            "lost": actor.role == "liar" or session.will_lose,
         }
         self.check(DISCARDS, has_cause.get(reason), f"{actor.name} was refused for good as {reason}")
 
@@ -206,6 +206,9 @@ class Story:
         name = " ".join(words[: 1 + (words[0] == "session")] + [word for word in words if word in ("--force", "--bar")])
         self.counts[name] += status == 0 and name != "session show"
         self.check("record", status in (0, 1, 2), f"{words} ended with {status}: {errors}")
+
+    def on_will_lose(self, session):
+        self.sessions[session].will_lose = True
 
     def on_closing(self, session, is_forced):
         if session := self.sessions.get(session):

@@ -214,4 +214,31 @@ def races(scene):
         scene.pause(2)
 
 
-STORIES = {story.__name__: story for story in (visitors, liars, twins, bursts, traps, depths, closes, restores, races)}
+def wrecks(scene):
+    """Every disk is rolled back. The session must wait, whole as far as it goes, until an operator restores it."""
+    witness = scene.create()
+    original = witness.session
+    scene.watched.discard(original)
+    scene.record.add("will lose", original)
+    scene.wait(lambda: witness.refusal in ("suspended", "lost"))
+    acknowledged = witness.acknowledged
+    status, _ = scene.run("session", "resume", original, "--wait", "2s")
+    scene.expect("honest refusal", status != 0, f"{original} was resumed with no loss accepted")
+    # Longer than a closed session is kept.
+    time.sleep(15)
+    scene.expect("honest refusal", witness.acknowledged == acknowledged, f"{original} carried on from older state")
+    saved = scene.wait(lambda: scene.save(original) or time.sleep(0.5), 10)
+    scene.expect("only an operator discards", saved, f"{original} could not be saved")
+    scene.wait(lambda: scene.close(original, "--force") or time.sleep(0.5))
+    scene.leave(witness)
+    if saved:
+        scene.expect("honest refusal", not saved[1], f"a save that lacks acknowledged inputs of {original} is confirmed")
+        restored = scene.run("session", "restore", scene.unique("restored"), "--from", saved[0])[1]
+        witness = scene.adopt(restored["id"], {}, original, 0)
+        time.sleep(2)
+        scene.finish(witness)
+
+
+def stories_for(plan):
+    stories = [wrecks] if plan == "all-old" else [visitors, liars, twins, bursts, traps, depths, closes, restores, races]
+    return {story.__name__: story for story in stories}
