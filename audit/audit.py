@@ -40,6 +40,7 @@ def local(options):
         Program([deployment.statite, "host", deployment.directory / f"host-{host}.toml"], out / f"host-{host}.log")
         for host in range(options.hosts)
     ]
+    ground.hosts = hosts
     try:
         time.sleep(1)
         ground.start()
@@ -107,7 +108,7 @@ def main():
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
-    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile"]
+    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays"]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--net", type=int, default=201, help="use the addresses 127.NET.*.*")

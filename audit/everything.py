@@ -13,7 +13,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PLANS = {
-    "attacks": "crews disks links restless bedlam blackouts crews all-old",
+    "attacks": "crews disks links restless bedlam blackouts crews all-old strays",
     "audit": "hostile disks links crews roaming writes gamble all-old all-empty",
     "loud": "majority peril endings",
 }
@@ -25,6 +25,7 @@ def run(options, index):
     out, began = options.out / f"{program}-{plan}-{seed}", time.time()
     command = [sys.executable, HERE / f"{program}.py", "local", out, "--plan", plan, "--seed", seed]
     command += ["--statite", options.out / "statite", "--net", options.net + index]
+    command += ["--hosts", 8] * (plan == "strays")
     with open(f"{out}.log", "w") as log:
         print(*command, file=log, flush=True)
         subprocess.run(list(map(str, command)), stdout=log, stderr=log)

@@ -213,6 +213,7 @@ class Faults:
         disks = ["kept", "emptied", "rolled back", "corrupted", "truncated"]
         return {
             "calm": [],
+            "strays": [],
             "disks": [lambda disk=disk: self.kill(disk) for disk in disks]
             + [lambda: self.freeze(0.2, 0.38, 0.45), lambda: self.freeze(1, 3), lambda: self.kill_terminal(0, 1, 3)],
             "links": [

@@ -1,6 +1,8 @@
 """Attacks through clients, apps, the service and the operator. Each runs on its own sessions while hosts fail."""
 
 import itertools
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,11 +16,11 @@ def chatter(scene, actor, count, verbs=(PLAIN,) * 30 + (EFFECT,) * 5 + (TRAP,)):
 
 def visitors(scene):
     """Clients come and go, twenty at once at times. Some return, early or after they have expired."""
-    witness, numbers, away = scene.create(client_expiry="12s"), itertools.count(1), []
+    witness, numbers, away = scene.create(client_expiry="12s"), itertools.count(1), {}
     while scene.has_time():
         group = [scene.join(witness.session, next(numbers)) for _ in range(scene.draw.choice([1, 2, 3, 3, 20]))]
-        for actor in scene.draw.sample(away, min(len(away), 3)):
-            away.remove(actor)
+        for actor in [actor for actor, until in away.items() if until < time.time()][:6]:
+            del away[actor]
             actor.terminal, actor.is_present = scene.draw.choice(scene.ground.addresses), True
             group.append(actor)
         for actor in group:
@@ -26,7 +28,7 @@ def visitors(scene):
         for actor in group:
             scene.settle(actor, seconds=scene.draw.choice([0, 0.02, 1, 1]))
             scene.leave(actor)
-        away += [actor for actor in group if not actor.ending]
+        away |= {actor: time.time() + scene.draw.choice([0, 5, 14, 22]) for actor in group if not actor.ending}
     scene.finish(witness)
 
 
@@ -239,6 +241,29 @@ def wrecks(scene):
         scene.finish(witness)
 
 
+def strays(scene):
+    """A save is restored a second time, while the crew of the first restored session is frozen."""
+    witness = scene.create()
+    directory, _ = scene.wait(lambda: scene.save(witness.session))
+    scene.wait(lambda: scene.close(witness.session, "--force"))
+    scene.leave(witness)
+    # By then the sky gives another crew, so some host that saw the close will still answer.
+    time.sleep(15)
+    first = scene.wait(lambda: scene.run("session", "restore", scene.unique("first"), "--from", directory)[1].get("id"))
+    crew = [scene.ground.hosts[each["host"]] for each in scene.run("session", "show", first)[1]["holders"]]
+    for host in crew:
+        os.kill(host.process.pid, signal.SIGSTOP)
+
+    def restore_again():
+        return scene.run("session", "restore", scene.unique("second"), "--from", directory)[1].get("id") or time.sleep(1)
+
+    # Founders are chosen by the sky, so this goes on until the frozen hosts have set.
+    second = scene.wait(restore_again, 30)
+    for host in crew:
+        os.kill(host.process.pid, signal.SIGCONT)
+    scene.expect("one emitter", not second, f"{second} was restored while {first} was only out of reach")
+
+
 def stories_for(plan):
-    stories = [wrecks] if plan == "all-old" else [visitors, liars, twins, bursts, traps, depths, closes, restores, races]
-    return {story.__name__: story for story in stories}
+    together = [visitors, liars, twins, bursts, traps, depths, closes, restores, races]
+    return {story.__name__: story for story in {"all-old": [wrecks], "strays": [strays]}.get(plan, together)}
