@@ -45,6 +45,7 @@ None gave a wrong output. Each has a story or unit test that fails without its f
 | 7 of 10,000 | An expired client's refusal told any process with its token that the *other* process's inputs were its own, and saved | Only their sender is told that |
 | 1 of 10,000 | **Service stopped for good.** Each new source waited a second for a client that was 16 MiB behind. The others complained after 0.6 s, so the session moved: a hundred terms in 30 s | No wait for a client that is not there, and the others are told of congestion |
 | 1 of 30,000 | A dispute that was over was reported to a client, with fewer inputs saved than it had since had acknowledged | It is forgotten once its term has served |
+| 1 of 60,000 | A client with one unconfirmed output took a source's congestion for its own doing, and reported no refusal however long it waited | Only with 1 MiB unconfirmed |
 | 1 of 30,000, then 1 of 20,000, then 1 more | **The real crew's data was deleted** by a crew revived from old disks, which invited its hosts and then released them | See below |
 
 A host refuses to give up its data to an unconfirmed crew that lacks what the host knows to be committed. The question is how it can tell.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::backlog::ITEM_OVERHEAD;
 use crate::stream::{Inbound, LossGauge, Outbound};
 use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{Digest, Ending, FailedInput, Holder, HostId, MAX_PAYLOAD, Removal, Seq, Term, Time};
@@ -23,6 +24,8 @@ const TRAILING: Duration = Duration::from_millis(400);
 const USUAL_DELAY: Duration = Duration::from_millis(100);
 /// Charged for each unacknowledged input beside its bytes.
 const INPUT_OVERHEAD: usize = 32;
+/// With less output than this unconfirmed, congestion is not the client's own doing. A source brakes at four times as much.
+const HOARD: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Start {
@@ -113,6 +116,9 @@ pub struct Client {
     inbound: Inbound,
     digest: Option<Digest>,
     confirmed: Seq,
+    /// What each output after `confirmed` weighs at the source, and their sum.
+    unconfirmed: VecDeque<usize>,
+    unconfirmed_weight: usize,
     /// The source has not been told of `confirmed`, as far as its messages show.
     owes_confirmation: bool,
 
@@ -166,6 +172,8 @@ impl Client {
             inbound: Inbound::after(outputs),
             digest,
             confirmed: outputs,
+            unconfirmed: VecDeque::new(),
+            unconfirmed_weight: 0,
             owes_confirmation: false,
             events: VecDeque::new(),
             served_at: now,
@@ -213,6 +221,8 @@ impl Client {
         if through > self.confirmed && self.congested && !self.settings.confirm_on_delivery {
             self.inbound.report_now(Time::ZERO);
         }
+        let newly = through.beyond(self.confirmed) as usize;
+        self.unconfirmed_weight -= self.unconfirmed.drain(..newly).sum::<usize>();
         self.confirmed = self.confirmed.max(through);
     }
 
@@ -376,7 +386,7 @@ impl Client {
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
         self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
-        let own_fault = emit.congested && self.confirmed < self.inbound.through();
+        let own_fault = emit.congested && self.unconfirmed_weight > HOARD;
         // An input is served by its acknowledgement and its outputs, and either can stall without the other.
         if saved > 0 {
             self.owed_outputs_since = Some(now);
@@ -410,6 +420,8 @@ impl Client {
         self.owes_confirmation = emit.confirmed < self.inbound.through() || !emit.outputs.is_empty();
         self.inbound.accept(now, emit.first, emit.outputs, |number, payload| {
             self.digest = self.digest.map(|digest| digest.chain(&payload));
+            self.unconfirmed.push_back(payload.len() + ITEM_OVERHEAD);
+            self.unconfirmed_weight += payload.len() + ITEM_OVERHEAD;
             self.events.push_back(ClientEvent::Output { number, payload });
         });
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
@@ -659,6 +671,17 @@ mod tests {
                 Some(&Refusal { reason: Reason::Unreachable, saved_through: Seq(1) })
             );
         }
+    }
+
+    /// The simulator met this at a source that ran no turns, and was congested by the inputs that waited.
+    #[test]
+    fn congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed() {
+        let is_refused_with = |count: u64| {
+            let outputs = vec![Bytes::from(vec![0; MAX_PAYLOAD]); count as usize];
+            let congested = Emit { congested: true, outputs, ..emit(1, 0, count) };
+            is_refused((1..19).map(|tenth| (100 * tenth, congested.clone())))
+        };
+        assert!(is_refused_with(1) && !is_refused_with(64));
     }
 
     /// The simulator met this in a client that came back with half a minute of inputs.
