@@ -46,7 +46,11 @@ impl Hello {
         if are_its_own { saved } else { saved.min(self.acknowledged) }
     }
 
+    /// The news that one of this process's inputs failed counts as an output.
     pub(crate) fn lacks_outputs(&self, clients: &Clients, client: ClientId) -> bool {
-        clients.get(client).is_some_and(|account| self.outputs < clients.outputs(account).last())
+        let Some(account) = clients.get(client) else { return false };
+        let unreported = self.acknowledged.next()..=self.saved_through(clients, client);
+        self.outputs < clients.outputs(account).last()
+            || account.failed.iter().any(|failed| unreported.contains(&failed.number))
     }
 }

@@ -90,3 +90,14 @@ fn a_source_that_is_never_without_work_is_replaced_as_too_slow_and_an_idle_one_a
         assert!(stage.noticed(0, |notice| matches!(notice, Notice::Fencing { why, .. } if *why == cause)));
     }
 }
+
+/// Its turns are cheap, so the queue must be waiting for something else.
+#[test]
+fn a_long_queue_alone_does_not_make_a_source_too_slow() {
+    let mut stage = Stage::serving();
+    stage.hosts[0].turn_cost = Duration::from_micros(100);
+    stage.run(3000);
+    stage.hosts[0].copy_stalled = true;
+    stage.run(1500);
+    assert!(!stage.noticed(0, |notice| matches!(notice, Notice::PassedOver { .. })));
+}

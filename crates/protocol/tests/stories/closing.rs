@@ -125,3 +125,35 @@ fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
         expect_deletion(&mut stage);
     }
 }
+
+/// The refusal would otherwise call the input saved, with no word that it changed nothing.
+#[test]
+fn a_client_hears_of_its_failed_input_before_it_hears_of_the_close() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.send(pid, "trap");
+    stage.run(2);
+    stage.processes[pid].cut_off = true;
+    stage.run(200);
+    stage.close(false);
+    stage.run(200);
+    stage.processes[pid].cut_off = false;
+    assert_eq!(stage.final_refusal(pid), Refusal { reason: CLOSED, saved_through: Seq(1) });
+    assert_eq!(stage.processes[pid].failed, [1]);
+}
+
+/// It takes no more inputs, so a new process could never repeat its way up to the failure.
+#[test]
+fn a_close_does_not_wait_to_tell_one_process_of_anothers_failed_input() {
+    for delay in [0, 200] {
+        let mut stage = Stage::without_clients();
+        let first = stage.join(1);
+        stage.send(first, "trap");
+        stage.settle(first);
+        stage.quit(first);
+        let second = stage.reopen(first, 0, 0);
+        stage.run(delay);
+        stage.close(false);
+        assert_eq!(stage.final_refusal(second), Refusal { reason: CLOSED, saved_through: Seq(0) });
+    }
+}
