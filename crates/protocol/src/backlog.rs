@@ -161,13 +161,14 @@ mod tests {
 
     #[test]
     fn the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back() {
+        const ITEM: usize = 256 << 10;
         let mut backlog = Backlog::default();
-        (0..8).for_each(|byte| backlog.push(&[byte; SLACK]));
+        (0..8).for_each(|byte| backlog.push(&[byte; ITEM]));
         backlog.discard(Seq(4));
-        assert_eq!(backlog.buffer.len(), 8 * SLACK);
+        assert_eq!(backlog.buffer.len(), 8 * ITEM);
         backlog.discard(Seq(5));
-        assert_eq!((backlog.buffer.len(), backlog.buffer.capacity()), (3 * SLACK, 7 * SLACK));
-        assert_eq!(backlog.get(Seq(6)), Some(&[5; SLACK][..]));
+        assert_eq!((backlog.buffer.len(), backlog.buffer.capacity()), (3 * ITEM, 7 * ITEM));
+        assert_eq!(backlog.get(Seq(6)), Some(&[5; ITEM][..]));
     }
 
     #[test]
