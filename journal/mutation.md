@@ -56,6 +56,37 @@ the same position again.
 Most of the first run's survivors were of three kinds. Checks of messages that no correct host sends were never given one. Limits and timeouts were never met exactly. And a rule was hidden by
 another that usually acts first, as the lease is. None of the new tests found a bug in the code.
 
+## The ledger and emitting
+
+These are `ledger/`, `backlog.rs`, `machine.rs` and `source/{service,connections,gate,confirmation,testimony,effects}.rs`.
+
+| Tests | Viable mutants | Caught |
+|---|---|---|
+| The stories of failures, closes, disputes, tokens, bursts and absence, and the ledger against a naive model | 646 | 571 (88%) |
+| With `source/tests.rs` and the stories of batches | 664 | 655 (99%), two of them by hanging |
+
+Under load a build took 5 to 56 s for each mutant, so these figures are not from `cargo xtask mutants`. The mutants that `cargo mutants --list` names were compiled into one binary, and chosen by an environment variable.
+Those in constants and in functions that return `impl Trait` cannot be, so they were built one at a time, and the first row leaves them out. After the first run, only survivors and changed code were tried again.
+
+The first run's survivors included real gaps: serving a claim before it is committed, answering a hello from before a recovery, logging an answer that was not awaited, and telling one process of another's inputs.
+Each now has a test. These nine are left.
+
+| Survivor | Why it does no harm |
+|---|---|
+| `Machine::run` and `replay`: the arithmetic in `steps.reserve` (four mutants) | It only sizes an allocation |
+| `Clients::confirm`: `was_slowest` is true more often (two mutants) | It only spares a search for the slowest client, which then finds nothing to discard |
+| `enforce_limits`: `weight > CLIENT_LIMIT` becomes `>=` | At exactly that total no client is over its limit, so the loop returns at once |
+| `Service::backlog`: each of two `>` becomes `>=` | They compare measured rates in floating point, and only advise where a session runs |
+
+Writing the stories found four bugs, and the mutants none. Each of these stories failed before its fix.
+
+| Bug | Story |
+|---|---|
+| A source that had rebuilt its copy served a client whose removal was not committed yet, from a ledger that may lack its last inputs | `a_source_that_rebuilds_its_copy_does_not_run_a_removed_clients_inputs_again` |
+| A process that opened a token afresh could confirm a recovered log, if that log held no input of the earlier holder | `after_a_headset_is_replaced_a_recovery_says_whom_it_waits_for_and_an_operator_can_end_the_wait` |
+| A barred client was told that inputs were saved which the recovered log lacks | `a_client_that_is_barred_for_having_seen_more_is_told_how_much_is_left` |
+| A close called a failed input saved, and never said that it had failed | `a_client_hears_of_its_failed_input_before_it_hears_of_the_close` |
+
 ## How it runs
 
 | Way | Cost | |
