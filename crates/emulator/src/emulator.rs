@@ -20,7 +20,7 @@ use crate::rule::Rules;
 use crate::sampler::{self, Watches};
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
-use crate::{Addresses, Error, Lane, Party, Record, Rule, RuleId, Settings, TerminalId};
+use crate::{Addresses, Error, IdleTimes, Lane, Party, Record, Rule, RuleId, Settings, TerminalId};
 
 /// This machine's relay. Dropping it stops its threads and frees its addresses.
 pub struct Emulator {
@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub trunks: Option<Trunks>,
     pub record: Mutex<Record>,
     pub watches: Mutex<Watches>,
+    pub idle_times: IdleTimes,
     pub stopping: AtomicBool,
     terminals: Vec<Whereabouts>,
     doors: Doors,
@@ -75,6 +76,7 @@ impl Emulator {
             trunks: settings.fleet.clone().map(|fleet| Trunks::new(settings.seed, fleet)).transpose()?,
             record: Mutex::default(),
             watches: Mutex::default(),
+            idle_times: IdleTimes::default(),
             stopping: AtomicBool::new(false),
             terminals: settings.terminals.iter().map(|_| Whereabouts::default()).collect(),
             doors,
@@ -143,6 +145,11 @@ impl Emulator {
     pub fn silence(&self, machine: usize) -> Option<Duration> {
         let heard = self.shared.trunks.as_ref()?.last_heard(machine)?;
         Some(Duration::from_nanos(self.shared.clock.now().saturating_sub(heard)))
+    }
+
+    /// Of the relay's polling threads. The caller's own may be counted here too.
+    pub fn idle_times(&self) -> &IdleTimes {
+        &self.shared.idle_times
     }
 
     /// The record so far, which may lack the last 50 ms.

@@ -51,12 +51,13 @@ impl Port {
         Ok(self.socket.local_addr()?.port())
     }
 
-    /// Fills the inbox without blocking.
-    pub fn receive(&self, inbox: &mut Inbox) {
+    /// Fills the inbox without blocking, and returns how many datagrams it holds.
+    pub fn receive(&self, inbox: &mut Inbox) -> usize {
         let mut buffers = inbox.bytes.chunks_mut(LARGEST_DATAGRAM);
         let mut slices: [IoSliceMut; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(buffers.next().unwrap_or_default()));
         inbox.filled = self.state.recv((&self.socket).into(), &mut slices, &mut inbox.metas).unwrap_or(0);
+        inbox.filled
     }
 
     pub fn send(
@@ -106,10 +107,6 @@ impl Inbox {
             metas: [RecvMeta::default(); BATCH_SIZE],
             filled: 0,
         }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.filled == BATCH_SIZE
     }
 
     pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {

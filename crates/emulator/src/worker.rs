@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
-use quinn_udp::RecvMeta;
+use quinn_udp::{BATCH_SIZE, RecvMeta};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -94,21 +94,24 @@ impl Worker {
     /// Given a core of its own, it never sleeps: it is on time, and no sender pays for waking it.
     pub fn run(mut self, core: Option<usize>) {
         let polls = core.is_some_and(|core| move_to(core).is_ok());
+        let mut polling = polls.then(|| self.shared.idle_times.meter());
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
         let mut inbox = Inbox::new();
         let mut next_chores = 0;
         while !self.shared.stopping.load(Relaxed) {
-            self.take_due_steps();
-            let more = self.receive(&mut inbox);
-            self.take_due_steps();
+            let mut worked = self.take_due_steps();
+            let received = self.receive(&mut inbox);
+            worked |= self.take_due_steps() || received > 0;
             let now = self.shared.clock.now();
             if now >= next_chores {
                 next_chores = now + CHORES;
                 self.do_chores(now);
             }
-            if !more && !polls {
-                self.wait();
+            match &mut polling {
+                Some(meter) => meter.end_round(worked),
+                None if received < BATCH_SIZE => self.wait(),
+                None => {}
             }
         }
         let second = self.shared.second(self.shared.clock.now());
@@ -138,18 +141,16 @@ impl Worker {
         }
     }
 
-    /// Returns whether more may be waiting.
-    fn receive(&mut self, inbox: &mut Inbox) -> bool {
-        self.local.receive(inbox);
-        let mut more = inbox.is_full();
+    /// Returns the most datagrams that one socket gave. After a full batch, more may be waiting.
+    fn receive(&mut self, inbox: &mut Inbox) -> usize {
+        let mut received = self.local.receive(inbox);
         let reading = self.shared.clock.reading();
         for (meta, bytes) in inbox.datagrams() {
             self.last_sent = self.last_sent.max(reading.when(meta.timestamp));
             self.admit(meta, bytes, self.last_sent);
         }
         if let Some(trunk) = &self.trunk {
-            trunk.receive(inbox);
-            more |= inbox.is_full();
+            received = received.max(trunk.receive(inbox));
             let reading = self.shared.clock.reading();
             for (meta, bytes) in inbox.datagrams() {
                 for datagram in bytes.chunks(meta.stride.max(1)) {
@@ -157,11 +158,13 @@ impl Worker {
                 }
             }
         }
-        more
+        received
     }
 
-    fn take_due_steps(&mut self) {
+    /// Returns whether there were any.
+    fn take_due_steps(&mut self) -> bool {
         let now = self.shared.clock.now();
+        let any = self.schedule.next().is_some_and(|next| next <= now);
         while let Some((at, step)) = self.schedule.take_due(now) {
             self.bytes_in_flight -= step.weight();
             match step {
@@ -174,6 +177,7 @@ impl Worker {
                 }
             }
         }
+        any
     }
 
     fn plan(&mut self, at: Nanos, step: Step) {

@@ -37,6 +37,7 @@ pub mod scenario;
 mod seedings;
 mod sink;
 pub mod sizing;
+mod threads;
 mod world;
 
 pub use clock::Clock;

@@ -18,7 +18,7 @@ use crate::fleet::Milestone;
 use crate::report::Evidence;
 use crate::scenario::Fault;
 use crate::world::World;
-use crate::{load, meter};
+use crate::{load, meter, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long past the time allowed for setting up a session may take to answer.
@@ -128,6 +128,8 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
         }
     };
     sleep_until(start);
+    let read_threads = || threads::Reading::take(world.testbed.emulator.idle_times());
+    let threads_at_start = read_threads();
     world.feed.publish(Event::Stage { stage: Stage::Running });
     let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
     for second in 1.. {
@@ -140,6 +142,7 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
         }
         sleep_until(start + Duration::from_secs(second));
     }
+    evidence.lab_threads = read_threads().since(&threads_at_start);
     evidence.lab_cpu_s = (usage::cpu(Pid::this()) - own_cpu).as_secs_f64();
     (evidence.start_s, evidence.duration_s) =
         (start.as_secs_f64(), period.end().saturating_sub(start).as_secs_f64());

@@ -76,8 +76,8 @@ impl<'a> Headsets<'a> {
         self.finished
     }
 
-    /// Reads what has arrived and sends what is due.
-    pub fn take_turn(&mut self, lateness: &mut Distribution) -> Result<(), Error> {
+    /// Reads what has arrived and sends what is due. Returns whether there was anything of either kind.
+    pub fn take_turn(&mut self, lateness: &mut Distribution) -> Result<bool, Error> {
         let (clock, period, gauges) = (self.world.testbed.clock, &self.world.period, &self.session.gauges);
         let began = Instant::now();
         let start = period.start().filter(|&start| began >= clock.instant(start));
@@ -97,6 +97,7 @@ impl<'a> Headsets<'a> {
             }
         };
         self.drivers().for_each(Driver::flush);
+        let worked = !self.notes.is_empty() || self.due.is_some_and(|due| due <= began);
         if !self.notes.is_empty() {
             self.session.journal.append(&mut self.notes);
         }
@@ -109,7 +110,7 @@ impl<'a> Headsets<'a> {
         let hopeless = self.clients.iter().all(|client| client.refused_for_good) || period.is_past_hope(now);
         self.finished =
             hopeless || (self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served());
-        Ok(())
+        Ok(worked)
     }
 
     /// Returns whether anything was offered.

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use statite_check::Distribution;
 use statite_client::wait_any;
+use statite_emulator::IdleMeter;
 
 use super::headsets::Headsets;
 use crate::cores;
@@ -35,21 +36,23 @@ pub(crate) fn offer(
     let _ = nix::sys::prctl::set_timerslack(1);
     let polls = core.is_some_and(|core| cores::keep_to(&[core]).is_ok());
     let mut all: Vec<_> = sessions.iter().map(|session| Headsets::new(world, session)).collect();
-    let outcome = serve(&mut all, polls);
+    let outcome = serve(&mut all, polls.then(|| world.testbed.emulator.idle_times().meter()));
     all.iter_mut().for_each(Headsets::close);
     outcome
 }
 
 /// Leaves in `all` those that an error cut short.
-fn serve(all: &mut Vec<Headsets>, polls: bool) -> Result<Distribution, Error> {
+fn serve(all: &mut Vec<Headsets>, mut polling: Option<IdleMeter>) -> Result<Distribution, Error> {
     let mut lateness = Distribution::default();
     all.iter_mut().try_for_each(Headsets::open)?;
     while let Some(next) = all.iter().map(Headsets::next_turn).min() {
         let mut drivers: Vec<_> = all.iter_mut().flat_map(Headsets::drivers).collect();
-        wait_any(&mut drivers, Some(if polls { Instant::now() } else { next }));
+        wait_any(&mut drivers, Some(if polling.is_some() { Instant::now() } else { next }));
+        let mut worked = false;
         for headsets in all.iter_mut().filter(|headsets| headsets.has_work()) {
-            headsets.take_turn(&mut lateness)?;
+            worked |= headsets.take_turn(&mut lateness)?;
         }
+        polling.iter_mut().for_each(|meter| meter.end_round(worked));
         all.extract_if(.., |headsets| headsets.is_finished()).for_each(|mut headsets| headsets.close());
     }
     Ok(lateness)

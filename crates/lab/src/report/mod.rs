@@ -22,6 +22,7 @@ pub use self::share::Share;
 use crate::faults::FaultRecord;
 use crate::meter::ProcessPeak;
 use crate::scenario::Scenario;
+pub use crate::threads::{ThreadGroup, ThreadGroups};
 
 const FILES: [&str; 3] = ["report.json", "handovers.csv", Evidence::FILE];
 
@@ -54,6 +55,8 @@ pub struct Evidence {
     #[serde(default)]
     pub cells: BTreeMap<u32, CellId>,
     pub load_lateness: Distribution,
+    #[serde(default)]
+    pub lab_threads: ThreadGroups,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
 }

@@ -5,7 +5,7 @@ use statite_check::{Figures, Spread, Usage};
 use statite_emulator::{Drops, Lateness, Record, TrunkRecord};
 use statite_sky::ProcessId;
 
-use super::Evidence;
+use super::{Evidence, ThreadGroups};
 use crate::faults::FaultRecord;
 use crate::meter::ProcessPeak;
 
@@ -48,6 +48,8 @@ pub struct HostUsage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LabHealth {
     pub cores: Option<f64>,
+    #[serde(default)]
+    pub threads: ThreadGroups,
     pub load_start_s: f64,
     pub load_lateness_ms: Spread,
     pub emulator_lateness_ms: Spread,
@@ -144,6 +146,7 @@ impl LabHealth {
         };
         Self {
             cores: ratio(evidence.lab_cpu_s, evidence.duration_s),
+            threads: evidence.lab_threads.clone(),
             load_start_s: evidence.start_s,
             load_lateness_ms: evidence.load_lateness.spread_ms(),
             emulator_lateness_ms: spread(&evidence.links.live_lateness),

@@ -100,6 +100,7 @@ impl Evidence {
         self.peaks.extend(other.peaks);
         self.cells.extend(other.cells);
         self.load_lateness.merge(&other.load_lateness);
+        self.lab_threads.merge(other.lab_threads);
         for problem in other.problems {
             if !self.problems.contains(&problem) {
                 self.problems.push(problem);

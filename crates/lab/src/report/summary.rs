@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use statite_check::{Promise, Spread, Violation};
 
-use super::Report;
+use super::{Report, ThreadGroup};
 
 /// The rest are in `report.json`.
 const SHOWN_PER_PROMISE: usize = 4;
@@ -41,6 +41,7 @@ impl Display for Report {
         )?;
         Promise::ALL.into_iter().try_for_each(|promise| self.verdict(promise, f))?;
         self.table(f)?;
+        self.lab_threads(f)?;
         writeln!(
             f,
             "\nhosts used {} cores and {} times the sessions' state in memory; the lab used {} cores",
@@ -95,6 +96,14 @@ impl Report {
             0 => Ok(()),
             more => writeln!(f, "      and {more} more"),
         }
+    }
+
+    fn lab_threads(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\n{:<24}{:>10}{:>9}{:>9}{:>9}", "", "threads", "cores", "busy", "busiest")?;
+        for (name, ThreadGroup { threads, cores, busy_cores, busiest }) in &self.lab.threads.0 {
+            writeln!(f, "lab: {name:<19}{threads:>10}{cores:>9.2}{busy_cores:>9.2}{busiest:>9.2}")?;
+        }
+        Ok(())
     }
 
     fn table(&self, f: &mut Formatter<'_>) -> fmt::Result {
