@@ -13,6 +13,7 @@ use statite_protocol::HostId;
 use statite_reference::Reference;
 use statite_sky::SkyTime;
 
+use super::notes::Notes;
 use super::oracle::{NeverMoved, app_settings};
 use crate::error::{Doing, Error};
 use crate::feed;
@@ -74,13 +75,13 @@ pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error>
     let mut export = world.record_path(session).map(create).transpose().doing(&exporting)?;
     gauges.checking.store(true, Relaxed);
 
-    let (mut events, mut ended) = (Vec::new(), false);
+    let (mut events, mut ended) = (Notes::default(), false);
     while !ended {
         thread::sleep(CHECK_EVERY);
         // Read first, so that what was written before the cut is still checked.
         ended = journal.is_cut();
         journal.swap(&mut events);
-        for (at, event) in events.drain(..) {
+        for (at, event) in events.drain() {
             ended |= matches!(event, Event::End { .. });
             checker.observe(at, &event);
             statite_sys::give_way();

@@ -12,7 +12,8 @@ use statite_reference::FINAL_INPUT;
 use statite_sky::SkyTime;
 
 use super::Presence;
-use super::client::{Client, Notes};
+use super::client::Client;
+use super::notes::Notes;
 use crate::error::Error;
 use crate::scenario::millis;
 use crate::world::{Session, World};
@@ -45,7 +46,7 @@ impl<'a> Headsets<'a> {
             clients: (0..session.plan.load.clients)
                 .map(|id| Client::new(world, session, ClientId(id)))
                 .collect(),
-            notes: Notes::new(),
+            notes: Notes::default(),
             batch_ends: now,
             due: None,
             last_turn: now,
@@ -130,7 +131,7 @@ impl<'a> Headsets<'a> {
 
         let done = |client: &Client| client.next_due(start) >= end && client.is_served();
         if !self.audited && now >= end + AUDIT_AFTER && self.clients.iter().all(done) {
-            self.notes.push((now, Event::LoadEnded));
+            self.notes.push(now, Event::LoadEnded);
             let first = &mut self.clients[0];
             self.audited = first.offer(now, now, Bytes::from_static(FINAL_INPUT), &mut self.notes).is_ok();
             first.inputs_due += u64::from(self.audited);
@@ -152,10 +153,8 @@ impl<'a> Headsets<'a> {
         if let Some(start) = period.start() {
             self.clients.iter_mut().for_each(|client| client.give_up(start, period.end()));
         }
-        self.notes.push((
-            now,
-            Event::End { inputs_due: self.clients.iter().map(|client| client.inputs_due).sum() },
-        ));
+        let inputs_due = self.clients.iter().map(|client| client.inputs_due).sum();
+        self.notes.push(now, Event::End { inputs_due });
         self.session.journal.append(&mut self.notes);
     }
 }

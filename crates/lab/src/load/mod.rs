@@ -4,6 +4,7 @@
 mod checker;
 mod client;
 mod headsets;
+mod notes;
 mod oracle;
 mod schedule;
 mod shift;
@@ -17,6 +18,7 @@ use statite_check::Event;
 use statite_sky::SkyTime;
 
 pub(crate) use self::checker::{Gauges, check};
+use self::notes::Notes;
 pub(crate) use self::oracle::app_settings;
 pub(crate) use self::shift::{offer, share_out};
 
@@ -26,27 +28,29 @@ const JOURNAL_LIMIT: usize = 1 << 20;
 /// A session's record, between those who see events and the thread that checks them.
 #[derive(Default)]
 pub(crate) struct Journal {
-    unchecked: Mutex<Vec<(SkyTime, Event)>>,
+    unchecked: Mutex<Notes>,
     /// Events were dropped, so nothing after them can be judged.
     cut: AtomicBool,
 }
 
 impl Journal {
     pub fn add(&self, at: SkyTime, event: Event) {
-        self.append(&mut vec![(at, event)]);
+        let mut notes = Notes::default();
+        notes.push(at, event);
+        self.append(&mut notes);
     }
 
-    fn append(&self, events: &mut Vec<(SkyTime, Event)>) {
+    fn append(&self, events: &mut Notes) {
         let mut unchecked = self.unchecked.lock();
         if unchecked.len() >= JOURNAL_LIMIT || self.is_cut() {
             self.cut.store(true, Relaxed);
-            events.clear();
+            *events = Notes::default();
         }
         unchecked.append(events);
     }
 
     /// `empty` takes the place of the events, so that its memory is used again.
-    fn swap(&self, empty: &mut Vec<(SkyTime, Event)>) {
+    fn swap(&self, empty: &mut Notes) {
         std::mem::swap(&mut *self.unchecked.lock(), empty);
     }
 

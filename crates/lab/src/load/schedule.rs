@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use crate::scenario::Load;
+
+/// Payloads are cut from blocks of this size, so that most need no allocation.
+const BLOCK_BYTES: usize = 16 << 10;
 
 /// One client's inputs, for ever. Times count from the start of the load.
 pub(crate) struct Schedule {
     random: SmallRng,
     video: Option<Video>,
     telemetry: Telemetry,
+    /// What is left of the current block.
+    block: BytesMut,
 }
 
 struct Telemetry {
@@ -42,7 +47,8 @@ impl Schedule {
     pub fn technician(load: &Load, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let video = (load.video_rate > 0.0).then(|| Video::new(load, &mut random));
-        Self { telemetry: Telemetry::new(load.telemetry_rate, load, &mut random), video, random }
+        let telemetry = Telemetry::new(load.telemetry_rate, load, &mut random);
+        Self { random, video, telemetry, block: BytesMut::new() }
     }
 
     pub fn guest(load: &Load, seed: u64) -> Self {
@@ -60,9 +66,12 @@ impl Schedule {
             Some(video) if video_first => video.advance(),
             _ => self.telemetry.advance(&mut self.random),
         };
-        let mut payload = vec![0; bytes];
+        if self.block.len() < bytes {
+            self.block = BytesMut::zeroed(bytes.max(BLOCK_BYTES));
+        }
+        let mut payload = self.block.split_to(bytes);
         self.random.fill_bytes(&mut payload);
-        payload.into()
+        payload.freeze()
     }
 
     fn video_s(&self) -> f64 {
