@@ -233,13 +233,18 @@ impl Worker {
             Some(crossing) => {
                 journey.crossed += 1;
                 journey.cleared += crossing.took;
-                self.plan(crossing.leaves, Step::Cross(journey));
+                // After the last queue its time of arrival is known, so it need not wait here.
+                if journey.crossed == journey.path.links.len() {
+                    self.set_out(journey);
+                } else {
+                    self.plan(crossing.leaves, Step::Cross(journey));
+                }
             }
             None => self.tally.drops.queue_full += journey.train.packets(),
         }
     }
 
-    /// Sends a train that has cleared its queues on its flight.
+    /// Sends a train that has entered its last queue on its flight.
     fn set_out(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
         self.tally.carried(&path, train.wire_bytes());
         let due = cleared + path.delay + self.random.random_range(0..=path.jitter);

@@ -1,6 +1,6 @@
 //! Trunks carry packets between the relays of a fleet, many to a datagram.
 //!
-//! The sender's relay does all the emulation and ships a packet as soon as it has cleared its last
+//! The sender's relay does all the emulation and ships a packet as soon as it has entered its last
 //! queue, with the time at which it is due. The receiver's relay only waits for that time.
 //!
 //! A link's queue cannot be shared across machines packet by packet. Instead each relay tells the
