@@ -6,10 +6,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::mpsc::{self, Sender, TryRecvError};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use statite_sky::Sky;
@@ -30,6 +28,8 @@ pub(crate) struct Cores {
     pub relay: Vec<usize>,
     /// One for each load thread. Empty if they sleep.
     pub load: Vec<usize>,
+    /// The one that takes the disk's interrupts, if it is kept from the hosts.
+    pub disk: Option<usize>,
     reservation: Option<Reservation>,
 }
 
@@ -38,7 +38,6 @@ struct Reservation {
     allowed: CpuSet,
     /// A name that only one process can hold, so that two labs never poll on the same cores.
     _claim: UnixDatagram,
-    _sentry: Sender<Infallible>,
 }
 
 impl Cores {
@@ -66,8 +65,8 @@ impl Cores {
         let _claim =
             UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("statite-lab-cores").ok()?).ok()?;
         keep_to(&others).ok()?;
-        let reservation = Reservation { thread: gettid(), allowed, _claim, _sentry: guard(disk)? };
-        Some(Self { relay, load, reservation: Some(reservation) })
+        let reservation = Reservation { thread: gettid(), allowed, _claim };
+        Some(Self { relay, load, disk: Some(disk), reservation: Some(reservation) })
     }
 
     /// How many threads should offer so many inputs a second.
@@ -98,19 +97,6 @@ pub(crate) fn polling_threads(
     let load = lab.load_threads.unwrap_or(threads_for(rate, INPUTS_PER_LOAD_THREAD).min(usable / 8));
     let polls = lab.poll.unwrap_or(scenario.expect.timing && usable >= CORES_TO_SPARE && rate > 0.0);
     polls.then_some((relay, load.min(plans.len())))
-}
-
-/// Occupies a core until the sender is dropped, making way at once for whatever has to run there. An
-/// empty core is slow to wake, and attracts the kernel's own chores, some of which take milliseconds.
-fn guard(core: usize) -> Option<Sender<Infallible>> {
-    let (post, relieved) = mpsc::channel();
-    let stand = move || {
-        let is_posted = keep_to(&[core]).is_ok();
-        while is_posted && relieved.try_recv() == Err(TryRecvError::Empty) {
-            std::thread::yield_now();
-        }
-    };
-    std::thread::Builder::new().name("sentry".into()).spawn(stand).ok().map(|_| post)
 }
 
 /// Confines the calling thread.

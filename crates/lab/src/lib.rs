@@ -7,6 +7,7 @@
 //! |---|---|
 //! | a few that all sessions share (`load`) | Offer their inputs on schedule |
 //! | one for each session (`load`) | Check all that comes back |
+//! | one on the disk's core, if the lab has reserved `cores` | Keep that core awake, by checking too |
 //! | the `sink`'s | Answer effects |
 //! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
 //! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |

@@ -1,6 +1,8 @@
 //! The course of a run: warm up, offer the load under faults, drain, and gather the evidence.
 
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Sender};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -15,6 +17,7 @@ use crate::error::{Doing, Error};
 use crate::faults::Director;
 use crate::feed::{Event, Stage};
 use crate::fleet::Milestone;
+use crate::load::SharedChecker;
 use crate::report::Evidence;
 use crate::scenario::Fault;
 use crate::world::World;
@@ -29,20 +32,26 @@ const WARM_UP_PATIENCE: Duration = Duration::from_secs(30);
 struct Attendants<'scope> {
     offering: Vec<ScopedJoinHandle<'scope, Result<Distribution, Error>>>,
     checking: Vec<ScopedJoinHandle<'scope, Result<Findings, Error>>>,
+    /// The thread on the disk's core ends when this is dropped.
+    disk_core: Option<Sender<Infallible>>,
 }
 
 pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence, Error> {
     let (over, mut evidence) = (Latch::default(), Evidence::default());
+    let checkers: Vec<_> = world.sessions.iter().map(|_| SharedChecker::default()).collect();
     thread::scope(|scope| {
         let mut attendants = Attendants::default();
-        let loaded = attendants.start(scope, world).and_then(|()| warm_up(world, &attendants)).map(|start| {
-            let period = (start, world.period.end());
-            let over = &over;
-            let director = scope.spawn(move || Director::run(world, period, over, injected));
-            offer_load(world, start, &mut evidence);
-            over.raise();
-            evidence.faults = joined(director);
-        });
+        let loaded = attendants
+            .start(scope, world, &checkers)
+            .and_then(|()| warm_up(world, &attendants))
+            .map(|start| {
+                let period = (start, world.period.end());
+                let over = &over;
+                let director = scope.spawn(move || Director::run(world, period, over, injected));
+                offer_load(world, start, &mut evidence);
+                over.raise();
+                evidence.faults = joined(director);
+            });
         match loaded {
             Ok(()) => world.feed.publish(Event::Stage { stage: Stage::Draining }),
             Err(_) => world.period.stop(SkyTime::ZERO),
@@ -74,17 +83,28 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
 
 impl<'scope> Attendants<'scope> {
     /// A checker ends only when its session's load does, so the load's threads start first.
-    fn start(&mut self, scope: &'scope Scope<'scope, '_>, world: &'scope World) -> Result<(), Error> {
+    fn start<'world>(
+        &mut self,
+        scope: &'scope Scope<'scope, '_>,
+        world: &'world World,
+        checkers: &'scope [SharedChecker<'world>],
+    ) -> Result<(), Error> {
         let (named, doing) = (|name| thread::Builder::new().name(name), "start the sessions' threads");
         for (index, sessions) in load::share_out(world).into_iter().enumerate() {
             let core = world.testbed.cores.load.get(index).copied();
             let offer = move || load::offer(world, &sessions, core);
             self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);
         }
-        for session in &world.sessions {
-            let check = || load::check(world, session);
+        for (session, checker) in world.sessions.iter().zip(checkers) {
+            let check = || load::check(world, session, checker);
             self.checking
                 .push(named(format!("check-{}", session.number)).spawn_scoped(scope, check).doing(doing)?);
+        }
+        if let Some(core) = world.testbed.cores.disk {
+            let (running, stop) = mpsc::channel();
+            let check = move || load::check_on_disk_core(world, core, checkers, &stop);
+            named("disk-core".into()).spawn_scoped(scope, check).doing(doing)?;
+            self.disk_core = Some(running);
         }
         Ok(())
     }

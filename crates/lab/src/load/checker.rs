@@ -1,14 +1,17 @@
-//! The thread that checks one session's record as it grows.
+//! Checking each session's record as it grows.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::fs::File;
-use std::io::BufWriter;
+use std::io::{self, BufWriter};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use statite_check::record::Writer;
-use statite_check::{Distribution, Event, Findings, Oracle, Promise, SessionCheck, Subject, Violation};
+use statite_check::{Distribution, Event, Findings, Promise, SessionCheck, Subject, Violation};
 use statite_protocol::HostId;
 use statite_reference::Reference;
 use statite_sky::SkyTime;
@@ -16,8 +19,8 @@ use statite_sky::SkyTime;
 use super::notes::Notes;
 use super::oracle::{NeverMoved, app_settings};
 use crate::error::{Doing, Error};
-use crate::feed;
 use crate::world::{Session, World};
+use crate::{cores, feed};
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 /// Checking can wait, and hosts and inputs cannot.
@@ -46,68 +49,86 @@ pub(crate) struct Progress {
     pub latencies: Distribution,
 }
 
-/// Returns at the record's end.
-pub(crate) fn check(world: &World, session: &Session) -> Result<Findings, Error> {
-    let Session { number, plan, gauges, journal, .. } = session;
+/// Holds a session's checker while it is at work. Whichever thread has the lock takes the next events.
+#[derive(Default)]
+pub(crate) struct SharedChecker<'a>(Mutex<Option<Checker<'a>>>);
+
+impl<'a> SharedChecker<'a> {
+    /// False if the checker is in use, or not at work.
+    fn attempt(&self, work: impl FnOnce(&mut Checker<'a>) -> bool) -> bool {
+        self.0.try_lock().is_some_and(|mut slot| slot.as_mut().is_some_and(work))
+    }
+}
+
+/// The session's own checking thread. It returns at the record's end.
+pub(crate) fn check<'a>(
+    world: &'a World,
+    session: &'a Session,
+    shared: &SharedChecker<'a>,
+) -> Result<Findings, Error> {
     // On Linux this is the priority of the calling thread alone.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
     statite_sys::prefer(statite_sys::Slices::Long);
     statite_host::keep_off_live_cores();
-    let reference = Reference::new(&world.bundle, &app_settings(&plan.load, session.seed));
-    let oracle = NeverMoved::new(reference.doing("start the reference run")?, &gauges.settled);
-    let (subject, sky) = (
-        Subject { session: *number, site: plan.site, seed: world.scenario.seed },
-        &world.testbed.cluster.sky,
-    );
-    let check = SessionCheck::new(subject, sky.clone(), world.scenario.limits(), oracle);
-    let mut checker = Checker {
-        world,
-        gauges,
-        check,
-        latencies: Vec::new(),
-        handovers_told: 0,
-        violations_told: 0,
-        faults: Vec::new(),
-    };
-
-    let exporting = format!("export the record of {}", plan.name);
-    let create = |path| Writer::new(BufWriter::new(File::create(path)?), subject);
-    let mut export = world.record_path(session).map(create).transpose().doing(&exporting)?;
-    gauges.checking.store(true, Relaxed);
-
-    let (mut events, mut ended) = (Notes::default(), false);
-    while !ended {
-        thread::sleep(CHECK_EVERY);
-        // Read first, so that what was written before the cut is still checked.
-        ended = journal.is_cut();
-        journal.swap(&mut events);
-        for (at, event) in events.drain() {
-            ended |= matches!(event, Event::End { .. });
-            checker.observe(at, &event);
-            statite_sys::give_way();
-            export.iter_mut().try_for_each(|export| export.write(at, &event)).doing(&exporting)?;
+    *shared.0.lock() = Some(Checker::new(world, session)?);
+    session.gauges.checking.store(true, Relaxed);
+    loop {
+        let mut slot = shared.0.lock();
+        let checker = slot.as_mut().expect("only this thread takes the checker out");
+        if checker.take_events(CHECK_EVERY) || checker.ended {
+            while checker.step() {
+                statite_sys::give_way();
+            }
         }
-        checker.tell();
+        let next = checker.taken_at + CHECK_EVERY;
+        if let Some(checker) = slot.take_if(|checker| checker.ended) {
+            drop(slot);
+            return checker.finish();
+        }
+        drop(slot);
+        thread::sleep(next.saturating_duration_since(Instant::now()));
     }
-    export.map(Writer::finish).transpose().doing(&exporting)?;
-
-    let Checker { check, faults, .. } = checker;
-    let mut findings = check.finish();
-    if journal.is_cut() {
-        let what =
-            format!("checking {} fell a minute behind; this machine is too small for the load", plan.name);
-        findings.violations.push(Violation::of_run(Promise::CompleteRecord, what));
-    }
-    let disturbed = |from, until| faults.iter().any(|&(began, ended)| began <= until && from <= ended);
-    findings.seedings =
-        world.hearsay.story(session.id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
-    Ok(findings)
 }
 
-struct Checker<'a, O> {
+/// Keeps the core that takes the disk's interrupts awake until `stop` is closed. An idle core is slow to
+/// wake, and attracts the kernel's own chores, some of which take milliseconds.
+///
+/// Since this thread must run anyway, it checks whatever it can before the sessions' own threads get
+/// to it. It yields after every turn of a reference run, so that the disk's work never waits longer.
+/// It holds no lock then, so if it loses the core, the session's own thread carries on.
+pub(crate) fn check_on_disk_core(
+    world: &World,
+    core: usize,
+    checkers: &[SharedChecker],
+    stop: &Receiver<Infallible>,
+) {
+    if cores::keep_to(&[core]).is_err() {
+        return;
+    }
+    let mut meter = world.testbed.emulator.idle_times().meter();
+    for shared in checkers.iter().cycle().take_while(|_| stop.try_recv() == Err(TryRecvError::Empty)) {
+        let worked = shared.attempt(|checker| checker.take_events(CHECK_EVERY / 2));
+        thread::yield_now();
+        while worked && shared.attempt(Checker::step) {
+            thread::yield_now();
+        }
+        meter.end_round(worked);
+    }
+}
+
+struct Checker<'a> {
     world: &'a World,
-    gauges: &'a Gauges,
-    check: SessionCheck<O>,
+    session: &'a Session,
+    check: SessionCheck<NeverMoved<'a>>,
+    /// The raw record's file, if one is wanted, or why it cannot be written.
+    export: io::Result<Option<Writer<BufWriter<File>>>>,
+    /// Taken from the journal, and not yet checked.
+    pending: VecDeque<(SkyTime, Event)>,
+    taken_at: Instant,
+    /// Empty. The journal gets it in exchange for its events.
+    spare: Notes,
+    /// Nothing follows what is pending.
+    ended: bool,
     latencies: Vec<Duration>,
     /// How many handovers and violations the feed has had.
     handovers_told: usize,
@@ -116,7 +137,86 @@ struct Checker<'a, O> {
     faults: Vec<(SkyTime, SkyTime)>,
 }
 
-impl<O: Oracle> Checker<'_, O> {
+impl<'a> Checker<'a> {
+    fn new(world: &'a World, session: &'a Session) -> Result<Self, Error> {
+        let Session { number, plan, gauges, .. } = session;
+        let reference = Reference::new(&world.bundle, &app_settings(&plan.load, session.seed));
+        let oracle = NeverMoved::new(reference.doing("start the reference run")?, &gauges.settled);
+        let subject = Subject { session: *number, site: plan.site, seed: world.scenario.seed };
+        let create = |path| Writer::new(BufWriter::new(File::create(path)?), subject);
+        let export = world.record_path(session).map(create).transpose().doing(exporting(session))?;
+        Ok(Self {
+            world,
+            session,
+            check: SessionCheck::new(
+                subject,
+                world.testbed.cluster.sky.clone(),
+                world.scenario.limits(),
+                oracle,
+            ),
+            export: Ok(export),
+            pending: VecDeque::new(),
+            taken_at: Instant::now(),
+            spare: Notes::default(),
+            ended: false,
+            latencies: Vec::new(),
+            handovers_told: 0,
+            violations_told: 0,
+            faults: Vec::new(),
+        })
+    }
+
+    /// Takes all that is in the journal, unless that was done within `interval`. Returns whether it did.
+    fn take_events(&mut self, interval: Duration) -> bool {
+        if self.ended || self.taken_at.elapsed() < interval {
+            return false;
+        }
+        self.taken_at = Instant::now();
+        // Read first, so that what was written before the cut is still checked.
+        self.ended = self.session.journal.is_cut();
+        self.session.journal.swap(&mut self.spare);
+        self.pending.extend(self.spare.drain());
+        true
+    }
+
+    /// Checks events until the reference run has had an output. Returns whether more may be pending.
+    fn step(&mut self) -> bool {
+        while let Some((at, event)) = self.pending.pop_front() {
+            self.observe(at, &event);
+            if let Ok(Some(export)) = &mut self.export
+                && let Err(error) = export.write(at, &event)
+            {
+                (self.export, self.ended) = (Err(error), true);
+            }
+            match event {
+                Event::Delivered { .. } => return true,
+                Event::End { .. } => self.ended = true,
+                _ => {}
+            }
+        }
+        self.tell();
+        false
+    }
+
+    fn finish(self) -> Result<Findings, Error> {
+        let Self { world, session, check, export, faults, .. } = self;
+        export.and_then(|export| export.map(Writer::finish).transpose()).doing(exporting(session))?;
+        let Session { id, number, plan, journal, .. } = session;
+        let mut findings = check.finish();
+        if journal.is_cut() {
+            let what = format!(
+                "checking {} fell a minute behind; this machine is too small for the load",
+                plan.name
+            );
+            findings.violations.push(Violation::of_run(Promise::CompleteRecord, what));
+        }
+        let disturbed = |from, until| faults.iter().any(|&(began, ended)| began <= until && from <= ended);
+        let sky = &world.testbed.cluster.sky;
+        findings.seedings =
+            world.hearsay.story(*id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
+        Ok(findings)
+    }
+
     fn observe(&mut self, at: SkyTime, event: &Event) {
         let (_, served) = self.check.progress();
         self.check.observe(at, event);
@@ -128,7 +228,7 @@ impl<O: Oracle> Checker<'_, O> {
     }
 
     fn tell(&mut self) {
-        let mut progress = self.gauges.progress.lock();
+        let mut progress = self.session.gauges.progress.lock();
         (progress.offered, progress.served) = self.check.progress();
         progress.source = self.check.source().map(|(host, _)| host);
         self.latencies.drain(..).for_each(|latency| progress.latencies.add(latency));
@@ -144,4 +244,8 @@ impl<O: Oracle> Checker<'_, O> {
         }
         (self.handovers_told, self.violations_told) = (handovers.len(), violations.len());
     }
+}
+
+fn exporting(session: &Session) -> String {
+    format!("export the record of {}", session.plan.name)
 }

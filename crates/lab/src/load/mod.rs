@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use statite_check::Event;
 use statite_sky::SkyTime;
 
-pub(crate) use self::checker::{Gauges, check};
+pub(crate) use self::checker::{Gauges, SharedChecker, check, check_on_disk_core};
 use self::notes::Notes;
 pub(crate) use self::oracle::app_settings;
 pub(crate) use self::shift::{offer, share_out};
