@@ -76,6 +76,9 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
     for key in promised.split_whitespace() {
         assert!(report.pointer(&format!("/{key}")).is_some(), "{key}");
     }
+    for group in ["relay-live", "load", "check"] {
+        assert!(report["lab"]["threads"][group]["busiest"].as_f64() > Some(0.0), "{group}");
+    }
     let rows = fs::read_to_string(smoke.0.path().join("handovers.csv")).unwrap().lines().count() as u64;
     let handovers = ["planned", "unplanned"].map(|kind| report["handovers"][kind].as_u64().unwrap());
     assert_eq!(rows, 1 + handovers[0] + handovers[1]);

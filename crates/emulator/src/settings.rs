@@ -90,7 +90,7 @@ impl Settings {
             laser: reference,
             queue: Duration::from_millis(20),
             mtu: 1500,
-            live_threads: (cores / 2).clamp(1, 6),
+            live_threads: (cores / 4).clamp(2, 6),
             live_cores: Vec::new(),
             bulk_threads: (cores / 4).clamp(1, 4),
             fleet: None,

@@ -16,10 +16,10 @@ use crate::scenario::{Scenario, SessionPlan};
 
 /// With fewer, polling would take cores that hosts need.
 const CORES_TO_SPARE: usize = 16;
-/// The inputs a second that one thread offers, or relays all the packets for, while idle most of
-/// the time. It must be, or one session's work would often wait behind another's.
-const INPUTS_PER_LOAD_THREAD: f64 = 24_000.0;
-const INPUTS_PER_RELAY_THREAD: f64 = 16_000.0;
+/// The batches of inputs a second that one thread sends, or relays all the packets for, while idle
+/// most of the time. It must be, or one session's work would often wait behind another's. More threads
+/// than that only cost: each polls on a core, or has to be woken for work that another would have met.
+const BATCHES_PER_THREAD: f64 = 12_000.0;
 
 /// Dropping it gives the cores back.
 #[derive(Default)]
@@ -69,10 +69,24 @@ impl Cores {
         Some(Self { relay, load, disk: Some(disk), reservation: Some(reservation) })
     }
 
-    /// How many threads should offer so many inputs a second.
-    pub fn load_threads(&self, scenario: &Scenario, rate: f64) -> usize {
+    /// How many threads should offer these sessions' inputs.
+    pub fn load_threads<'a>(
+        &self,
+        scenario: &Scenario,
+        plans: impl IntoIterator<Item = &'a SessionPlan>,
+    ) -> usize {
         match self.load.len() {
-            0 => scenario.lab.load_threads.unwrap_or(threads_for(rate, INPUTS_PER_LOAD_THREAD)).max(1),
+            0 => scenario.lab.load_threads.unwrap_or(threads_for(scenario, plans)).max(1),
+            reserved => reserved,
+        }
+    }
+
+    /// How many threads should relay live packets, on a machine that has use for at most `most`.
+    pub fn relay_threads(&self, scenario: &Scenario, sky: &Sky, most: usize) -> usize {
+        // Without a core of its own, a thread gets only its share of a crowded machine. So there are twice as many.
+        let needed = || (2 * threads_for(scenario, &scenario.session_plans(sky))).clamp(1, most);
+        match self.relay.len() {
+            0 => scenario.lab.live_threads.unwrap_or_else(needed),
             reserved => reserved,
         }
     }
@@ -92,10 +106,10 @@ pub(crate) fn polling_threads(
     plans: &[SessionPlan],
     usable: usize,
 ) -> Option<(usize, usize)> {
-    let (lab, rate) = (&scenario.lab, plans.iter().map(|plan| plan.load.input_rate()).sum());
-    let relay = lab.live_threads.unwrap_or(threads_for(rate, INPUTS_PER_RELAY_THREAD).min(usable / 5));
-    let load = lab.load_threads.unwrap_or(threads_for(rate, INPUTS_PER_LOAD_THREAD).min(usable / 8));
-    let polls = lab.poll.unwrap_or(scenario.expect.timing && usable >= CORES_TO_SPARE && rate > 0.0);
+    let (lab, needed) = (&scenario.lab, threads_for(scenario, plans));
+    let relay = lab.live_threads.unwrap_or(needed.min(usable / 5));
+    let load = lab.load_threads.unwrap_or(needed.min(usable / 8));
+    let polls = lab.poll.unwrap_or(scenario.expect.timing && usable >= CORES_TO_SPARE && needed > 0);
     polls.then_some((relay, load.min(plans.len())))
 }
 
@@ -106,8 +120,12 @@ pub(crate) fn keep_to(cores: &[usize]) -> rustix::io::Result<()> {
     sched_setaffinity(None, &set)
 }
 
-fn threads_for(rate: f64, each: f64) -> usize {
-    (rate / each).ceil() as usize
+/// The work goes by packets, and a client sends all the inputs of one interval together.
+fn threads_for<'a>(scenario: &Scenario, plans: impl IntoIterator<Item = &'a SessionPlan>) -> usize {
+    let batches = |SessionPlan { load, .. }: &SessionPlan| {
+        load.input_rate().min(f64::from(load.clients) * 1e3 / scenario.clients.batch_ms)
+    };
+    (plans.into_iter().map(batches).sum::<f64>() / BATCHES_PER_THREAD).ceil() as usize
 }
 
 /// How many each core has had, from the text of `/proc/interrupts`. Devices' rows have numbers.
@@ -128,7 +146,21 @@ fn device_interrupts(table: &str) -> BTreeMap<usize, u64> {
 
 #[cfg(test)]
 mod tests {
+    use statite_sky::SiteId;
+
     use super::*;
+    use crate::scenario::Load;
+
+    #[test]
+    fn threads_follow_batches_and_not_inputs() {
+        let threads = |sessions: usize, telemetry_rate| {
+            let load = Load { video_rate: 0.0, telemetry_rate, ..Load::default() };
+            let plan = SessionPlan { name: String::new(), site: SiteId(0), profile: None, load };
+            threads_for(&Scenario::default(), &vec![plan; sessions])
+        };
+        assert_eq!([threads(24, 4000.0), threads(24, 12_000.0), threads(96, 1000.0)], [2, 2, 8]);
+        assert_eq!([threads(24, 200.0), threads(24, 0.0)], [1, 0]);
+    }
 
     #[test]
     fn only_devices_count_and_offline_cores_have_no_column() {

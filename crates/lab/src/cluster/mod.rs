@@ -165,7 +165,7 @@ impl Drop for Testbed {
 }
 
 fn emulation(
-    Blueprint { scenario, clock, fleet, terminals, doors, .. }: &Blueprint,
+    Blueprint { scenario, sky, clock, fleet, terminals, doors, .. }: &Blueprint,
     cores: &Cores,
 ) -> emulator::Settings {
     let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
@@ -184,10 +184,7 @@ fn emulation(
         laser: quality(scenario.links.laser),
         queue: millis(scenario.links.queue_ms),
         mtu: scenario.links.mtu,
-        live_threads: match cores.relay.len() {
-            0 => scenario.lab.live_threads.unwrap_or(usual.live_threads),
-            reserved => reserved,
-        },
+        live_threads: cores.relay_threads(scenario, sky, usual.live_threads),
         live_cores: cores.relay.clone(),
         bulk_threads: scenario.lab.bulk_threads.unwrap_or(usual.bulk_threads),
         fleet: (!fleet.place.is_alone()).then(trunks),

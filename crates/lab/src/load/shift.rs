@@ -16,7 +16,7 @@ pub(crate) fn share_out(world: &World) -> Vec<Vec<&Session>> {
     let rate = |sessions: &[&Session]| sessions.iter().map(|it| it.plan.load.input_rate()).sum::<f64>();
     let mut sessions: Vec<_> = world.sessions.iter().collect();
     sessions.sort_by(|a, b| rate(&[b]).total_cmp(&rate(&[a])));
-    let threads = world.testbed.cores.load_threads(&world.scenario, rate(&sessions));
+    let threads = world.testbed.cores.load_threads(&world.scenario, sessions.iter().map(|it| &it.plan));
     let mut shares = vec![Vec::new(); threads.min(sessions.len())];
     for session in sessions {
         let lightest = shares.iter_mut().min_by(|a, b| rate(a).total_cmp(&rate(b)));

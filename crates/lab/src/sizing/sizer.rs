@@ -84,9 +84,10 @@ impl Sizer<'_> {
             let (mut hosts, mut lab) =
                 (self.hosts_use(layout, machine), self.ground_use(&layout.sessions, machine, machines > 1));
             if polling_cores > 0 {
-                // Only the reference runs are left.
+                // Only the reference runs are left, and the disk's core takes what it can of those.
                 hosts.iter_mut().for_each(|used| used.lab_cores = 0.0);
-                lab.lab_cores = self.plans.iter().map(|plan| costs::app_cores(&plan.load)).sum();
+                let checking: f64 = self.plans.iter().map(|plan| costs::app_cores(&plan.load)).sum();
+                lab.lab_cores = (checking - 1.0).max(0.0);
             }
             let mean = Use::mean(&hosts);
             run.cores += mean.host_cores;
