@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::wire::{self, Request, Response};
-use statite_protocol::{Charter, HostId, MemberId, Needs, Node, Settings, Time};
+use statite_protocol::{Charter, Driver, HostId, MemberId, Needs, Settings, Time};
 use statite_sim::{Channel, Plan, Trace, World};
 
 use crate::{SEPARATOR, pieces};
@@ -73,8 +73,8 @@ pub fn operator_messages(data: &[u8]) {
     }
 }
 
-fn fresh_node() -> Node {
-    Node::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO)
+fn fresh_node() -> Driver {
+    Driver::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO)
 }
 
 pub fn requests() -> Vec<Vec<u8>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use statite_protocol::{
-    Entry, EntryKind, HostId, Index, Node, Position, SessionId, Stored, Term, Time, Write,
+    Driver, Entry, EntryKind, HostId, Index, Position, SessionId, Stored, Term, Time, Write,
 };
 use statite_store::{BaseReader, BaseWriter, Disk, MemoryDisk, PAGE, Preamble, Settings, Store};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -44,7 +44,7 @@ pub fn segment(data: &[u8]) {
             store.log.read(*session, log.last, 1).ok();
         }
     }
-    Node::new(HostId(0), Default::default(), 1, stored, Time::ZERO).poll(Time::ZERO, &mut Vec::new());
+    Driver::new(HostId(0), Default::default(), 1, stored, Time::ZERO).poll(Time::ZERO, &mut Vec::new());
 }
 
 /// The frames of a log that a real store wrote.

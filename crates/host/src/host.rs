@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use rustix::thread::{Pid, gettid};
@@ -12,19 +13,23 @@ use signal_hook::iterator::Signals;
 use statite_client::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
-use statite_protocol::{HostId, Input};
+use statite_protocol::{Driver, HostId, Input};
 use statite_sky::{CellId, ProcessId};
 use statite_store::{LogEvent, Store, StoreError};
 use statite_sys::{Slices, prefer};
 
 use crate::clock::Clock;
-use crate::context::Context;
-use crate::copy::{Donors, Pools};
-use crate::feed::Feed;
+use crate::copy::{Copies, Donors, Supplies};
+use crate::desk::Desk;
 use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
-use crate::monitor::{Metrics, Monitor};
+use crate::monitor::{Monitor, Sources};
+use crate::planner::Planner;
+use crate::service::Callers;
+use crate::siblings::Siblings;
+use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
+use crate::transfers::Transfers;
 use crate::{Environment, HostConfig, directories, usher};
 
 #[derive(Debug, thiserror::Error)]
@@ -70,16 +75,19 @@ pub struct Host {
 }
 
 #[derive(Clone)]
-pub struct Stopper(Mailbox);
+pub struct Stopper {
+    mailbox: Mailbox,
+    drain_time: Duration,
+}
 
 impl Stopper {
     /// Hands every session on and then stops, or stops when the configured `drain_time` is up.
     pub fn drain(&self) {
-        self.0.post(Mail::Drain);
+        self.mailbox.post(Mail::LeaveWithin(self.drain_time));
     }
 
     pub fn stop(&self) {
-        self.0.post(Mail::Stop);
+        self.mailbox.post(Mail::LeaveWithin(Duration::ZERO));
     }
 }
 
@@ -109,7 +117,7 @@ impl Host {
         let ([log_directory, base_directory], locks) = directories::claim(config)?;
         let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
-        let (Store { log, bases, bundles }, stored) = Store::open(
+        let (store, stored) = Store::open(
             environment.disk(),
             &log_directory,
             &base_directory,
@@ -125,39 +133,56 @@ impl Host {
         let donors = Arc::new(Donors::new(id, sky.clone(), clock));
         let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
         let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
+        let (log, bases, bundles) = (Arc::new(store.log), store.bases, store.bundles);
         let courier = Courier::start(bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
-        let spawner = Spawner::start()?;
-        let context = Arc::new(Context {
-            id,
-            cell: process.cell,
-            engine: config.engine,
-            environment,
-            clock,
-            mailbox: mailbox.clone(),
-            pools: Pools::new(&spawner),
-            spawner,
-            log,
-            bases,
-            bundles,
-            uploads: Default::default(),
-            courier,
-            donors,
-            feed: Feed::new(),
-            metrics: Metrics::new(),
-        });
+        let (spawner, telemetry) = (Spawner::start()?, Arc::new(Telemetry::new(environment.clone(), clock)));
         let monitor = |address| {
-            Monitor::start(address, &context).map_err(|cause| HostError::Metrics { address, cause })
+            let sources =
+                Sources { process, telemetry: telemetry.clone(), log: log.clone(), mailbox: mailbox.clone() };
+            Monitor::start(address, sources, &spawner).map_err(|cause| HostError::Metrics { address, cause })
         };
         let monitor = config.bind.metrics.map(monitor).transpose()?;
+        let supplies = Supplies {
+            host: id,
+            engine: config.engine,
+            environment,
+            bases: bases.clone(),
+            bundles: bundles.clone(),
+            courier: courier.clone(),
+            telemetry: telemetry.clone(),
+            mailbox: mailbox.clone(),
+        };
+        let live = Live {
+            driver: Driver::new(id, config.settings(), rand::random(), stored, clock.now()),
+            copies: Copies::new(supplies, donors, &spawner),
+            transfers: Transfers::new(courier, bases.clone(), telemetry.clone(), mailbox.clone(), &spawner),
+            callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),
+            planner: Planner::new(sky, clock, telemetry.clone(), mailbox.clone(), &spawner),
+            desk: Desk::new(
+                log.clone(),
+                bases.clone(),
+                bundles.clone(),
+                telemetry.clone(),
+                mailbox.clone(),
+                &spawner,
+            ),
+            siblings: Siblings::new(process, cells),
+            clients: Default::default(),
+            clock,
+            endpoint,
+            inbox,
+            log,
+            telemetry,
+        };
 
-        let live = Live::new(config, cells, context, sky, endpoint, inbox, stored);
+        let (stopper, tuning) = (Stopper { mailbox, drain_time: config.drain_time }, config.protocol.clone());
         let (introduce, live_id) = crossbeam_channel::bounded(1);
         let live = thread::Builder::new().name("live".into()).spawn(move || {
             introduce.send(gettid()).ok();
-            live.run()
+            Ok(live.run(&tuning)?)
         })?;
         let live_id = live_id.recv().expect("the thread's first act");
-        Ok(Self { stopper: Stopper(mailbox), live: Some(live), live_id, monitor, _locks: locks })
+        Ok(Self { stopper, live: Some(live), live_id, monitor, _locks: locks })
     }
 
     pub fn stopper(&self) -> Stopper {

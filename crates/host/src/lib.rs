@@ -1,13 +1,14 @@
 //! One host: sockets, disks and threads around the protocol.
 //!
-//! One thread, `live`, owns the protocol's node and the live socket, and never blocks. Whatever can
+//! One thread, `live`, owns the protocol's driver and the live socket, and never blocks. Whatever can
 //! take time happens elsewhere and comes back to it as `mail`:
 //!
 //! | Thread | Work |
 //! |---|---|
 //! | two pools, for every `copy` | Build instances of the app, and run or replay their turns |
 //! | the store's | Sync the log that all sessions share |
-//! | the courier's | Move bases, pages and bundles over the bulk socket |
+//! | the courier's, and two for `transfers` | Move bases, pages and bundles over the bulk socket; save and delete bases |
+//! | the `desk`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `usher` | Finds the live thread a core of its own |
@@ -15,13 +16,13 @@
 //! A host knows nothing of emulation. All that it takes from its machine is an [`Environment`].
 
 pub mod archive;
+mod bundles;
 mod clock;
 pub mod config;
-mod context;
 mod copy;
+mod desk;
 mod directories;
 mod environment;
-mod feed;
 mod host;
 mod live;
 mod mail;
@@ -29,8 +30,9 @@ mod monitor;
 mod planner;
 mod service;
 mod siblings;
+mod telemetry;
 mod threads;
-mod upload;
+mod transfers;
 mod usher;
 
 pub use config::HostConfig;

@@ -1,16 +1,17 @@
 //! How the other threads reach the live one.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use statite_net::{Peer, Waker};
 use statite_protocol::{Charter, Input};
 
-use crate::live::Arrival;
-use crate::monitor::Vitals;
+use crate::telemetry::Vitals;
 
 pub(crate) enum Mail {
     Input(Input),
-    Base(Arrival),
+
     /// The log's disk has begun to refuse writes, or has stopped doing so.
     DiskFailing(bool),
     /// The same for being nearly full.
@@ -26,9 +27,8 @@ pub(crate) enum Mail {
         charter: Box<Charter>,
     },
     Examine(Sender<Vitals>),
-    /// Hand every session on, then stop.
-    Drain,
-    Stop,
+    /// Hand every session on, and stop when that is done or the time is up.
+    LeaveWithin(Duration),
 }
 
 /// Posting never blocks. The queue is bounded all the same: each mail answers one thing that the

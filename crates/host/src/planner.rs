@@ -7,44 +7,57 @@ use statite_client::operator::{Candidate, Happening};
 use statite_protocol::{Input, SessionId};
 use statite_sky::{HostId, SiteName, Situation, Sky, SkyTime};
 
-use crate::context::Context;
-use crate::threads::Worker;
+use crate::clock::Clock;
+use crate::mail::Mailbox;
+use crate::telemetry::{Telemetry, unknown_site};
+use crate::threads::{Spawner, Worker};
 
 pub(crate) struct Planner {
-    context: Arc<Context>,
     sky: Arc<Sky>,
+    clock: Clock,
+    telemetry: Arc<Telemetry>,
+    mailbox: Mailbox,
     worker: Worker,
     /// The hosts that each session last avoided or insisted on.
     wishes: HashMap<SessionId, (Vec<HostId>, Option<HostId>)>,
 }
 
 impl Planner {
-    pub fn new(context: &Arc<Context>, sky: Arc<Sky>) -> Self {
+    pub fn new(
+        sky: Arc<Sky>,
+        clock: Clock,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+        spawner: &Spawner,
+    ) -> Self {
         Self {
-            context: context.clone(),
             sky,
+            clock,
+            telemetry,
+            mailbox,
             wishes: HashMap::new(),
-            worker: Worker::new("planner", &context.spawner),
+            worker: Worker::new("planner", spawner),
         }
     }
 
     pub fn plan(&mut self, session: SessionId, situation: Situation) {
-        let (context, sky) = (self.context.clone(), self.sky.clone());
         if !self.wishes.contains_key(&session) && !self.knows(situation.site) {
             tracing::error!(%session, "{}", unknown_site(situation.site));
         }
         let wishes = (situation.avoid.clone(), situation.pinned);
         let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
+        let (sky, clock) = (self.sky.clone(), self.clock);
+        let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         self.worker.run(move || {
-            let now = context.clock.sky_time();
+            let now = clock.sky_time();
             let advice = sky.advise(&situation, now);
             if let Some(next) =
                 advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
             {
                 let candidates = candidates(&sky, &situation, now + next.after);
-                context.explain(session, Happening::Weighed { chosen: next.to, candidates });
+                telemetry.explain(session, Happening::Weighed { chosen: next.to, candidates });
             }
-            context.mailbox.input(Input::Advice { session, advice });
+            mailbox.input(Input::Advice { session, advice });
         });
     }
 
@@ -55,13 +68,6 @@ impl Planner {
     pub fn forget(&mut self, session: SessionId) {
         self.wishes.remove(&session);
     }
-}
-
-pub(crate) fn unknown_site(site: SiteName) -> String {
-    format!(
-        "a session's site {site:?} is not in this host's cluster file, so it is kept here but cannot be \
-         served; add the site and restart the host"
-    )
 }
 
 /// The hosts that could take over at `fence`, with the facts that placement goes by.

@@ -4,13 +4,33 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
-use crate::{Action, ClientId, CopyId, HostId, MemberId, Notice, SessionId, Settings, Ticket, Time, Write};
+use crate::{
+    Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Notice, Order, Position, SessionId,
+    Settings, Ticket, Time, Write,
+};
 
 /// A source plans several times in this, for as long as it leads.
 const PLAN_LIFE: Duration = Duration::from_secs(1);
 
 /// For a write that no commit depends on.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(20);
+
+/// What a session needs of its copy and its bases. The driver turns these into actions.
+pub(crate) enum Need {
+    /// A live copy, in place of any that the session has here. It reports `Ready` or `Failed`.
+    Build(Blueprint),
+    Order {
+        session: SessionId,
+        copy: CopyId,
+        order: Order,
+    },
+    DropCopy(SessionId),
+    FetchBase(Fetch),
+    SaveBase(SessionId),
+    DropBase(SessionId, Position),
+    /// The session has left, so its copy, its transfers and its bases go.
+    Forget(SessionId),
+}
 
 pub(crate) struct Host {
     pub id: HostId,
@@ -23,6 +43,7 @@ pub(crate) struct Host {
     random: u64,
     copies: u64,
     actions: Vec<Action>,
+    pub needs: Vec<Need>,
     writes: Vec<(SessionId, Write)>,
     /// The least patience of any write in the open batch; `None` while there is nothing to submit.
     patience: Option<Duration>,
@@ -41,6 +62,7 @@ impl Host {
             random: seed,
             copies: 0,
             actions,
+            needs: Vec::new(),
             writes,
             patience: None,
             ticket: Ticket(1),
@@ -84,6 +106,10 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn act(&mut self, action: Action) {
         self.host.actions.push(action);
+    }
+
+    pub fn need(&mut self, need: Need) {
+        self.host.needs.push(need);
     }
 
     pub fn notice(&mut self, notice: Notice) {

@@ -1,4 +1,4 @@
-//! Everything that goes into a [`Node`](crate::Node), and everything that comes out.
+//! Everything that goes into a [`Driver`](crate::Driver), and everything that comes out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,15 +38,13 @@ pub enum Input {
         session: SessionId,
         through: Position,
     },
-    Copy {
-        session: SessionId,
-        copy: CopyId,
-        report: CopyReport,
-    },
-    /// The answer to [`Action::FetchBase`] or [`Order::SaveBase`]: a base is verified and on disk,
+    /// The answer to [`Action::Build`] or [`Action::Order`].
+    Copy(JobReport),
+    /// The answer to [`Action::FetchBase`] or [`Action::SaveBase`]: a base is verified and on disk,
     /// or, with `None`, the attempt failed.
     BaseStored {
         session: SessionId,
+        transfer: TransferId,
         base: Option<Position>,
     },
     /// The answer to [`Action::Call`].
@@ -88,42 +86,40 @@ pub enum Action {
         from: Index,
         max_bytes: usize,
     },
-    /// Make a live copy, in place of any that the session has here. It reports `Ready` or `Failed`.
-    /// A missing bundle is fetched from one of `peers`.
-    Build {
-        session: SessionId,
-        copy: CopyId,
-        charter: Arc<Charter>,
-        from: Origin,
-        peers: Vec<HostId>,
-    },
-    /// Orders to one copy are carried out in sequence.
+    /// Make a live copy, as job 0 of a new [`Runner`](crate::Runner). The session has no other here.
+    Build(Blueprint),
+    /// Give the session's copy its next job.
     Order {
         session: SessionId,
-        copy: CopyId,
-        order: Order,
+        job: Job,
     },
     DropCopy {
         session: SessionId,
     },
-    /// Have `donor` cut a base from its live copy, and store it here `within` the given time.
-    /// This replaces a fetch in progress, unless that is from the same donor: then it only hurries it.
-    FetchBase {
+    /// Have the donor cut a base from its live copy, and store it here. The session has no other fetch.
+    FetchBase(TransferId, Fetch),
+    /// The session's fetch is needed sooner than it was.
+    HurryFetch(Fetch),
+    /// Nobody waits for the session's fetch any more. If it is not over, cancel it; it need not be answered then.
+    EndFetch {
         session: SessionId,
-        donor: HostId,
-        within: Duration,
-        /// This host is to be the source, so a late base stops the session.
-        vital: bool,
     },
-    /// Delete one base.
+    /// Cut a base from the session's copy and store it here, while the copy's jobs go on. It must be answered.
+    SaveBase {
+        session: SessionId,
+        transfer: TransferId,
+    },
+    /// Delete one base, before any later transfer can store one of the same name.
     DropBase {
         session: SessionId,
         base: Position,
     },
-    /// The session has left: cancel its transfers and calls, and delete its bases.
+    /// The session has left, and will make no more calls and ask for no more plans.
     Forget {
         session: SessionId,
     },
+    /// Have a connection to this host ready.
+    Greet(HostId),
     /// Call the outside service. The request must not leave after `not_after`, when the lease ends.
     Call {
         session: SessionId,
@@ -145,28 +141,64 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CopyId(pub u64);
 
+/// Tells a base that is awaited from one that arrives late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransferId(pub u64);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    pub session: SessionId,
+    pub donor: HostId,
+    pub within: Duration,
+    /// This host is to be the source, so a late base stops the session.
+    pub vital: bool,
+}
+
+/// How to make a live copy.
+#[derive(Debug)]
+pub struct Blueprint {
+    pub session: SessionId,
+    pub copy: CopyId,
+    pub charter: Arc<Charter>,
+    pub from: Origin,
+    /// Where a missing bundle can be fetched.
+    pub peers: Vec<HostId>,
+}
+
+#[derive(Debug)]
+pub struct Job {
+    pub number: u64,
+    pub order: Order,
+}
+
+#[derive(Debug)]
+pub struct JobReport {
+    pub session: SessionId,
+    pub copy: CopyId,
+    pub job: u64,
+    pub report: CopyReport,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Origin {
     /// A fresh instance.
     Genesis,
     /// A base on this host's disk.
     Base(Position),
-    /// The base that the [`Action::FetchBase`] just before is bringing, filled in as it arrives.
+    /// The base that the session's fetch is bringing, filled in as it arrives.
     Fetch,
 }
 
 #[derive(Debug)]
 pub enum Order {
-    /// [`Machine::run`](crate::Machine::run); reports `Ran`.
+    /// [`Runner::run`](crate::Runner::run); reports `Ran`.
     Run(Batch),
-    /// [`Machine::replay`](crate::Machine::replay) each; reports `Replayed` or `Diverged`.
+    /// [`Runner::replay`](crate::Runner::replay); reports `Replayed` or `Diverged`.
     /// If `eager`, the copy has no time to lose: a fence is near, or it can only just keep up.
     Replay { entries: Vec<Entry>, eager: bool },
     /// Jump to `donor`'s state by fetching the pages that differ. Reports `Ready`, with the old
     /// position if nothing was changed, or `Failed` if the copy was left half patched.
     Leap { donor: HostId },
-    /// Cut a base and store it on this host, while later orders go on.
-    SaveBase,
 }
 
 #[derive(Debug)]

@@ -1,4 +1,4 @@
-//! A whole cluster in one thread: the production [`Node`](statite_protocol::Node),
+//! A whole cluster in one thread: the production [`Driver`](statite_protocol::Driver),
 //! [`Client`](statite_protocol::Client) and [`Machine`](statite_protocol::Machine) under a virtual
 //! clock, network, disk and courier.
 //!

@@ -64,7 +64,7 @@ impl World {
     pub(crate) fn operate(&mut self, host: HostId, request: Request) -> Checked<Option<Response>> {
         let now = self.agenda.now();
         let Some(process) = self.running(host) else { return Ok(None) };
-        let response = process.node.operate(process.clock.read(now), request.clone());
+        let response = process.driver.operate(process.clock.read(now), request.clone());
         tell!(self, Story, "operator to host {}: {request:?}: {response:?}", host.0);
         self.poll(host)?;
         Ok(Some(response))
@@ -99,7 +99,7 @@ impl World {
         for host in self.sky.hosts() {
             if let Some(process) = self.running(host)
                 && let Response::Status(status) =
-                    process.node.operate(process.clock.read(now), Request::Status)
+                    process.driver.operate(process.clock.read(now), Request::Status)
             {
                 found.extend(status.sessions.into_iter().filter(|s| s.session == session).map(|s| (host, s)));
             }

@@ -4,40 +4,28 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
-use statite_client::operator::Happening;
 use statite_membrane::{Bindings, LogLevel};
 use statite_protocol::SessionId;
 
-use super::Signs;
-use crate::context::Context;
+use super::{Signs, Supplies};
 
 pub(super) struct HostBindings {
-    pub context: Arc<Context>,
+    pub supplies: Arc<Supplies>,
     pub session: SessionId,
     pub signs: Arc<Signs>,
 }
 
 impl Bindings for HostBindings {
     fn probe(&mut self) -> u64 {
-        self.context.id.0.into()
+        self.supplies.host.0.into()
     }
 
     fn wall_clock(&mut self) -> SystemTime {
-        self.context.environment.wall_clock()
+        self.supplies.environment.wall_clock()
     }
 
     fn log(&mut self, level: LogLevel, line: &str) {
-        let Self { context, session, .. } = self;
-        let level = match level {
-            LogLevel::Error => "error",
-            LogLevel::Warn => "warn",
-            LogLevel::Info => "info",
-            LogLevel::Debug => "debug",
-        };
-        tracing::info!(target: "app", %session, app_level = level, line);
-        context.environment.app_log(*session, line);
-        let logged = Happening::Logged { level: level.into(), line: line.into() };
-        context.feed.push(context.clock.steady_wall(), *session, logged);
+        self.supplies.telemetry.app_log(self.session, level, line);
     }
 
     fn is_discarded(&self) -> bool {

@@ -5,19 +5,11 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use statite_courier::{Base, Fetched};
 use statite_membrane::{Bindings, Bundle, Program, Wasm};
-use statite_protocol::{Bookmark, CopyId, HostId, Machine, Position, SessionId, wire};
+use statite_protocol::{Blueprint, Bookmark, HostId, Machine, Position, wire};
 
 use super::bindings::HostBindings;
-use super::runner::Runner;
-
-pub(crate) struct Blueprint {
-    pub session: SessionId,
-    pub copy: CopyId,
-    pub bundle: [u8; 32],
-    pub seed: Seed,
-    /// Where the bundle can be had.
-    pub peers: Vec<HostId>,
-}
+use super::instance::Instance;
+use crate::bundles;
 
 pub(crate) enum Seed {
     Genesis,
@@ -26,12 +18,12 @@ pub(crate) enum Seed {
     Fetch(Receiver<Fetched>),
 }
 
-impl Runner {
-    pub fn build(&self, blueprint: Blueprint) -> Result<Machine<Wasm>, String> {
+impl Instance {
+    pub fn build(&self, blueprint: &Blueprint, seed: Seed) -> Result<Machine<Wasm>, String> {
         // Compiling goes on while a base is still arriving.
-        let bundle = self.bundle(blueprint.bundle, &blueprint.peers)?;
-        let program = Program::load(&bundle, self.context.engine).map_err(|error| error.to_string())?;
-        let base = match blueprint.seed {
+        let bundle = self.bundle(blueprint.charter.bundle, &blueprint.peers)?;
+        let program = Program::load(&bundle, self.supplies.engine).map_err(|error| error.to_string())?;
+        let base = match seed {
             Seed::Genesis => {
                 let app = Wasm::new(&program, self.bindings()).map_err(|error| error.to_string())?;
                 return Ok(Machine::new(app, Bookmark::default()));
@@ -53,7 +45,7 @@ impl Runner {
         let program = app.program().clone();
         let mut image = app.into_image().map_err(|error| error.to_string())?;
         let (position, ledger) =
-            match self.fetch(|| self.context.courier.leap(self.session, donor, &mut image)) {
+            match self.fetch(|| self.supplies.courier.leap(self.session, donor, &mut image)) {
                 Ok(reached) => reached,
                 Err(error) if error.spoiled => return Err(format!("a leap to {donor} broke off: {error}")),
                 Err(error) => {
@@ -65,12 +57,12 @@ impl Runner {
     }
 
     fn bundle(&self, hash: [u8; 32], peers: &[HostId]) -> Result<Bundle, String> {
-        if let Some(bundle) = self.context.stored_bundle(&hash) {
+        if let Some(bundle) = bundles::read(&self.supplies.bundles, &hash) {
             return Ok(bundle);
         }
         let mut failures = String::new();
         for &peer in peers.iter().take_while(|_| !self.is_discarded()) {
-            match self.context.courier.fetch_bundle(hash, peer) {
+            match self.supplies.courier.fetch_bundle(hash, peer) {
                 Ok(bytes) => return Bundle::decode(bytes).map_err(|error| error.to_string()),
                 Err(error) => failures += &format!("; {peer}: {error}"),
             }
@@ -79,18 +71,13 @@ impl Runner {
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
-        self.context.pools.loading.pass(|| {
-            if self.is_discarded() {
-                return Err("it is no longer wanted".into());
-            }
-            let loaded = Base::load(self.session, position, &self.context.bases);
-            loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
-        })
+        let loaded = Base::load(self.session, position, &self.supplies.bases);
+        loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
     }
 
     fn bindings(&self) -> Box<dyn Bindings> {
         Box::new(HostBindings {
-            context: self.context.clone(),
+            supplies: self.supplies.clone(),
             session: self.session,
             signs: self.signs.clone(),
         })

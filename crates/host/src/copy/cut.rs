@@ -10,7 +10,7 @@ use statite_courier::Base;
 use statite_membrane::{Cut, Image};
 use statite_protocol::{Bookmark, wire};
 
-use super::{Job, Shared};
+use super::{Shared, Work};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -25,7 +25,7 @@ pub(crate) enum Progress {
 
 /// What a cut needs of a copy.
 pub(super) trait Subject: Send + Sync {
-    fn take_on(self: Arc<Self>, job: Job);
+    fn take_on(self: Arc<Self>, job: Work);
     /// Whether it is waiting for another host's state.
     fn is_fetching(&self) -> bool;
 
@@ -33,9 +33,9 @@ pub(super) trait Subject: Send + Sync {
 }
 
 impl Subject for Shared {
-    fn take_on(self: Arc<Self>, job: Job) {
+    fn take_on(self: Arc<Self>, job: Work) {
         self.give(job);
-        self.context.pools.rouse();
+        self.pools.rouse();
     }
 
     fn is_fetching(&self) -> bool {
@@ -56,13 +56,13 @@ impl Cutter {
     }
 
     pub fn cut(&self, scrap: Option<Image>) -> Result<Base, String> {
-        let mut cut = self.ask(Job::BeginCut)?;
+        let mut cut = self.ask(Work::BeginCut)?;
         if let Some(scrap) = scrap {
             cut.overwrite(scrap);
         }
         loop {
             cut.copy().map_err(|error| error.to_string())?;
-            match self.ask(|reply| Job::FinishCut(cut, reply))? {
+            match self.ask(|reply| Work::FinishCut(cut, reply))? {
                 Progress::Again(unfinished) => cut = unfinished,
                 Progress::Overtaken => return Err("the copy leapt while it was being cut".into()),
                 Progress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
@@ -73,7 +73,7 @@ impl Cutter {
         }
     }
 
-    fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Job) -> Result<T, String> {
+    fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Work) -> Result<T, String> {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let copy = self.0.upgrade().ok_or("the copy was discarded")?;
         copy.clone().take_on(job(reply));
@@ -99,12 +99,12 @@ mod tests {
 
     /// A copy that never gets to its jobs.
     struct Occupied {
-        jobs: Sender<Job>,
+        jobs: Sender<Work>,
         fetching: AtomicBool,
     }
 
     impl Subject for Occupied {
-        fn take_on(self: Arc<Self>, job: Job) {
+        fn take_on(self: Arc<Self>, job: Work) {
             self.jobs.send(job).unwrap();
         }
 

@@ -5,88 +5,145 @@ mod bindings;
 mod build;
 mod cut;
 mod donors;
+mod instance;
 mod pool;
-mod runner;
 mod speed;
-mod turnstile;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::Cut;
-use statite_protocol::{Batch, CopyId, Entry, HostId, SessionId};
+use statite_courier::Courier;
+use statite_membrane::{Cut, Engine};
+use statite_protocol::{Blueprint, HostId, Input, Job, Order, SessionId};
+use statite_store::{Bases, Bundles};
 use statite_sys::Slices;
 
-pub(crate) use self::build::{Blueprint, Seed, restore};
+pub(crate) use self::build::{Seed, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
+use self::instance::Instance;
 use self::pool::{Pool, Task, Temper};
-use self::runner::Runner;
-use self::turnstile::Turnstile;
-use crate::context::Context;
+use crate::environment::Environment;
+use crate::mail::Mailbox;
+use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
 
 /// What is expected of a job that waits for a disk or another host.
 const LONG: Duration = Duration::from_secs(1);
 
-/// A few keep a disk busy. With more, all would end together at the last moment, and none could be
-/// replaying meanwhile.
-const LOADS_AT_ONCE: usize = 4;
+/// What copies are built from, and whom they tell.
+pub(crate) struct Supplies {
+    pub host: HostId,
+    pub engine: Engine,
+    pub environment: Arc<dyn Environment>,
+    pub bases: Bases,
+    pub bundles: Bundles,
+    pub courier: Courier,
+    pub telemetry: Arc<Telemetry>,
+    pub mailbox: Mailbox,
+}
 
-pub(crate) struct Pools {
+pub(crate) struct Copies {
+    live: HashMap<SessionId, Arc<Shared>>,
+    supplies: Arc<Supplies>,
+    pools: Pools,
+    donors: Arc<Donors>,
+}
+
+impl Copies {
+    pub fn new(supplies: Supplies, donors: Arc<Donors>, spawner: &Spawner) -> Self {
+        Self { live: HashMap::new(), supplies: supplies.into(), pools: Pools::new(spawner), donors }
+    }
+
+    pub fn build(&mut self, blueprint: Blueprint, seed: Seed) {
+        let session = blueprint.session;
+        let instance = Instance::new(self.supplies.clone(), session, blueprint.copy);
+        let copy = Arc::new(Shared {
+            pools: self.pools.clone(),
+            mailbox: self.supplies.mailbox.clone(),
+            agenda: Mutex::default(),
+            signs: instance.signs.clone(),
+            instance: instance.into(),
+        });
+        copy.give(Work::Build(blueprint, seed));
+        self.donors.cutters.lock().insert(session, copy.cutter());
+        self.live.insert(session, copy);
+    }
+
+    pub fn order(&self, session: SessionId, job: Job) {
+        self.live[&session].give(Work::Job(job));
+    }
+
+    pub fn discard(&mut self, session: SessionId) {
+        let Some(copy) = self.live.remove(&session) else { return };
+        self.donors.cutters.lock().remove(&session);
+        copy.signs.discarded.store(true, Ordering::Relaxed);
+        copy.give(Work::Free);
+    }
+
+    pub fn cutter(&self, session: SessionId) -> Option<Cutter> {
+        self.live.get(&session).map(Shared::cutter)
+    }
+
+    /// Nothing that was asked above begins until this is called.
+    pub fn rouse(&self) {
+        self.pools.rouse();
+    }
+}
+
+impl Drop for Copies {
+    fn drop(&mut self) {
+        Vec::from_iter(self.live.keys().copied()).into_iter().for_each(|session| self.discard(session));
+        self.rouse();
+    }
+}
+
+#[derive(Clone)]
+struct Pools {
     urgent: Arc<Pool>,
     background: Arc<Pool>,
-    /// Admits copies that load a base from this host's disk.
-    loading: Turnstile,
 }
 
 impl Pools {
-    pub fn new(spawner: &Spawner) -> Self {
+    fn new(spawner: &Spawner) -> Self {
         let urgent = Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250) };
         let background = Temper { name: "replay", slices: Slices::Long, patience: Duration::from_millis(4) };
-        Self {
-            urgent: Pool::new(urgent, spawner),
-            background: Pool::new(background, spawner),
-            loading: Turnstile::new(LOADS_AT_ONCE),
-        }
+        Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
     }
 
-    /// Sees to it that the jobs given so far are done. A job that overran is made up for here too.
-    pub fn rouse(&self) {
+    /// Sees to it that the work given so far is done. Work that overran is made up for here too.
+    fn rouse(&self) {
         self.urgent.rouse();
         self.background.rouse();
     }
 }
 
-/// What a copy does, one at a time and in order.
-pub(crate) enum Job {
-    Build(Blueprint),
-    Run(Batch),
-    Replay {
-        entries: Vec<Entry>,
-        eager: bool,
-    },
-    Leap {
-        donor: HostId,
-    },
+/// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
+pub(crate) enum Work {
+    Build(Blueprint, Seed),
+    Job(Job),
     BeginCut(Sender<Cut>),
     FinishCut(Cut, Sender<Progress>),
-    /// Freeing an instance takes milliseconds, so it is a job too.
+    /// Freeing an instance takes milliseconds, so the live thread must not do it.
     Free,
 }
 
-impl Job {
+impl Work {
+    fn order(&self) -> Option<&Order> {
+        if let Self::Job(job) = self { Some(&job.order) } else { None }
+    }
+
     /// For turns: which of [`Agenda::pace`] applies, and how many times.
     fn size(&self) -> Option<(usize, u32)> {
-        match self {
-            Self::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
-            Self::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
-            _ => None,
+        match self.order()? {
+            Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
+            Order::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
+            Order::Leap { .. } => None,
         }
     }
 }
@@ -94,7 +151,7 @@ impl Job {
 #[derive(Default)]
 struct Agenda {
     /// Bounded by the protocol, which waits for reports, and by one job for each cut.
-    jobs: VecDeque<Job>,
+    jobs: VecDeque<Work>,
     /// The copy is in a pool's queue, or being worked on.
     scheduled: bool,
     /// How long running an event and replaying an entry have lately taken.
@@ -102,9 +159,10 @@ struct Agenda {
 }
 
 struct Shared {
-    context: Arc<Context>,
+    pools: Pools,
+    mailbox: Mailbox,
     agenda: Mutex<Agenda>,
-    runner: Mutex<Runner>,
+    instance: Mutex<Instance>,
     signs: Arc<Signs>,
 }
 
@@ -118,7 +176,11 @@ struct Signs {
 }
 
 impl Shared {
-    fn give(self: &Arc<Self>, job: Job) {
+    fn cutter(self: &Arc<Self>) -> Cutter {
+        Cutter(Arc::<Self>::downgrade(self))
+    }
+
+    fn give(self: &Arc<Self>, job: Work) {
         let mut agenda = self.agenda.lock();
         agenda.jobs.push_back(job);
         if !agenda.scheduled {
@@ -129,12 +191,12 @@ impl Shared {
     fn schedule(self: &Arc<Self>, agenda: &mut Agenda) {
         agenda.scheduled = !agenda.jobs.is_empty();
         let Some(job) = agenda.jobs.front() else { return };
-        let Pools { urgent, background, .. } = &self.context.pools;
+        let Pools { urgent, background } = &self.pools;
         let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
-        let (pool, expected) = match job {
-            Job::Replay { eager: false, .. } => (background, expected),
-            Job::Build(_) | Job::Leap { .. } | Job::Free => (background, Some(LONG)),
-            Job::Run(_) | Job::Replay { .. } | Job::BeginCut(_) | Job::FinishCut(..) => (urgent, expected),
+        let (pool, expected) = match (job, job.order()) {
+            (_, Some(Order::Replay { eager: false, .. })) => (background, expected),
+            (Work::Build(..) | Work::Free, _) | (_, Some(Order::Leap { .. })) => (background, Some(LONG)),
+            _ => (urgent, expected),
         };
         pool.push(self.clone(), expected.unwrap_or_default());
     }
@@ -144,10 +206,9 @@ impl Task for Shared {
     fn work(self: Arc<Self>) {
         let Some(job) = self.agenda.lock().jobs.pop_front() else { return };
         let (size, began) = (job.size(), Instant::now());
-        let report = self.runner.lock().perform(job);
+        let report = self.instance.lock().perform(job);
         let took = began.elapsed();
-        // Before the next job is scheduled, or another thread could overtake this report with its own.
-        report.into_iter().for_each(|report| self.context.mailbox.input(report));
+        report.into_iter().for_each(|report| self.mailbox.input(Input::Copy(report)));
 
         let mut agenda = self.agenda.lock();
         if let Some((kind, count)) = size {
@@ -159,47 +220,7 @@ impl Task for Shared {
         let more = agenda.scheduled;
         drop(agenda);
         if more {
-            self.context.pools.rouse();
+            self.pools.rouse();
         }
-    }
-}
-
-/// Dropping this discards the copy.
-pub(crate) struct LiveCopy {
-    pub id: CopyId,
-    session: SessionId,
-    shared: Arc<Shared>,
-}
-
-impl LiveCopy {
-    /// The session's earlier copy must have been dropped.
-    pub fn start(context: &Arc<Context>, blueprint: Blueprint) -> Self {
-        let (id, session) = (blueprint.copy, blueprint.session);
-        let runner = Runner::new(context.clone(), session, id);
-        let signs = runner.signs.clone();
-        let shared =
-            Shared { context: context.clone(), agenda: Mutex::default(), runner: runner.into(), signs };
-        let copy = Self { id, session, shared: Arc::new(shared) };
-        copy.give(Job::Build(blueprint));
-        context.donors.cutters.lock().insert(session, copy.cutter());
-        copy
-    }
-
-    /// The job waits for [`Pools::rouse`].
-    pub fn give(&self, job: Job) {
-        self.shared.give(job);
-    }
-
-    pub fn cutter(&self) -> Cutter {
-        Cutter(Arc::<Shared>::downgrade(&self.shared))
-    }
-}
-
-impl Drop for LiveCopy {
-    fn drop(&mut self) {
-        self.shared.context.donors.cutters.lock().remove(&self.session);
-        self.shared.signs.discarded.store(true, Ordering::Relaxed);
-        self.give(Job::Free);
-        self.shared.context.pools.rouse();
     }
 }

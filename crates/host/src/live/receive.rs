@@ -1,9 +1,10 @@
-//! From packets to the node's inputs. Who a sender is comes from its certificate, never from its message.
+//! From packets to the driver's inputs. Who a sender is comes from its certificate, never from its message.
 
 use std::time::Instant;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use statite_client::operator::LANE;
 use statite_net::{Event, Grant, Peer};
 use statite_protocol::{ClientId, Input, SessionId, Time, wire};
 
@@ -22,7 +23,7 @@ impl Live {
             Event::Disconnected(Peer::Client(grant)) => {
                 let (session, client) = named_by(grant);
                 self.clients.remove(&(session, client));
-                self.node
+                self.driver
                     .handle(now, Input::Client { session, client, message: wire::ClientMessage::Goodbye });
             }
             // The protocol expects messages to be lost, and finds out about silence by itself.
@@ -40,19 +41,25 @@ impl Live {
             }
             Peer::OtherCell(sibling) => {
                 if let Some(convoys) = self.decode(from, bytes) {
-                    self.context.metrics.sibling_reports.inc();
+                    self.telemetry.metrics.sibling_reports.inc();
                     self.siblings.hear(Instant::now(), sibling.cell, convoys);
                 }
                 return;
             }
-            Peer::Operator(_) => return self.serve_operator(now, from, bytes),
+
+            Peer::Operator(_) => {
+                let reply = self.desk.serve(from, bytes, |request| self.driver.operate(now, request));
+                return reply
+                    .into_iter()
+                    .for_each(|it| _ = self.endpoint.send(from, LANE, wire::encode(&it)));
+            }
         };
-        input.into_iter().for_each(|input| self.node.handle(now, input));
+        input.into_iter().for_each(|input| self.driver.handle(now, input));
     }
 
     fn decode<T: DeserializeOwned>(&self, from: Peer, bytes: &[u8]) -> Option<T> {
         let count = |error: &wire::Malformed| {
-            self.context.metrics.malformed.inc();
+            self.telemetry.metrics.malformed.inc();
             tracing::debug!(?from, %error, "dropped a message");
         };
         wire::decode(bytes).inspect_err(count).ok()

@@ -4,61 +4,74 @@
 mod gate;
 mod http;
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use statite_protocol::{Ancestor, Call, Charter, Input, ServiceAnswer, SessionId, Term};
+use statite_protocol::{Call, Charter, Input, ServiceAnswer, SessionId, Term};
+use statite_store::Bundles;
 
 use self::http::Service;
-use crate::context::Context;
-use crate::threads::Worker;
+use crate::bundles;
+use crate::mail::Mailbox;
+use crate::telemetry::Telemetry;
+use crate::threads::{Spawner, Worker};
 
-pub(crate) struct Caller {
-    line: Arc<Line>,
-    worker: Worker,
+pub(crate) struct Callers {
+    sessions: HashMap<SessionId, (Arc<Line>, Worker)>,
+    bundles: Bundles,
+    telemetry: Arc<Telemetry>,
+    mailbox: Mailbox,
+    spawner: Spawner,
 }
 
 struct Line {
-    context: Arc<Context>,
-    session: SessionId,
-    bundle: [u8; 32],
-    ancestors: Vec<Ancestor>,
+    charter: Arc<Charter>,
+    bundles: Bundles,
     /// Holds `None` if the manifest grants no service.
     service: OnceLock<Option<Service>>,
     /// Only the first of a run of failures is logged.
     failing: AtomicBool,
 }
 
-impl Caller {
-    pub fn new(context: &Arc<Context>, session: SessionId, charter: &Charter) -> Self {
-        let line = Line {
-            context: context.clone(),
-            session,
-            bundle: charter.bundle,
-            ancestors: charter.ancestors.clone(),
-            service: OnceLock::new(),
-            failing: false.into(),
-        };
-        Self { line: line.into(), worker: Worker::new("service", &context.spawner) }
+impl Callers {
+    pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox, spawner: &Spawner) -> Self {
+        Self { sessions: HashMap::new(), bundles, telemetry, mailbox, spawner: spawner.clone() }
+    }
+
+    pub fn add(&mut self, session: SessionId, charter: &Arc<Charter>) {
+        self.sessions.entry(session).or_insert_with(|| {
+            let (charter, bundles) = (charter.clone(), self.bundles.clone());
+            let line = Line { charter, bundles, service: OnceLock::new(), failing: false.into() };
+            (line.into(), Worker::new("service", &self.spawner))
+        });
+    }
+
+    pub fn forget(&mut self, session: SessionId) {
+        self.sessions.remove(&session);
     }
 
     /// The protocol makes one call at a time in each term, which bounds the queue.
-    pub fn call(&mut self, term: Term, call: Call, not_after: Instant) {
-        let line = self.line.clone();
-        self.worker.run(move || {
-            let Line { context, session, .. } = &*line;
+    pub fn call(&mut self, session: SessionId, term: Term, call: Call, not_after: Instant) {
+        let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
+        let report = move |answer| mailbox.input(Input::Service { session, term, answer });
+        let Some((line, worker)) = self.sessions.get_mut(&session) else {
+            return report(ServiceAnswer::Failed);
+        };
+        let line = line.clone();
+        worker.run(move || {
             let outcome = line.call(term, &call, not_after);
             let was_failing = line.failing.swap(outcome.is_err(), Ordering::Relaxed);
             let answer = outcome.unwrap_or_else(|why| {
                 if !was_failing {
                     tracing::warn!(%session, %term, why, "calling the app's service until it answers");
                 }
-                context.metrics.failed_calls.inc();
+                telemetry.metrics.failed_calls.inc();
                 ServiceAnswer::Failed
             });
-            context.metrics.calls.inc();
-            context.mailbox.input(Input::Service { session: *session, term, answer });
+            telemetry.metrics.calls.inc();
+            report(answer);
         });
     }
 }
@@ -76,10 +89,11 @@ impl Line {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
-        let bundle =
-            self.context.stored_bundle(&self.bundle).ok_or("the app's bundle is not on this host")?;
+        let bundle = bundles::read(&self.bundles, &self.charter.bundle)
+            .ok_or("the app's bundle is not on this host")?;
         let address = bundle.manifest().capabilities.service.as_deref();
-        let connect = |address| Service::new(self.session, address).restored_from(&self.ancestors);
+        let connect =
+            |address| Service::new(self.charter.id(), address).restored_from(&self.charter.ancestors);
         Ok(self.service.get_or_init(|| address.map(connect)).as_ref())
     }
 }

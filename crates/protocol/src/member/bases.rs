@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::consensus::Consensus;
 use super::log::Verdict;
-use crate::context::Context;
-use crate::{Action, HostId, Notice, Position, Time};
+use crate::context::{Context, Need};
+use crate::{Fetch, HostId, Notice, Position, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -94,10 +94,11 @@ impl Bases {
 
     fn ask(&mut self, ctx: &mut Context, donor: HostId, Urgency { within, vital }: Urgency) {
         self.job = Some(Job::Fetch { donor, due: ctx.now + within, vital });
-        ctx.act(Action::FetchBase { session: ctx.session, donor, within, vital });
+        ctx.need(Need::FetchBase(Fetch { session: ctx.session, donor, within, vital }));
     }
 
-    pub fn saving(&mut self) {
+    pub fn save(&mut self, ctx: &mut Context) {
+        ctx.need(Need::SaveBase(ctx.session));
         self.job = Some(Job::Save);
     }
 
@@ -127,7 +128,7 @@ impl Bases {
             Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never
         };
         for base in self.stored.extract_if(.., useless) {
-            ctx.act(Action::DropBase { session: ctx.session, base });
+            ctx.need(Need::DropBase(ctx.session, base));
         }
     }
 }

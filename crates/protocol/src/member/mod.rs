@@ -22,11 +22,9 @@ pub(crate) use consensus::{Consensus, Papers};
 pub(crate) use damage::Damage;
 pub(crate) use projection::Projection;
 
-use crate::context::Context;
+use crate::context::{Context, Need};
 use crate::wire::{Ending, Hello, Tombstone};
-use crate::{
-    Action, ClientId, Closure, HostId, Index, Ledger, Needs, Order, Origin, Position, Progress, Term, Time,
-};
+use crate::{ClientId, Closure, HostId, Index, Ledger, Needs, Origin, Position, Progress, Term, Time};
 
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
@@ -105,7 +103,7 @@ impl Member {
     pub fn drop_copy(&mut self, ctx: &mut Context) {
         if self.copy.take().is_some() {
             self.bases.copy_dropped();
-            ctx.act(Action::DropCopy { session: ctx.session });
+            ctx.need(Need::DropCopy(ctx.session));
         }
     }
 
@@ -175,10 +173,9 @@ impl Member {
         }
         if self.bases.can_start(ctx)
             && (lacking || self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes))
-            && let Some(copy) = self.copy.as_mut().filter(|copy| copy.is_hot(ctx.now))
+            && self.copy.as_ref().is_some_and(|copy| copy.is_hot(ctx.now))
         {
-            self.bases.saving();
-            copy.order(ctx, Order::SaveBase);
+            self.bases.save(ctx);
         }
 
         if let Some(base) = held {

@@ -9,9 +9,9 @@ use super::Upkeep;
 use super::consensus::Consensus;
 use super::log::Verdict;
 use super::meter::{Forecast, Meter};
-use crate::context::Context;
+use crate::context::{Context, Need};
 use crate::{
-    Action, Batch, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome, Position,
+    Batch, Blueprint, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome, Position,
     Time, Usage,
 };
 
@@ -73,7 +73,7 @@ impl Projection {
         let id = ctx.new_copy();
         let peers = consensus.crew().hosts().into_iter().filter(|&host| host != ctx.host.id).collect();
         let charter = consensus.charter.clone();
-        ctx.act(Action::Build { session: ctx.session, copy: id, charter, from: origin, peers });
+        ctx.need(Need::Build(Blueprint { session: ctx.session, copy: id, charter, from: origin, peers }));
         Self {
             id,
             origin,
@@ -170,8 +170,8 @@ impl Projection {
         self.unreleased.len()
     }
 
-    pub fn order(&mut self, ctx: &mut Context, order: Order) {
-        ctx.act(Action::Order { session: ctx.session, copy: self.id, order });
+    fn order(&mut self, ctx: &mut Context, order: Order) {
+        ctx.need(Need::Order { session: ctx.session, copy: self.id, order });
     }
 
     pub fn run(&mut self, ctx: &mut Context, batch: Batch) {

@@ -48,7 +48,7 @@ impl Node {
 
     pub(super) fn found(&mut self, now: Time, charter: Charter) -> Result<(), String> {
         let session = charter.id();
-        if self.identity(session).is_some() || self.tombstones.contains_key(&session) {
+        if self.knows(session) {
             return Ok(());
         }
         let crew = Crew::founding(&charter);

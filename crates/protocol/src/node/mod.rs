@@ -17,18 +17,18 @@ use self::inquest::Finding;
 use self::offers::{Offers, Purpose};
 use self::remnant::Remnant;
 use self::seat::{Exit, Seat};
-use crate::context::Host;
+use crate::context::{Host, Need};
 use crate::member::Papers;
 use crate::wire::{
     self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
     Tombstone,
 };
 use crate::{
-    Action, ClientId, HostId, Input, MemberId, Needs, Notice, Position, SessionId, Settings, Stored, Time,
-    Write,
+    Action, ClientId, Crew, HostId, Input, JobReport, MemberId, Needs, Notice, Position, SessionId, Settings,
+    Stored, Time, Write,
 };
 
-pub struct Node {
+pub(crate) struct Node {
     host: Host,
     seats: BTreeMap<SessionId, Seat>,
     remnants: BTreeMap<SessionId, Remnant>,
@@ -82,7 +82,7 @@ impl Node {
             }
             Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
-            | Input::Copy { session, .. }
+            | Input::Copy(JobReport { session, .. })
             | Input::BaseStored { session, .. }
             | Input::Service { session, .. }
             | Input::Advice { session, .. } => session,
@@ -94,7 +94,7 @@ impl Node {
             (Input::LogRead { from, entries, .. }, _) => {
                 seat.member.consensus.on_log_read(now, from, entries)
             }
-            (Input::Copy { copy, report, .. }, _)
+            (Input::Copy(JobReport { copy, report, .. }), _)
                 if seat.member.copy.as_ref().is_some_and(|c| c.id == copy) =>
             {
                 seat.on_copy(ctx, report);
@@ -139,6 +139,22 @@ impl Node {
             }
         }
         self.host.drain(actions);
+    }
+
+    /// Swaps what the last poll needed of copies and bases for an empty vector.
+    pub fn take_needs(&mut self, needs: &mut Vec<Need>) {
+        std::mem::swap(&mut self.host.needs, needs);
+    }
+
+    /// The crew of every session that this host holds data of.
+    pub fn crews(&self) -> impl Iterator<Item = &Crew> {
+        let seated = self.seats.values().map(|seat| seat.member.consensus.crew());
+        seated.chain(self.remnants.values().map(|remnant| remnant.inquest.crew()))
+    }
+
+    /// Whether this host holds the session's data or its tombstone.
+    pub fn knows(&self, session: SessionId) -> bool {
+        self.identity(session).is_some() || self.tombstones.contains_key(&session)
     }
 
     /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
@@ -272,10 +288,10 @@ impl Node {
             seat.member.drop_copy(ctx);
         }
         if self.remnants.remove(&session).is_some_and(|mut remnant| remnant.take_copy().is_some()) {
-            ctx.act(Action::DropCopy { session });
+            ctx.need(Need::DropCopy(session));
         }
         ctx.write(Write::Retire(wire::encode(&tombstone)));
-        ctx.act(Action::Forget { session });
+        ctx.need(Need::Forget(session));
         ctx.notice(Notice::Retired);
         self.tombstones.insert(session, tombstone);
     }

@@ -89,7 +89,7 @@ impl Node {
         }
     }
 
-    fn status(&mut self, now: Time) -> HostStatus {
+    pub fn status(&mut self, now: Time) -> HostStatus {
         let mut sessions = Vec::new();
         sessions.extend(self.seats.iter().map(|(&session, seat)| seat.status(&self.host.at(now, session))));
         sessions.extend(

@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use super::inquest::{Finding, Inquest, Own};
-use crate::context::Context;
+use crate::context::{Context, Need};
 use crate::member::{Damage, Papers, Projection};
 use crate::wire::{Holding, Reason, Role, SessionStatus, State};
-use crate::{Action, Ending, MemberId, Needs, Position, StoredLog, Time};
+use crate::{Ending, MemberId, Needs, Position, StoredLog, Time};
 
 /// A recovery, or an invitation back, follows a sealing within this if it comes at all.
 const COPY_LIFE: Duration = Duration::from_secs(10);
@@ -73,7 +73,7 @@ impl Remnant {
             return Some(Finding::Ended(tombstone));
         }
         if self.copy.take_if(|(_, until)| ctx.is_due(*until)).is_some() {
-            ctx.act(Action::DropCopy { session: ctx.session });
+            ctx.need(Need::DropCopy(ctx.session));
         }
         let own = Own {
             log: &self.log,

@@ -9,7 +9,7 @@ use crate::stage::{Pid, Stage};
 /// The number of events in each batch that waits for host 0's copy.
 fn batches(stage: &Stage) -> Vec<usize> {
     let size = |order: &Order| if let Order::Run(batch) = order { Some(batch.events.len()) } else { None };
-    stage.hosts[0].orders.iter().filter_map(size).collect()
+    stage.hosts[0].jobs.iter().map(|job| &job.order).filter_map(size).collect()
 }
 
 /// Host 0's copy has measured this cost of a turn, and has then stalled with nothing to do.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{MemberMessage, PeerBody, Request, Response, State};
-use statite_protocol::{HostId, Index, Needs, Node, Notice, Position, Settings, Time};
+use statite_protocol::{Driver, HostId, Index, Needs, Notice, Position, Settings, Time};
 
 use crate::stage::{Disk, Fate, Stage};
 
@@ -226,7 +226,7 @@ fn a_source_that_no_client_can_reach_does_not_say_that_it_serves() {
 /// Uploading a restored session's base can take longer than a reservation lasts.
 #[test]
 fn a_reservation_lasts_for_as_long_as_it_is_renewed() {
-    let mut node = Node::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO);
+    let mut node = Driver::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO);
     let mut ask = |second, request| node.operate(Time::at(Duration::from_secs(second)), request);
     let reserve = || Request::Reserve(Needs::default());
     let Response::Reserved(member) = ask(0, reserve()) else { panic!("the host has room") };

@@ -236,7 +236,7 @@ impl World {
                 process.copies.entry(session).and_modify(|copy| copy.swaps_reports = true);
             }
             Harm::Glitch => {
-                let machine = process.copies.get_mut(&session).and_then(|copy| copy.machine.as_mut());
+                let machine = process.copies.get_mut(&session).and_then(|copy| copy.runner.machine_mut());
                 machine.into_iter().for_each(|machine| machine.app.glitch = true);
             }
             Harm::Drain => {

@@ -52,15 +52,20 @@ impl World {
                 let delay = self.disk_delay(id);
                 self.later(id, delay, HostEvent::Read { session, from, max_bytes });
             }
-            Action::Build { session, copy, from, .. } => self.build(id, session, copy, from),
-            Action::Order { session, copy, order } => self.order(id, session, copy, order),
-            Action::DropCopy { session } => self.drop_copy(id, session),
-            Action::FetchBase { session, donor, within, .. } => self.fetch(id, session, donor, within),
-            Action::DropBase { session, base } => self.host(id).disk.drop_bases(session, Some(base)),
-            Action::Forget { session } => {
-                self.process(id).into_iter().for_each(|process| _ = process.transfers.remove(&session));
-                self.host(id).disk.drop_bases(session, None);
+            Action::Build(blueprint) => self.build(id, blueprint),
+            Action::Order { session, job } => self.order(id, session, job),
+            Action::DropCopy { session } => {
+                _ = self.process(id).map(|process| process.copies.remove(&session))
             }
+            Action::FetchBase(transfer, fetch) => self.fetch(id, transfer, fetch),
+            Action::HurryFetch(fetch) => self.hurry(id, fetch),
+            Action::EndFetch { session } => {
+                _ = self.process(id).map(|process| process.fetches.remove(&session))
+            }
+            Action::SaveBase { session, transfer } => self.save(id, session, transfer),
+            Action::DropBase { session, base } => self.host(id).disk.drop_base(session, base),
+            // Calls and plans keep nothing here, and every two hosts are connected.
+            Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
             Action::Plan { session, situation } => {
                 let advice = self.sky.advise(&situation, self.agenda.now());

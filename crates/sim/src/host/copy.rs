@@ -1,29 +1,31 @@
-//! Live copies: the real [`Machine`] on a thread that takes virtual time.
+//! Live copies: the real [`Runner`] on a thread that takes virtual time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::{
-    Bookmark, CopyId, CopyReport, HostId, Input, Machine, Note, Order, Origin, SessionId, Time, Usage, wire,
+    Blueprint, Bookmark, CopyId, CopyReport, HostId, Input, Job, JobReport, Machine, Note, Order, Origin,
+    Runner, SessionId, Time, Usage, wire,
 };
 
 use super::HostEvent;
 use super::courier::Errand;
 use super::disk::Base;
 use crate::app::{Mixer, State, Surroundings};
-use crate::dice::us;
+use crate::dice::{ms, us};
 use crate::plan::Weather;
 use crate::world::World;
 
 pub struct LiveCopy {
     pub(super) id: CopyId,
-    /// Missing until the copy is built, and after it has failed.
-    pub machine: Option<Machine<Mixer>>,
+    pub runner: Runner<Mixer>,
     /// What the copy waits for before it takes more orders.
     pub(super) awaits: Option<Await>,
-    /// An injected fault: two reports will overtake each other, as a racing thread pool once let them.
+    /// The job that it is doing or waiting in.
+    job: u64,
+    /// An injected fault: the next report will be overtaken by later ones, as a racing thread pool once allowed.
     pub swaps_reports: bool,
-    orders: VecDeque<Order>,
+    jobs: VecDeque<Job>,
     busy_until: Duration,
 }
 
@@ -37,7 +39,7 @@ pub(super) enum Await {
 impl LiveCopy {
     /// A copy cannot be cut while it is being patched.
     pub(super) fn cut(&self) -> Option<Base> {
-        let machine = self.machine.as_ref().filter(|_| self.awaits.is_none())?;
+        let machine = self.runner.machine().filter(|_| self.awaits.is_none())?;
         let bytes = wire::encode(&(&machine.bookmark, &machine.app.state));
         Some(Base { position: machine.bookmark.position, bytes })
     }
@@ -48,15 +50,15 @@ impl World {
         self.process(id)?.copies.get_mut(&session)
     }
 
-    pub(super) fn build(&mut self, id: HostId, session: SessionId, copy: CopyId, from: Origin) {
-        self.drop_copy(id, session);
+    pub(super) fn build(&mut self, id: HostId, Blueprint { session, copy, from, .. }: Blueprint) {
         let awaits = Some(if from == Origin::Fetch { Await::Fetch } else { Await::Disk });
         let live = LiveCopy {
             id: copy,
-            machine: None,
+            runner: Runner::new(session, copy),
+            job: 0,
             awaits,
             swaps_reports: false,
-            orders: VecDeque::new(),
+            jobs: VecDeque::new(),
             busy_until: Duration::ZERO,
         };
         self.process(id).map(|process| process.copies.insert(session, live));
@@ -72,39 +74,33 @@ impl World {
         self.later(id, delay, HostEvent::Errand(session, Errand::Restore { copy, base }));
     }
 
-    pub(super) fn drop_copy(&mut self, id: HostId, session: SessionId) {
-        self.process(id).map(|process| process.copies.remove(&session));
-    }
-
     /// Ends a copy's wait with the state in `base`, or with failure.
     pub(super) fn restore(&mut self, id: HostId, session: SessionId, base: Option<&Base>) {
         let (surroundings, policy) = (self.surroundings(id, session), self.plan.incidents.policy);
-        let Some(copy) = self.copy(id, session) else { return };
         let decoded = base.and_then(|base| wire::decode::<(Bookmark, State)>(&base.bytes).ok());
-        copy.machine = decoded
+        let machine = decoded
             .map(|(bookmark, state)| Machine::new(Mixer::restore(state, surroundings, policy), bookmark));
-        self.resume(id, session);
+        self.install(id, session, machine);
     }
 
     /// Ends a copy's wait with the state that it has.
     pub(super) fn resume(&mut self, id: HostId, session: SessionId) {
+        let machine = self.copy(id, session).and_then(|copy| copy.runner.take_machine());
+        self.install(id, session, machine);
+    }
+
+    fn install(&mut self, id: HostId, session: SessionId, machine: Option<Machine<Mixer>>) {
         let Some(copy) = self.copy(id, session) else { return };
         copy.awaits = None;
-        let report = match copy.machine.as_ref().map(|machine| &machine.bookmark) {
-            Some(bookmark) => {
-                CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() }
-            }
-            None => CopyReport::Failed("the base is missing or corrupt".into()),
-        };
-        self.report(id, session, us(10), report);
+        let report =
+            copy.runner.install(copy.job, machine.ok_or_else(|| "the base is missing or corrupt".into()));
+        self.report(id, report);
         self.work(id, session);
     }
 
-    pub(super) fn order(&mut self, id: HostId, session: SessionId, copy: CopyId, order: Order) {
-        if let Some(live) = self.copy(id, session).filter(|live| live.id == copy) {
-            live.orders.push_back(order);
-            self.work(id, session);
-        }
+    pub(super) fn order(&mut self, id: HostId, session: SessionId, job: Job) {
+        self.copy(id, session).expect("only a live copy is given jobs").jobs.push_back(job);
+        self.work(id, session);
     }
 
     /// Orders are carried out at once, and reported when the thread would have finished them. So a
@@ -112,64 +108,51 @@ impl World {
     fn work(&mut self, id: HostId, session: SessionId) {
         let turn_cost = self.plan.turn_cost.div_f64(self.host(id).speed);
         let state_bytes = self.plan.state_bytes;
-        let usage = |turns: u32| Usage { busy: turn_cost * turns + us(5), state_bytes };
+        let usage = |_: &Mixer, turns: u32| Usage { busy: turn_cost * turns + us(5), state_bytes };
         loop {
             let surroundings = self.surroundings(id, session);
             let Some(copy) = self.copy(id, session).filter(|copy| copy.awaits.is_none()) else { return };
-            let (Some(order), Some(machine)) = (copy.orders.pop_front(), copy.machine.as_mut()) else {
+            let (Some(Job { number, order }), Some(machine)) =
+                (copy.jobs.pop_front(), copy.runner.machine_mut())
+            else {
                 return;
             };
-            machine.app.surroundings = surroundings;
-            match order {
-                Order::Run(batch) => {
-                    let ran = machine.run(batch);
-                    let usage = usage(ran.outcome.turns);
-                    if let Some(note) = ran.outcome.unfinished_turn() {
-                        copy.machine = None;
-                        self.on_unfinished_turn(session, note);
-                    }
-                    self.report(id, session, usage.busy, CopyReport::Ran { ran, usage });
-                }
-                Order::Replay { entries, .. } => {
-                    match entries.iter().map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
-                        Ok(mut outcomes) => {
-                            if outcomes.len() > 1 && std::mem::take(&mut copy.swaps_reports) {
-                                let outcomes = outcomes.split_off(1);
-                                self.report(
-                                    id,
-                                    session,
-                                    us(5),
-                                    CopyReport::Replayed { outcomes, usage: usage(0) },
-                                );
-                            }
-                            let usage = usage(outcomes.iter().map(|outcome| outcome.turns).sum());
-                            self.report(id, session, usage.busy, CopyReport::Replayed { outcomes, usage });
-                        }
-                        Err(divergence) => {
-                            copy.machine = None;
-                            self.report(id, session, us(5), CopyReport::Diverged(divergence));
-                        }
-                    }
-                }
-                Order::SaveBase => {
-                    let base = copy.cut();
-                    self.store(id, session, base);
-                }
+            (machine.app.surroundings, copy.job) = (surroundings, number);
+            let report = match order {
+                Order::Run(batch) => copy.runner.run(number, batch, usage),
+                Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),
                 Order::Leap { donor } => {
                     copy.awaits = Some(Await::Leap);
                     let (copy, delay) = (copy.id, self.network.hop() + self.plan.transfer / 8);
-                    self.later(id, delay, HostEvent::Errand(session, Errand::CutForLeap { copy, donor }));
+                    return self.later(
+                        id,
+                        delay,
+                        HostEvent::Errand(session, Errand::CutForLeap { copy, donor }),
+                    );
                 }
-            }
+            };
+            report.into_iter().for_each(|report| self.report(id, report));
         }
     }
 
-    fn report(&mut self, id: HostId, session: SessionId, busy: Duration, report: CopyReport) {
+    fn report(&mut self, id: HostId, report: JobReport) {
+        let busy = match &report.report {
+            CopyReport::Ran { ran, usage } => {
+                ran.outcome
+                    .unfinished_turn()
+                    .into_iter()
+                    .for_each(|note| self.on_unfinished_turn(report.session, note));
+                usage.busy
+            }
+            CopyReport::Replayed { usage, .. } => usage.busy,
+            CopyReport::Ready { .. } | CopyReport::Diverged(_) | CopyReport::Failed(_) => us(10),
+        };
         let now = self.agenda.now();
-        let Some(live) = self.copy(id, session) else { return };
+        let Some(live) = self.copy(id, report.session) else { return };
         live.busy_until = live.busy_until.max(now) + us(busy.as_micros() as u64);
-        let (copy, delay) = (live.id, live.busy_until - now);
-        self.later(id, delay, HostEvent::Input(Input::Copy { session, copy, report }));
+        let held_up = if std::mem::take(&mut live.swaps_reports) { ms(200) } else { Duration::ZERO };
+        let delay = live.busy_until - now + held_up;
+        self.later(id, delay, HostEvent::Input(Input::Copy(report)));
     }
 
     fn on_unfinished_turn(&mut self, session: SessionId, note: &Note) {

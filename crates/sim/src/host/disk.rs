@@ -166,6 +166,8 @@ impl Disk {
     /// What a starting host finds.
     pub fn mount(&mut self) -> Vec<Stored> {
         self.written = self.durable.records.clone();
+        // The store deletes these, since nothing else ever would.
+        self.durable.bases.retain(|&(session, _), _| self.written.log(session).is_some());
         let stored = |(&session, record): (&SessionId, &Record)| match record {
             Record::Retired(tombstone) => Stored::Retired { session, tombstone: tombstone.clone() },
             Record::Member { papers, log } => {
@@ -220,9 +222,8 @@ impl Disk {
         self.durable.bases.insert((session, base.position), base.bytes);
     }
 
-    /// Deletes one base, or all of a session's.
-    pub fn drop_bases(&mut self, session: SessionId, only: Option<Position>) {
-        self.durable.bases.retain(|key, _| key.0 != session || only.is_some_and(|only| only != key.1));
+    pub fn drop_base(&mut self, session: SessionId, position: Position) {
+        self.durable.bases.remove(&(session, position));
     }
 
     pub fn bytes(&self) -> usize {

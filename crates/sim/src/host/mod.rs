@@ -1,4 +1,4 @@
-//! A host: one process at a time around a [`Node`], and the disk that outlives it.
+//! A host: one process at a time around a [`Driver`], and the disk that outlives it.
 
 mod actions;
 mod copy;
@@ -8,11 +8,11 @@ mod disk;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use statite_protocol::{HostId, Index, Input, Node, SessionId, Ticket, Time, Write};
+use statite_protocol::{Driver, HostId, Index, Input, SessionId, Ticket, Time, Write};
 
 pub use self::actions::Request;
 use self::copy::LiveCopy;
-use self::courier::{Errand, Transfers};
+use self::courier::{Errand, Incoming};
 pub use self::disk::{Damage, Disk};
 use crate::agenda::Alarm;
 use crate::dice::{Dice, us};
@@ -36,7 +36,7 @@ pub struct Host {
 }
 
 pub struct Process {
-    pub node: Node,
+    pub driver: Driver,
     pub clock: Clock,
     alarm: Alarm,
     spins: u32,
@@ -46,7 +46,7 @@ pub struct Process {
     /// What arrived while the process was frozen.
     backlog: Vec<HostEvent>,
     pub copies: BTreeMap<SessionId, LiveCopy>,
-    transfers: BTreeMap<SessionId, Transfers>,
+    fetches: BTreeMap<SessionId, Incoming>,
 }
 
 /// A monotonic clock with its own origin, running up to 2% fast or slow.
@@ -125,11 +125,12 @@ impl World {
     pub(crate) fn start(&mut self, id: HostId) -> Checked {
         let (now, clock, seed) = (self.agenda.now(), Clock::draw(&mut self.dice), self.dice.bits());
         let host = &mut self.hosts[id.0 as usize];
-        let mut node = Node::new(id, self.plan.settings.clone(), seed, host.disk.mount(), clock.read(now));
-        node.set_disk_failing(host.full_disk_until > now);
+        let mut driver =
+            Driver::new(id, self.plan.settings.clone(), seed, host.disk.mount(), clock.read(now));
+        driver.set_disk_failing(host.full_disk_until > now);
         (host.life, host.frozen_until) = (host.life + 1, Duration::ZERO);
         host.process = Some(Process {
-            node,
+            driver,
             clock,
             alarm: Alarm::default(),
             spins: 0,
@@ -137,7 +138,7 @@ impl World {
             synced_at: now,
             backlog: Vec::new(),
             copies: BTreeMap::new(),
-            transfers: BTreeMap::new(),
+            fetches: BTreeMap::new(),
         });
         self.poll(id)
     }
@@ -188,7 +189,7 @@ impl World {
             HostEvent::Wake | HostEvent::Thaw => return Ok(()),
             HostEvent::DiskFailing => {
                 let failing = self.host(id).full_disk_until > now;
-                self.process(id).into_iter().for_each(|process| process.node.set_disk_failing(failing));
+                self.process(id).into_iter().for_each(|process| process.driver.set_disk_failing(failing));
                 return Ok(());
             }
             HostEvent::Flush(ticket) => {
@@ -216,7 +217,7 @@ impl World {
         tell!(self, Everything, "host {} <- {input:?}", id.0);
         let now = self.agenda.now();
         if let Some(process) = self.process(id) {
-            process.node.handle(process.clock.read(now), input);
+            process.driver.handle(process.clock.read(now), input);
         }
     }
 
@@ -232,7 +233,7 @@ impl World {
     pub(crate) fn poll(&mut self, id: HostId) -> Checked {
         let (now, mut actions) = (self.agenda.now(), std::mem::take(&mut self.actions));
         if let Some(process) = self.process(id) {
-            process.node.poll(process.clock.read(now), &mut actions);
+            process.driver.poll(process.clock.read(now), &mut actions);
         }
         for action in actions.drain(..) {
             // A fault aimed at a notice can kill the process between two actions.
@@ -243,7 +244,7 @@ impl World {
         self.actions = actions;
 
         let Some(process) = self.process(id) else { return Ok(()) };
-        let Some(deadline) = process.clock.reaches(process.node.deadline()) else { return Ok(()) };
+        let Some(deadline) = process.clock.reaches(process.driver.deadline()) else { return Ok(()) };
         process.spins = if deadline <= now { process.spins + 1 } else { 0 };
         ensure!(process.spins < SPIN_LIMIT, Contract, "host {}'s deadline stays in the past", id.0);
         let deadline = deadline.max(now + us(1));

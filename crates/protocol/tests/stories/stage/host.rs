@@ -63,7 +63,7 @@ impl Disk {
 #[derive(Default)]
 pub struct Host {
     /// `None` while the host is down.
-    pub node: Option<Node>,
+    pub node: Option<Driver>,
     pub disk: Disk,
     pub frozen: bool,
     pub disk_stalled: bool,
@@ -75,12 +75,13 @@ pub struct Host {
     pub transfer: u64,
     pub defect: Option<Defect>,
     pub inbox: VecDeque<Input>,
-    pub copy: Option<Machine<Tally>>,
+    pub copy: Option<Runner<Tally>>,
     pub copy_id: CopyId,
-    pub orders: VecDeque<Order>,
+    pub jobs: VecDeque<Job>,
+    pub save: Option<TransferId>,
     pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
     /// The donor of the base being fetched, and whether a copy is to be built from it.
-    pub fetch: Option<(HostId, bool)>,
+    pub fetch: Option<(TransferId, HostId, bool)>,
     /// What that donor cut, and when it will arrive.
     pub in_transit: Option<(Option<Base>, u64)>,
     /// Reports on orders that have been carried out, and when the copy will have had the time for them.
@@ -89,20 +90,19 @@ pub struct Host {
 
 impl Host {
     pub fn cut(&self) -> Option<Base> {
-        self.copy.as_ref().map(|copy| (copy.app.clone(), copy.bookmark.clone()))
+        self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.bookmark.clone()))
     }
 
-    pub fn restore(&mut self, session: SessionId, (app, bookmark): Base) {
-        let report =
-            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() };
-        self.inbox.push_back(Input::Copy { session, copy: self.copy_id, report });
-        self.copy = Some(Machine::new(app, bookmark));
+    pub fn restore(&mut self, (app, bookmark): Base) {
+        self.inbox.extend(
+            self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Ok(Machine::new(app, bookmark))))),
+        );
     }
 
-    pub fn store(&mut self, session: SessionId, base: Option<Base>) {
+    pub fn store(&mut self, session: SessionId, transfer: TransferId, base: Option<Base>) {
         let position = base.as_ref().map(|(_, bookmark)| bookmark.position);
         self.disk.bases.extend(position.zip(base));
-        self.inbox.push_back(Input::BaseStored { session, base: position });
+        self.inbox.push_back(Input::BaseStored { session, transfer, base: position });
     }
 
     /// One step of the disk's and the copy's own threads.
@@ -115,32 +115,27 @@ impl Host {
         }
         while !self.copy_stalled
             && let Some(copy) = &mut self.copy
-            && let Some(order) = self.orders.pop_front()
+            && let Some(machine) = copy.machine_mut()
+            && let Some(Job { number, order }) = self.jobs.pop_front()
         {
-            copy.app.defect = self.defect;
-            let usage = |turns| Usage { busy: self.turn_cost * turns, ..Usage::default() };
-            let (busy, report) = match order {
-                Order::Run(batch) => {
-                    let ran = copy.run(batch);
-                    self.copy.take_if(|_| ran.outcome.unfinished_turn().is_some());
-                    let usage = usage(ran.outcome.turns);
-                    (usage.busy, CopyReport::Ran { ran, usage })
-                }
-                Order::Replay { entries, .. } => {
-                    let outcomes = entries.iter().map(|entry| copy.replay(entry).expect("no copy diverges"));
-                    let outcomes: Vec<_> = outcomes.collect();
-                    let usage = usage(outcomes.iter().map(|outcome| outcome.turns).sum());
-                    (usage.busy, CopyReport::Replayed { outcomes, usage })
-                }
-                Order::Leap { .. } => unreachable!("the stage only replays"),
-                Order::SaveBase if self.courier_stalled => continue,
-                Order::SaveBase => {
-                    self.store(session, self.cut());
-                    continue;
-                }
+            machine.app.defect = self.defect;
+            let mut busy = Duration::ZERO;
+            let measure = |_: &Tally, turns| {
+                busy = self.turn_cost * turns;
+                Usage { busy, ..Usage::default() }
             };
+            let report = match order {
+                Order::Run(batch) => copy.run(number, batch, measure),
+                Order::Replay { entries, .. } => copy.replay(number, entries.iter(), measure),
+                Order::Leap { .. } => unreachable!("the stage only replays"),
+            };
+            let report = report.expect("the copy has an instance");
+            assert!(!matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
             let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
-            self.reports.push_back((begins + busy, Input::Copy { session, copy: self.copy_id, report }));
+            self.reports.push_back((begins + busy, Input::Copy(report)));
+        }
+        if let Some(transfer) = self.save.take_if(|_| !self.copy_stalled && !self.courier_stalled) {
+            self.store(session, transfer, self.cut());
         }
         while let Some((_, report)) = self.reports.pop_front_if(|(ends, _)| *ends <= now) {
             self.inbox.push_back(report);

@@ -194,7 +194,7 @@ impl Stage {
             Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..Settings::default() };
         let stored = self.hosts[host].disk.stored(self.charter.id());
         let seed = Digest(self.now).chain(b"seed").0;
-        self.hosts[host].node = Some(Node::new(HostId(host as u32), settings, seed, stored, self.time()));
+        self.hosts[host].node = Some(Driver::new(HostId(host as u32), settings, seed, stored, self.time()));
     }
 
     pub fn restart_with(&mut self, host: usize, disk: Disk) {
@@ -342,16 +342,16 @@ impl Stage {
 
     fn step_courier(&mut self, number: usize) {
         let host = &self.hosts[number];
-        let Some((donor, builds)) = host.fetch.filter(|_| !host.courier_stalled) else { return };
+        let Some((transfer, donor, builds)) = host.fetch.filter(|_| !host.courier_stalled) else { return };
         let cut = self.hosts[donor.0 as usize].cut();
         let (host, session) = (&mut self.hosts[number], self.charter.id());
         host.in_transit.get_or_insert((cut, self.now + host.transfer));
         let Some((base, _)) = host.in_transit.take_if(|(_, arrives)| *arrives <= self.now) else { return };
         host.fetch = None;
         if let Some(base) = base.clone().filter(|_| builds) {
-            host.restore(session, base);
+            host.restore(base);
         }
-        host.store(session, base);
+        host.store(session, transfer, base);
     }
 
     fn act(&mut self, from: usize, action: Action) {
@@ -388,21 +388,24 @@ impl Stage {
                     wanted.take_while(|entry| Some(entry.position) != host.disk.rotten).cloned().collect();
                 host.inbox.push_back(Input::LogRead { session, from, entries });
             }
-            Action::Build { session, copy, from, .. } => {
-                (host.copy, host.copy_id, host.orders) = (None, copy, VecDeque::new());
+            Action::Build(Blueprint { session, copy, from, .. }) => {
+                (host.copy, host.copy_id) = (Some(Runner::new(session, copy)), copy);
                 match from {
-                    Origin::Genesis => host.restore(session, Default::default()),
-                    Origin::Base(position) => host.restore(session, host.disk.bases[&position].clone()),
-                    Origin::Fetch => host.fetch = host.fetch.map(|(donor, _)| (donor, true)),
+                    Origin::Genesis => host.restore(Default::default()),
+                    Origin::Base(position) => host.restore(host.disk.bases[&position].clone()),
+                    Origin::Fetch => host.fetch.iter_mut().for_each(|(.., builds)| *builds = true),
                 }
             }
-            Action::Order { order, .. } => host.orders.push_back(order),
-            Action::DropCopy { .. } => host.copy = None,
-            Action::FetchBase { donor, .. } => {
-                host.fetch = Some((donor, host.fetch.is_some_and(|(_, builds)| builds)))
+            Action::Order { job, .. } => host.jobs.push_back(job),
+            Action::DropCopy { .. } => {
+                (host.copy, host.jobs) = Default::default();
+                host.fetch.iter_mut().for_each(|(.., builds)| *builds = false);
             }
+            Action::FetchBase(transfer, fetch) => host.fetch = Some((transfer, fetch.donor, false)),
+            Action::EndFetch { .. } => (host.fetch, host.in_transit) = Default::default(),
+            Action::SaveBase { transfer, .. } => host.save = Some(transfer),
             Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
-            Action::Forget { .. } => (host.fetch, host.in_transit, host.disk.bases) = Default::default(),
+            Action::HurryFetch(_) | Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => {
                 self.sink_term = self.sink_term.max(term);
                 let answer = self.call_sink(from, call);

@@ -25,10 +25,14 @@ impl Stage {
         self.run_until("the source has a copy", |stage| {
             let Some(host) = stage.source() else { return false };
             let end = stage.status(host).unwrap().log_end;
-            stage.hosts[host].copy.as_ref().is_some_and(|copy| copy.bookmark.position >= end)
+            stage.hosts[host]
+                .copy
+                .as_ref()
+                .and_then(Runner::machine)
+                .is_some_and(|copy| copy.bookmark.position >= end)
         });
         let source = self.source().unwrap();
-        self.hosts[source].copy.as_ref().unwrap()
+        self.hosts[source].copy.as_ref().and_then(Runner::machine).unwrap()
     }
 
     /// Every event that the source has used up, committed or not, and whether its turn finished.

@@ -19,8 +19,11 @@ use crate::threads::Spawner;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MOST_AT_ONCE: usize = 8;
 
-#[derive(Default)]
-pub(crate) struct Uploads(Mutex<HashMap<SessionId, Upload>>);
+pub(super) struct Uploads {
+    bases: Bases,
+    spawner: Spawner,
+    running: Mutex<HashMap<SessionId, Upload>>,
+}
 
 struct Upload {
     received: u64,
@@ -30,21 +33,19 @@ struct Upload {
 }
 
 impl Uploads {
+    pub fn new(bases: Bases, spawner: Spawner) -> Self {
+        Self { bases, spawner, running: Mutex::default() }
+    }
+
     /// Waits until the disk has taken the part before. A part that is repeated is ignored.
-    pub fn add(
-        &self,
-        (bases, spawner): (&Bases, &Spawner),
-        session: SessionId,
-        offset: u64,
-        part: Bytes,
-    ) -> Result<(), String> {
-        let mut uploads = self.0.lock();
+    pub fn add(&self, session: SessionId, offset: u64, part: Bytes) -> Result<(), String> {
+        let mut uploads = self.running.lock();
         if offset == 0 {
             uploads.retain(|&other, upload| other != session && upload.outcome.is_empty());
             if uploads.len() >= MOST_AT_ONCE {
                 return Err(format!("it is restoring {MOST_AT_ONCE} sessions already; try again"));
             }
-            uploads.insert(session, Upload::start(bases.clone(), spawner, session));
+            uploads.insert(session, Upload::start(self.bases.clone(), &self.spawner, session));
         }
         let upload = uploads.get_mut(&session).filter(|upload| offset <= upload.received);
         let upload = upload.ok_or("it lacks the earlier parts of the base; it may have restarted")?;
@@ -56,10 +57,10 @@ impl Uploads {
     }
 
     /// Succeeds once the base is verified and durable.
-    pub fn finish(&self, bases: &Bases, session: SessionId) -> Result<(), String> {
-        let Some(upload) = self.0.lock().remove(&session) else {
+    pub fn finish(&self, session: SessionId) -> Result<(), String> {
+        let Some(upload) = self.running.lock().remove(&session) else {
             // The call is a repeat, if the base is there.
-            let stored = bases.load(session, Position::RESTORED);
+            let stored = self.bases.load(session, Position::RESTORED);
             return stored.map(drop).map_err(|_| "it has not been given the session's base".into());
         };
         // If this fails, the outcome says why.

@@ -11,7 +11,7 @@ use statite_protocol::Notice;
 use statite_protocol::wire::{Duty, Role, State};
 use statite_sky::ProcessId;
 
-use super::Vitals;
+use super::health::{Vitals, complaint};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
@@ -81,7 +81,7 @@ impl Metrics {
         registry.register("process", "Which host and cell this process is", Info::new(labels));
         self.register_counts(&mut registry);
         registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
-        let healthy = i64::from(super::complaint(vitals).is_none());
+        let healthy = i64::from(complaint(vitals).is_none());
         registry.register("healthy", "Whether /health answers 200", ConstGauge::new(healthy));
         vitals.inspect(|vitals| register_vitals(&mut registry, vitals));
         let mut text = String::new();

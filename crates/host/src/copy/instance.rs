@@ -1,0 +1,104 @@
+//! A copy's instance of the app, on whichever thread has its next piece of work.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use statite_membrane::{Finish, Wasm};
+use statite_protocol::{CopyId, Job, JobReport, Machine, Order, Runner, SessionId, Usage};
+use statite_sys::give_way;
+
+use super::cut::Progress;
+use super::speed::{Governor, Stopwatch};
+use super::{Signs, Supplies, Work};
+
+pub(super) struct Instance {
+    pub supplies: Arc<Supplies>,
+    pub session: SessionId,
+    pub signs: Arc<Signs>,
+    runner: Runner<Wasm>,
+    governor: Governor,
+}
+
+impl Instance {
+    pub fn new(supplies: Arc<Supplies>, session: SessionId, copy: CopyId) -> Self {
+        let (signs, governor) = Default::default();
+        Self { supplies, session, signs, runner: Runner::new(session, copy), governor }
+    }
+
+    pub fn perform(&mut self, work: Work) -> Option<JobReport> {
+        match work {
+            Work::Free => self.runner.take_machine().and(None),
+            _ if self.is_discarded() => None,
+            Work::Build(blueprint, seed) => Some(self.runner.install(0, self.build(&blueprint, seed))),
+            Work::Job(job) => self.do_job(job),
+            Work::BeginCut(reply) => {
+                reply.send(self.stop_for_cut(|machine| machine.app.begin_cut())?).ok().and(None)
+            }
+            Work::FinishCut(cut, reply) => {
+                let progress = self.stop_for_cut(|machine| match machine.app.finish_cut(cut) {
+                    Finish::Done(image) => Progress::Done(machine.bookmark.clone().into(), image),
+                    Finish::Again(cut) => Progress::Again(cut),
+                    Finish::Foreign => Progress::Overtaken,
+                    Finish::Failed => Progress::Failed,
+                });
+                reply.send(progress?).ok().and(None)
+            }
+        }
+    }
+
+    fn do_job(&mut self, Job { number, order }: Job) -> Option<JobReport> {
+        let Self { supplies, signs, runner, governor, .. } = self;
+        let (Supplies { environment, telemetry, .. }, work) = (&**supplies, Stopwatch::start());
+        let metrics = &telemetry.metrics;
+        let counter =
+            if matches!(order, Order::Run(_)) { &metrics.turns_run } else { &metrics.turns_replayed };
+        // Measured on the clock, so that a host whose processors are overbooked counts as slow.
+        let measure = |app: &Wasm, turns: u32| {
+            governor.stretch(work, environment.speed(), environment.least_turn_time() * turns);
+            let (busy, state_bytes) = (work.began.elapsed(), app.memory_len() as u64);
+            counter.inc_by(turns.into());
+            metrics.app_seconds.inc_by(busy.as_secs_f64());
+            signs.state_bytes.store(state_bytes, Ordering::Relaxed);
+            Usage { busy, state_bytes }
+        };
+        match order {
+            Order::Run(batch) => runner.run(number, batch, measure),
+            Order::Replay { entries, eager } => {
+                let wanted = entries.iter().take_while(|_| !signs.discarded.load(Ordering::Relaxed));
+                runner.replay(
+                    number,
+                    wanted.inspect(|_| {
+                        if !eager {
+                            give_way()
+                        }
+                    }),
+                    measure,
+                )
+            }
+            Order::Leap { donor } => {
+                let machine = self.runner.take_machine()?;
+                Some(self.runner.install(number, self.leap(machine, donor)))
+            }
+        }
+    }
+
+    fn stop_for_cut<T>(&mut self, step: impl FnOnce(&mut Machine<Wasm>) -> T) -> Option<T> {
+        let began = Instant::now();
+        let result = step(self.runner.machine_mut()?);
+        self.supplies.telemetry.metrics.cut_stop_seconds.observe(began.elapsed().as_secs_f64());
+        Some(result)
+    }
+
+    /// Waits for state from another host, declining cuts meanwhile.
+    pub fn fetch<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.signs.fetching.store(true, Ordering::Relaxed);
+        let fetched = wait();
+        self.signs.fetching.store(false, Ordering::Relaxed);
+        fetched
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.signs.discarded.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,128 @@
+//! Operators' calls. Those that are not for the driver go to a thread that may wait for the disk, and are answered by
+//! mail.
+
+mod upload;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use statite_client::operator::{Call, Reply};
+use statite_membrane::Bundle;
+use statite_net::Peer;
+use statite_protocol::wire::{self, Request, Response};
+use statite_store::{Bases, Bundles, Log};
+
+use self::upload::Uploads;
+use crate::bundles;
+use crate::mail::{Mail, Mailbox};
+use crate::telemetry::Telemetry;
+use crate::threads::{Spawner, Worker};
+
+const MOST_WAITING: usize = 64;
+/// Larger calls are not even decoded on the live thread.
+const LARGEST_QUICK_CALL: usize = 256 << 10;
+/// An export takes one part for each round trip, which keeps it from crowding live traffic out.
+const PART_BYTES: usize = 1 << 20;
+
+pub(crate) struct Desk {
+    clerk: Arc<Clerk>,
+    worker: Worker,
+}
+
+struct Clerk {
+    log: Arc<Log>,
+    bases: Bases,
+    bundles: Bundles,
+    uploads: Uploads,
+    telemetry: Arc<Telemetry>,
+    mailbox: Mailbox,
+}
+
+impl Desk {
+    pub fn new(
+        log: Arc<Log>,
+        bases: Bases,
+        bundles: Bundles,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+        spawner: &Spawner,
+    ) -> Self {
+        let uploads = Uploads::new(bases.clone(), spawner.clone());
+        let clerk = Arc::new(Clerk { log, bases, bundles, uploads, telemetry, mailbox });
+        Self { clerk, worker: Worker::new("clerk", spawner) }
+    }
+
+    /// Returns the reply, unless that will come by mail.
+    pub fn serve(
+        &mut self,
+        operator: Peer,
+        bytes: &Bytes,
+        operate: impl FnOnce(Request) -> Response,
+    ) -> Option<Reply> {
+        let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
+        Some(match call {
+            Some(Call::Node(Request::Found(charter))) if !charter.ancestors.is_empty() => {
+                Reply::Refused("a restored session must be founded from its base".into())
+            }
+            Some(Call::Node(request)) => Reply::Node(operate(request)),
+            _ if self.worker.backlog() >= MOST_WAITING => {
+                Reply::Refused("the host is busy; try again".into())
+            }
+            _ => {
+                let (clerk, bytes) = (self.clerk.clone(), bytes.clone());
+                self.worker.run(move || clerk.serve(operator, &bytes));
+                return None;
+            }
+        })
+    }
+}
+
+impl Clerk {
+    fn serve(&self, operator: Peer, call: &[u8]) {
+        let call = wire::decode(call).map_err(|error| error.to_string());
+        self.mailbox.post(match (call.clone().and_then(|call| self.look_up(call)), call) {
+            (Ok(_), Ok(Call::FoundFromBase(charter))) => {
+                Mail::Uploaded { by: operator, charter: charter.into() }
+            }
+            (reply, _) => {
+                Mail::Answer { to: operator, reply: wire::encode(&reply.unwrap_or_else(Reply::Refused)) }
+            }
+        });
+    }
+
+    fn look_up(&self, call: Call) -> Result<Reply, String> {
+        let Self { log, bases, bundles, .. } = self;
+        Ok(match call {
+            Call::Node(_) => return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes")),
+            Call::Feed { topic, session, after } => {
+                Reply::Feed(self.telemetry.feed.page(topic, session, after))
+            }
+            Call::HasBundle(hash) => Reply::HasBundle(bundles::read(bundles, &hash).is_some()),
+            Call::GetBundle(hash) => Reply::Bytes(
+                bundles::read(bundles, &hash).ok_or("it does not hold that bundle")?.bytes().clone(),
+            ),
+            Call::PutBundle(bytes) => {
+                let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
+                statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
+                bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
+                Reply::Done
+            }
+            Call::ReadBase { session, base, offset } => {
+                let part = bases.read_part(session, base, offset, PART_BYTES);
+                Reply::Bytes(part.map_err(|error| format!("cannot read the base at {base}: {error}"))?.into())
+            }
+            Call::PutBase { session, offset, part } => {
+                self.uploads.add(session, offset, part).map(|()| Reply::Done)?
+            }
+            Call::FoundFromBase(charter) => self.uploads.finish(charter.id()).map(|()| Reply::Done)?,
+            Call::ReadLog { session, from } => match log.read(session, from, PART_BYTES) {
+                Ok(entries) if entries.is_empty() => {
+                    return Err(format!("its log does not hold entry {from}"));
+                }
+                entries => {
+                    Reply::Entries(entries.map_err(|error| format!("cannot read entry {from}: {error}"))?)
+                }
+            },
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! `/metrics` and `/health`, over plain HTTP.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use statite_http::{Request, Server, Stopper};
+use statite_sky::ProcessId;
+use statite_store::Log;
+
+use crate::mail::{Mail, Mailbox};
+use crate::telemetry::{Telemetry, Vitals, complaint};
+use crate::threads::Spawner;
+
+/// How long a request waits for its turn, and then for the live thread.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Few, since they take descriptors that the log needs.
+const MAX_CONNECTIONS: usize = 32;
+const TEXT: &str = "text/plain";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0";
+
+/// Where the answers come from.
+pub(crate) struct Sources {
+    pub process: ProcessId,
+    pub telemetry: Arc<Telemetry>,
+    pub log: Arc<Log>,
+    pub mailbox: Mailbox,
+}
+
+/// Serves until it is dropped.
+pub(crate) struct Monitor {
+    pub address: SocketAddr,
+    stopper: Stopper,
+}
+
+impl Monitor {
+    pub fn start(address: SocketAddr, sources: Sources, spawner: &Spawner) -> io::Result<Self> {
+        let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
+        let monitor = Self { address: server.address(), stopper: server.stopper() };
+        // The lock keeps a crowd of callers to one question at a time for the live thread.
+        let served = Mutex::new(sources);
+        spawner.spawn("monitor", move || server.serve(move |request| answer(request, &served)));
+        Ok(monitor)
+    }
+}
+
+impl Drop for Monitor {
+    fn drop(&mut self) {
+        self.stopper.stop();
+    }
+}
+
+fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
+    let (status, kind, body) = match sources.try_lock_for(PATIENCE) {
+        Some(sources) => page(&request, &sources),
+        None => (
+            "503 Service Unavailable",
+            TEXT,
+            "earlier requests are still waiting for the live thread\n".into(),
+        ),
+    };
+    request.respond(status, kind, &[], &body)
+}
+
+fn page(request: &Request, sources: &Sources) -> (&'static str, &'static str, String) {
+    match [&*request.method, &*request.path] {
+        ["GET", "/metrics"] => {
+            let (vitals, log_bytes) = (examine(sources), sources.log.disk_bytes());
+            (
+                "200 OK",
+                OPEN_METRICS,
+                sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes),
+            )
+        }
+        ["GET", "/health"] => match complaint(examine(sources).as_ref()) {
+            None => ("200 OK", TEXT, "ok\n".into()),
+            Some(complaint) => ("503 Service Unavailable", TEXT, format!("{complaint}\n")),
+        },
+        _ => ("404 Not Found", TEXT, "try GET /metrics or GET /health\n".into()),
+    }
+}
+
+fn examine(sources: &Sources) -> Option<Vitals> {
+    let (reply, vitals) = crossbeam_channel::bounded(1);
+    sources.mailbox.post(Mail::Examine(reply));
+    vitals.recv_timeout(PATIENCE).ok()
+}

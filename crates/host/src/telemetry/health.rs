@@ -1,0 +1,35 @@
+//! Whether a host is fit to serve.
+
+use statite_protocol::SiteName;
+use statite_protocol::wire::HostStatus;
+use statite_store::Damage;
+
+/// What only the live thread knows.
+pub(crate) struct Vitals {
+    pub status: HostStatus,
+    pub disk_failing: bool,
+    pub damage: Damage,
+    pub connections: usize,
+    /// The site of a session held here, if the cluster file lacks it.
+    pub unknown_site: Option<SiteName>,
+}
+
+/// What is wrong with this host, if anything is.
+pub(crate) fn complaint(vitals: Option<&Vitals>) -> Option<String> {
+    match vitals {
+        None => Some("the live thread does not answer".into()),
+        Some(vitals) if vitals.disk_failing => Some("the log's disk is full or failing".into()),
+        Some(vitals) if !vitals.damage.is_healed() => {
+            Some("the log is damaged, and has not healed yet".into())
+        }
+        Some(vitals) if vitals.status.draining => Some("draining".into()),
+        Some(vitals) => vitals.unknown_site.map(unknown_site),
+    }
+}
+
+pub(crate) fn unknown_site(site: SiteName) -> String {
+    format!(
+        "a session's site {site:?} is not in this host's cluster file, so it is kept here but cannot be \
+         served; add the site and restart the host"
+    )
+}

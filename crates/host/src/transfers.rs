@@ -1,0 +1,130 @@
+//! Fetches, saves and deletes bases on other threads, as the driver says.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use crossbeam_channel::{Receiver, bounded};
+use statite_client::operator::Happening;
+use statite_courier::{Courier, Fetched, Transfer};
+use statite_protocol::{Fetch, Input, Position, SessionId, TransferId};
+use statite_store::Bases;
+use statite_sys::{Slices, prefer};
+
+use crate::copy::Cutter;
+use crate::mail::Mailbox;
+use crate::telemetry::Telemetry;
+use crate::threads::{Spawner, Worker};
+
+pub(crate) struct Transfers {
+    courier: Courier,
+    bases: Bases,
+    telemetry: Arc<Telemetry>,
+    mailbox: Mailbox,
+    fetches: HashMap<SessionId, Fetching>,
+    /// Deletes bases and starts transfers, in order, so that no deletion hits a later base of the same name.
+    keeper: Worker,
+    saver: Worker,
+}
+
+struct Fetching {
+    /// Dropping the transfer cancels it.
+    transfer: Arc<OnceLock<Transfer>>,
+    delivery: Option<Receiver<Fetched>>,
+}
+
+impl Transfers {
+    pub fn new(
+        courier: Courier,
+        bases: Bases,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+        spawner: &Spawner,
+    ) -> Self {
+        let (keeper, saver) = (Worker::new("keeper", spawner), Worker::new("saver", spawner));
+        Self { courier, bases, telemetry, mailbox, fetches: HashMap::new(), keeper, saver }
+    }
+
+    pub fn fetch(&mut self, id: TransferId, fetch: Fetch) {
+        let Fetch { session, donor, within, vital } = fetch;
+        let (transfer, (deliver, delivery)) = (Arc::<OnceLock<_>>::default(), bounded(1));
+        self.fetches.insert(session, Fetching { transfer: transfer.clone(), delivery: Some(delivery) });
+
+        let (report, telemetry) = (self.reporter(session, id), self.telemetry.clone());
+        let done = move |outcome: Result<Fetched, _>| {
+            let fetched =
+                outcome.inspect_err(|error| tracing::info!(%session, %donor, %error, "fetched no base"));
+            report(fetched.as_ref().ok().map(|fetched| fetched.position));
+            if let Ok(fetched) = fetched {
+                telemetry.explain(session, Happening::Fetched { donor });
+                let _ = deliver.send(fetched);
+            }
+        };
+        let (report, courier) = (self.reporter(session, id), self.courier.clone());
+        self.keeper.run(move || match courier.fetch_base(session, donor, within, done) {
+            Ok(started) => _ = transfer.set(started),
+            Err(error) => {
+                tracing::warn!(%session, %error, "cannot start fetching a base");
+                report(None);
+            }
+        });
+        if vital {
+            self.adjust(session, Transfer::insist);
+        }
+    }
+
+    pub fn hurry(&mut self, fetch: Fetch) {
+        self.adjust(fetch.session, move |transfer| {
+            transfer.hurry(fetch.within);
+            if fetch.vital {
+                transfer.insist();
+            }
+        });
+    }
+
+    /// Has the base that is being fetched delivered in memory too, for building a copy from.
+    pub fn watch_fetch(&mut self, session: SessionId) -> Receiver<Fetched> {
+        self.adjust(session, Transfer::keep);
+        // Were a handle kept here, the live thread could be the one to free the base.
+        let delivery = self.fetches.get_mut(&session).and_then(|fetching| fetching.delivery.take());
+        delivery.unwrap_or_else(|| bounded(0).1)
+    }
+
+    pub fn end_fetch(&mut self, session: SessionId) {
+        self.fetches.remove(&session);
+    }
+
+    pub fn save(&mut self, session: SessionId, id: TransferId, cutter: Option<Cutter>) {
+        let (report, bases) = (self.reporter(session, id), self.bases.clone());
+        let Some(cutter) = cutter else { return report(None) };
+        let (swept, sweeping) = bounded::<()>(0);
+        self.keeper.run(|| drop(swept));
+        self.saver.run(move || {
+            prefer(Slices::Long);
+            let _ = sweeping.recv();
+            let saved = cutter.cut(None).and_then(|base| {
+                base.save(session, &bases).map(|()| base.position).map_err(|error| error.to_string())
+            });
+            report(saved.inspect_err(|error| tracing::info!(%session, %error, "saved no base")).ok());
+        });
+    }
+
+    pub fn delete(&mut self, session: SessionId, base: Position) {
+        let bases = self.bases.clone();
+        self.keeper.run(move || {
+            let removed = bases.remove(session, base);
+            removed.unwrap_or_else(|error| tracing::warn!(%session, %base, %error, "cannot delete a base"));
+        });
+    }
+
+    /// Changes the session's fetch, once it has started.
+    fn adjust(&mut self, session: SessionId, change: impl FnOnce(&Transfer) + Send + 'static) {
+        if let Some(transfer) = self.fetches.get(&session).map(|fetching| fetching.transfer.clone()) {
+            self.keeper.run(move || _ = transfer.get().map(change));
+        }
+    }
+
+    fn reporter(&self, session: SessionId, transfer: TransferId) -> impl FnOnce(Option<Position>) + use<> {
+        let mailbox = self.mailbox.clone();
+        move |base| mailbox.input(Input::BaseStored { session, transfer, base })
+    }
+}

@@ -1,0 +1,193 @@
+//! Everything that a host decides, free of I/O. The real host, the simulator and the tests all run this, and differ only
+//! in how they carry out an [`Action`], none of which needs them to remember or to choose anything.
+//!
+//! The node decides about sessions, as if its copies and bases did what it said at once. The rest stands between that and
+//! threads which finish late or out of order: [`copies`] numbers jobs and reports and limits loads, [`transfers`]
+//! tracks the bases on disk and on their way there, and a [`Runner`] does a copy's jobs on whichever thread has them.
+
+mod copies;
+mod runner;
+mod transfers;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use self::copies::Copies;
+pub use self::runner::Runner;
+use self::transfers::Transfers;
+use crate::context::Need;
+use crate::node::Node;
+use crate::wire::{HostStatus, Request, Response, Role};
+use crate::{Action, Charter, HostId, Input, Notice, Settings, Stored, Time};
+
+/// Also how soon a connection to a host that has restarted is made again.
+const GREET_EVERY: Duration = Duration::from_secs(1);
+/// How often a host that is leaving looks whether it may.
+const DRAIN_CHECK: Duration = Duration::from_millis(50);
+
+pub struct Driver {
+    id: HostId,
+    node: Node,
+    copies: Copies,
+    transfers: Transfers,
+    /// Kept between polls for its allocation.
+    needs: Vec<Need>,
+    disk: DiskState,
+    greet_at: Time,
+    /// When the host stops at the latest, and when it next looks whether it can sooner.
+    leaving: Option<(Time, Time)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct DiskState {
+    failing: bool,
+    cramped: bool,
+}
+
+impl Driver {
+    /// `seed` must be fresh randomness at every start, since identities are drawn from it.
+    pub fn new(id: HostId, settings: Settings, seed: u64, stored: Vec<Stored>, now: Time) -> Self {
+        Self {
+            id,
+            transfers: Transfers::new(&stored),
+            node: Node::new(id, settings, seed, stored, now),
+            copies: Copies::default(),
+            needs: Vec::new(),
+            disk: DiskState::default(),
+            greet_at: Time::NEVER,
+            leaving: None,
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Copy(report) => self.copies.on_report(report, |it| self.node.handle(now, Input::Copy(it))),
+            Input::BaseStored { session, transfer, base } => {
+                if self.transfers.on_end(session, transfer, base) {
+                    self.node.handle(now, input);
+                }
+            }
+            input => self.node.handle(now, input),
+        }
+    }
+
+    /// Appends what must be done now, in order. Call it after handling inputs, and at the deadline.
+    ///
+    /// `now` must be freshly read: it is what leases are checked against.
+    pub fn poll(&mut self, now: Time, actions: &mut Vec<Action>) {
+        let earlier = actions.len();
+        self.node.poll(now, actions);
+        let changes_crew = |action: &Action| {
+            matches!(action, Action::Notice { notice: Notice::CrewChanged(_) | Notice::Duty(_), .. })
+        };
+        if actions[earlier..].iter().any(changes_crew) {
+            self.greet_at = now;
+        }
+        let mut needs = std::mem::take(&mut self.needs);
+        self.node.take_needs(&mut needs);
+        needs.drain(..).for_each(|need| self.meet(now, need, actions));
+        self.needs = needs;
+        self.copies.start_loads(actions);
+        self.transfers.poll(actions);
+        if now >= self.greet_at {
+            self.greet(now, actions);
+        }
+    }
+
+    fn meet(&mut self, now: Time, need: Need, actions: &mut Vec<Action>) {
+        match need {
+            Need::Build(blueprint) => {
+                self.meet(now, Need::DropCopy(blueprint.session), actions);
+                self.copies.build(blueprint, actions);
+                self.greet_at = now;
+            }
+            Need::Order { session, copy, order } => self.copies.order(session, copy, order, actions),
+            Need::DropCopy(session) => {
+                self.copies.drop(session, actions);
+                self.transfers.copy_dropped(session, actions);
+            }
+            Need::FetchBase(fetch) => self.transfers.fetch(fetch, actions),
+            Need::SaveBase(session) => self.transfers.save(session, actions),
+            Need::DropBase(session, base) => self.transfers.drop_base(session, base),
+            Need::Forget(session) => {
+                self.copies.drop(session, actions);
+                self.transfers.forget(session, actions);
+                actions.push(Action::Forget { session });
+            }
+        }
+    }
+
+    /// Followers have nothing to say to each other until a fence or an election, and a handshake then would be paid
+    /// for in the pause.
+    fn greet(&mut self, now: Time, actions: &mut Vec<Action>) {
+        let mut hosts: BTreeSet<_> =
+            self.node.crews().flat_map(|crew| crew.members()).map(|it| it.host()).collect();
+        hosts.remove(&self.id);
+        self.greet_at = if hosts.is_empty() { Time::NEVER } else { now + GREET_EVERY };
+        actions.extend(hosts.into_iter().map(Action::Greet));
+    }
+
+    /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
+    pub fn deadline(&self) -> Time {
+        self.node
+            .deadline()
+            .min(self.greet_at)
+            .min(self.leaving.map_or(Time::NEVER, |(_, check_at)| check_at))
+    }
+
+    /// Follow it with a poll.
+    pub fn operate(&mut self, now: Time, request: Request) -> Response {
+        self.node.operate(now, request)
+    }
+
+    /// Founds a restored session, whose first base an operator has put on this host's disk.
+    pub fn found_from_base(&mut self, now: Time, charter: Charter) -> Response {
+        let (session, base) = (charter.id(), charter.start());
+        let is_new = !self.node.knows(session);
+        let response = self.node.operate(now, Request::Found(charter));
+        match response {
+            _ if !is_new => {}
+            Response::Done => self.transfers.adopt(session, base),
+            _ => self.transfers.drop_base(session, base),
+        }
+        response
+    }
+
+    pub fn status(&mut self, now: Time) -> HostStatus {
+        self.node.status(now)
+    }
+
+    /// The log's disk has begun to refuse writes, or has stopped doing so.
+    pub fn set_disk_failing(&mut self, failing: bool) {
+        self.disk.failing = failing;
+        self.node.set_disk_failing(self.is_disk_unfit());
+    }
+
+    /// The same for being nearly full.
+    pub fn set_disk_cramped(&mut self, cramped: bool) {
+        self.disk.cramped = cramped;
+        self.node.set_disk_failing(self.is_disk_unfit());
+    }
+
+    pub fn is_disk_unfit(&self) -> bool {
+        self.disk.failing || self.disk.cramped
+    }
+
+    /// Hands every session on, and has the host stop when that is done or `time` is up. With no time, it just stops.
+    pub fn leave_within(&mut self, now: Time, time: Duration) {
+        if !time.is_zero() {
+            self.node.operate(now, Request::Drain(true));
+        }
+        let latest = self.leaving.map_or(Time::NEVER, |(latest, _)| latest).min(now + time);
+        self.leaving = Some((latest, now));
+    }
+
+    /// Once the host should stop, how many sessions still count on it. Its vote matters as much as its turns.
+    pub fn has_left(&mut self, now: Time) -> Option<usize> {
+        let (latest, _) = self.leaving.filter(|&(_, check_at)| now >= check_at)?;
+        self.leaving = Some((latest, now + DRAIN_CHECK));
+        let sessions = self.status(now).sessions;
+        let needed = sessions.iter().filter(|held| held.role != Role::Remnant && !held.is_closed()).count();
+        (needed == 0 || now >= latest).then_some(needed)
+    }
+}

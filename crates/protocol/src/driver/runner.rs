@@ -1,0 +1,84 @@
+//! The other end of a copy's jobs: its instance, and what each job does to it.
+
+use crate::{App, Batch, CopyId, CopyReport, Entry, JobReport, Machine, SessionId, Usage};
+
+/// It may be on any thread, but must be given its jobs one at a time and in order. Each yields one report, until the
+/// instance is lost. The reports may then travel in any order.
+pub struct Runner<A> {
+    session: SessionId,
+    copy: CopyId,
+    /// `None` until the copy is built, while it leaps, and once nothing more may be run on it or cut from it.
+    machine: Option<Box<Machine<A>>>,
+    next_job: u64,
+}
+
+impl<A: App> Runner<A> {
+    pub fn new(session: SessionId, copy: CopyId) -> Self {
+        Self { session, copy, machine: None, next_job: 0 }
+    }
+
+    /// The instance, if its state is that of some position in the log.
+    pub fn machine(&self) -> Option<&Machine<A>> {
+        self.machine.as_deref()
+    }
+
+    pub fn machine_mut(&mut self) -> Option<&mut Machine<A>> {
+        self.machine.as_deref_mut()
+    }
+
+    /// Gives the instance up, to be freed, or to be patched by a leap and then installed again.
+    pub fn take_machine(&mut self) -> Option<Machine<A>> {
+        self.machine.take().map(|machine| *machine)
+    }
+
+    /// Ends the build, which is job 0, or a leap.
+    pub fn install(&mut self, job: u64, built: Result<Machine<A>, String>) -> JobReport {
+        self.machine = None;
+        let report = built.map_or_else(CopyReport::Failed, |machine| {
+            let bookmark = &self.machine.insert(Box::new(machine)).bookmark;
+            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() }
+        });
+        self.report(job, report)
+    }
+
+    /// `measure` is told how many turns were run.
+    pub fn run(
+        &mut self,
+        job: u64,
+        batch: Batch,
+        measure: impl FnOnce(&A, u32) -> Usage,
+    ) -> Option<JobReport> {
+        let machine = self.machine.as_mut()?;
+        let ran = machine.run(batch);
+        let usage = measure(&machine.app, ran.outcome.turns);
+        self.machine.take_if(|_| ran.outcome.unfinished_turn().is_some());
+        Some(self.report(job, CopyReport::Ran { ran, usage }))
+    }
+
+    /// `entries` may stop early only if the copy has been dropped.
+    pub fn replay<'a>(
+        &mut self,
+        job: u64,
+        entries: impl Iterator<Item = &'a Entry>,
+        measure: impl FnOnce(&A, u32) -> Usage,
+    ) -> Option<JobReport> {
+        let machine = self.machine.as_mut()?;
+        let report = match entries.map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
+            Ok(outcomes) => {
+                let usage = measure(&machine.app, outcomes.iter().map(|outcome| outcome.turns).sum());
+                CopyReport::Replayed { outcomes, usage }
+            }
+            Err(divergence) => {
+                self.machine = None;
+                CopyReport::Diverged(divergence)
+            }
+        };
+        Some(self.report(job, report))
+    }
+
+    fn report(&mut self, job: u64, report: CopyReport) -> JobReport {
+        assert_eq!(job, self.next_job, "a copy's jobs are done in order");
+        self.next_job += 1;
+        JobReport { session: self.session, copy: self.copy, job, report }
+    }
+}
