@@ -24,7 +24,10 @@ pub(crate) use projection::Projection;
 
 use crate::context::{Context, Need};
 use crate::wire::{Ending, Hello, Tombstone};
-use crate::{ClientId, Closure, HostId, Index, Ledger, Needs, Origin, Position, Progress, Term, Time};
+use crate::{
+    Batch, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs, Notice, Origin,
+    Position, Progress, Ran, Term, Time, Usage,
+};
 
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
@@ -33,10 +36,10 @@ const REBUILD_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Member {
     pub consensus: Consensus,
-    pub bases: Bases,
-    pub copy: Option<Projection>,
-    pub visitors: Visitors,
-    pub needs: Needs,
+    bases: Bases,
+    copy: Option<Projection>,
+    visitors: Visitors,
+    needs: Needs,
     rebuild_at: Time,
 }
 
@@ -62,8 +65,77 @@ pub(crate) struct Upkeep<'a> {
 }
 
 impl Member {
-    pub fn new(consensus: Consensus, bases: Bases, needs: Needs) -> Self {
-        Self { consensus, bases, copy: None, visitors: BTreeMap::new(), needs, rebuild_at: Time::ZERO }
+    /// `copy` is one that was kept from an earlier identity.
+    pub fn new(consensus: Consensus, bases: Bases, copy: Option<Projection>, needs: Needs) -> Self {
+        Self { consensus, bases, copy, visitors: BTreeMap::new(), needs, rebuild_at: Time::ZERO }
+    }
+
+    /// Gives up the identity. Returns the bases on disk, and the copy if it has no job to finish.
+    pub fn dissolve(mut self, ctx: &mut Context) -> (Vec<Position>, Option<Projection>) {
+        let copy = self.copy.take_if(|copy| copy.is_idle());
+        self.drop_copy(ctx);
+        (self.bases.stored, copy)
+    }
+
+    /// For a founder of a restored session, whose first base an operator has put on disk.
+    pub fn start_from(&mut self, base: Position) {
+        self.bases = Bases::found(vec![base]);
+    }
+
+    /// The newest base from which the log goes on.
+    pub fn base(&self) -> Option<Position> {
+        self.bases.held(&self.consensus)
+    }
+
+    pub fn copy(&self) -> Option<&Projection> {
+        self.copy.as_ref()
+    }
+
+    pub fn has_copy(&self, id: CopyId) -> bool {
+        self.copy().is_some_and(|copy| copy.id == id)
+    }
+
+    pub fn lag(&self, now: Time) -> Option<Duration> {
+        self.copy()?.lag(now)
+    }
+
+    pub fn needs(&self) -> Needs {
+        self.needs
+    }
+
+    /// A follower takes the source's word.
+    pub fn set_needs(&mut self, needs: Needs) {
+        self.needs = needs;
+    }
+
+    /// A source goes by its own copy.
+    pub fn measure_needs(&mut self) {
+        let state_bytes = self.needs.state_bytes.max(self.copy().map_or(0, |copy| copy.state_bytes));
+        self.needs = Needs { state_bytes, ..self.measured_needs() };
+    }
+
+    pub fn visitors(&self) -> &Visitors {
+        &self.visitors
+    }
+
+    /// Whether some client says that the source is not serving it.
+    pub fn hears_complaint(&self) -> bool {
+        self.visitors.values().any(|visitor| visitor.hello.unserved)
+    }
+
+    /// Has every visitor's hello answered again.
+    pub fn reopen_hellos(&mut self) {
+        self.visitors.values_mut().for_each(|visitor| visitor.answered = false);
+    }
+
+    /// What a source may emit from, unless that is older than `least`: the committed ledger, and those whom it answers.
+    pub fn audience(&mut self, least: Index) -> Option<(&mut Consensus, &Ledger, &mut Visitors)> {
+        let (ledger, at) = self.copy.as_ref()?.committed_ledger(&self.consensus)?;
+        (at.index >= least).then_some((&mut self.consensus, ledger, &mut self.visitors))
+    }
+
+    pub fn on_goodbye(&mut self, client: ClientId) {
+        self.visitors.remove(&client);
     }
 
     pub fn on_hello(&mut self, now: Time, client: ClientId, hello: Hello) {
@@ -100,6 +172,49 @@ impl Member {
         Some(Tombstone { crew: self.consensus.crew().clone(), ending: Some(Ending::Closed), progress })
     }
 
+    /// Has a source's copy run new turns.
+    pub fn run(&mut self, ctx: &mut Context, batch: Batch) {
+        self.copy.as_mut().expect("the batch was made for a copy").run(ctx, batch);
+    }
+
+    /// Whether these are the turns that belong at the end of the log.
+    pub fn expects(&self, ran: &Ran) -> bool {
+        ran.outcome.position == self.consensus.next_position()
+            && self.copy().is_some_and(|copy| copy.expects(std::slice::from_ref(&ran.outcome)))
+    }
+
+    /// Logs turns that it [`expects`](Self::expects).
+    pub fn log_turns(&mut self, ctx: &mut Context, ran: Ran, usage: Usage) {
+        let Some(copy) = &mut self.copy else { return };
+        copy.on_done(vec![ran.outcome], usage);
+        self.consensus.propose(ctx, EntryKind::Turns, ran.data);
+    }
+
+    /// Takes any report but that of a source's turns.
+    pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
+        let Some(copy) = &mut self.copy else { return };
+        match report {
+            CopyReport::Ready { position, ledger } => copy.on_ready(ctx.now, position, *ledger),
+            CopyReport::Replayed { outcomes, usage } if copy.expects(&outcomes) => {
+                copy.on_done(outcomes, usage)
+            }
+            CopyReport::Replayed { .. } => {
+                ctx.notice(Notice::CopyFailed("its reports came out of order".into()));
+                self.drop_copy(ctx);
+            }
+            // This member is no longer the source, so those turns will never be logged.
+            CopyReport::Ran { .. } => self.drop_copy(ctx),
+            CopyReport::Diverged(divergence) => {
+                ctx.notice(Notice::Diverged { position: divergence.position, why: divergence.why });
+                self.condemn_copy(ctx);
+            }
+            CopyReport::Failed(why) => {
+                ctx.notice(Notice::CopyFailed(why));
+                self.condemn_copy(ctx);
+            }
+        }
+    }
+
     pub fn drop_copy(&mut self, ctx: &mut Context) {
         if self.copy.take().is_some() {
             self.bases.copy_dropped();
@@ -109,7 +224,7 @@ impl Member {
 
     /// Drops a copy that failed or diverged. The next is built from another host's state if any
     /// can be had, since the fault may lie in the base.
-    pub fn condemn_copy(&mut self, ctx: &mut Context) {
+    fn condemn_copy(&mut self, ctx: &mut Context) {
         let fetching =
             self.copy.as_ref().is_some_and(|copy| copy.origin == Origin::Fetch && copy.is_building());
         if let Some(base) = self.bases.to_build_from(&self.consensus, false).filter(|_| !fetching) {

@@ -72,7 +72,7 @@ impl Node {
         };
         let seat = self.take_seat(now, session, welcome, needs);
         if start == Position::RESTORED {
-            seat.member.bases = Bases::found(vec![start]);
+            seat.member.start_from(start);
         }
         if first {
             seat.found(false);
@@ -167,9 +167,7 @@ impl Node {
             None => consensus.write(ctx, Write::Restart(start), 0),
         }
         let bases = Bases::found(remnant.map_or_else(Vec::new, |remnant| remnant.bases));
-        let mut member = Member::new(consensus, bases, needs);
-        member.copy = copy;
-        let seat = Seat::new(now, member);
+        let seat = Seat::new(now, Member::new(consensus, bases, copy, needs));
         self.seats.entry(session).insert_entry(seat).into_mut()
     }
 }

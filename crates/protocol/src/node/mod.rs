@@ -94,9 +94,7 @@ impl Node {
             (Input::LogRead { from, entries, .. }, _) => {
                 seat.member.consensus.on_log_read(now, from, entries)
             }
-            (Input::Copy(JobReport { copy, report, .. }), _)
-                if seat.member.copy.as_ref().is_some_and(|c| c.id == copy) =>
-            {
+            (Input::Copy(JobReport { copy, report, .. }), _) if seat.member.has_copy(copy) => {
                 seat.on_copy(ctx, report);
             }
             (Input::BaseStored { base, .. }, _) => seat.member.on_base_stored(ctx, base),
@@ -268,14 +266,14 @@ impl Node {
         if !self.seats.get(&session).is_some_and(|seat| seat.member.consensus.is_synced()) {
             return;
         }
-        let Some(Seat { mut member, .. }) = self.seats.remove(&session) else { return };
+        let Some(Seat { member, .. }) = self.seats.remove(&session) else { return };
         let ctx = &mut self.host.at(now, session);
-        let copy = member.copy.take_if(|copy| copy.is_idle());
-        member.drop_copy(ctx);
+        let (papers, log, needs) = (member.consensus.papers(), member.consensus.log(), member.needs());
+        let (outline, damage) = (log.outline.clone(), log.damage);
+        let (bases, copy) = member.dissolve(ctx);
         ctx.notice(Notice::Sealed);
-        let (papers, log) = (member.consensus.papers(), member.consensus.log().outline.clone());
-        let mut remnant = Remnant::new(ctx, papers, log, member.bases.stored, member.needs);
-        remnant.damage = member.consensus.log().damage;
+        let mut remnant = Remnant::new(ctx, papers, outline, bases, needs);
+        remnant.damage = damage;
         if let Some(copy) = copy {
             remnant.keep_copy(now, copy);
         }

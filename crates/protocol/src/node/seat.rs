@@ -1,15 +1,14 @@
 //! A host's place in one session's crew, as follower or as source, under a live identity.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::inquest::{Finding, Inquest};
 use super::state;
 use crate::context::Context;
 use crate::member::{Member, Upkeep, Urgency};
-use crate::source::{Departure, Source};
+use crate::source::{Departure, Handover, Source};
 use crate::wire::{
-    Brief, ClientMessage, Duty, Fence, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
+    Brief, ClientMessage, Duty, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
     SessionStatus, Tombstone, Welcome,
 };
 use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, TICK, Term, Time};
@@ -18,11 +17,6 @@ use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, TI
 const ENQUIRE_AFTER: Duration = Duration::from_millis(500);
 /// The other founders may be slow to hear that there is a session at all.
 const FOUNDING_GRACE: Duration = Duration::from_secs(10);
-/// How many ticks a fence is repeated for, before it is left to an election.
-const FENCE_REPEATS: u32 = 8;
-/// Bounds the inputs that wait for this member to become the source.
-const EARLY_MESSAGES: usize = 512;
-
 pub(super) struct Seat {
     pub member: Member,
     pub source: Option<Source>,
@@ -31,11 +25,7 @@ pub(super) struct Seat {
     pub wake: Time,
     brief: Option<Brief>,
     duty: Duty,
-    /// A fence that this member sent, and how many more times it will be repeated.
-    cast: Option<(MemberId, Fence, u32)>,
-    /// A fence that came before the log under it was synced.
-    arrived: Option<(MemberId, Fence)>,
-    early: VecDeque<(ClientId, Inputs)>,
+    handover: Handover,
     founding: Option<Founding>,
     next_tick: Time,
     enquire_at: Time,
@@ -63,9 +53,7 @@ impl Seat {
             wake: now,
             brief: None,
             duty: Duty::Witness,
-            cast: None,
-            arrived: None,
-            early: VecDeque::new(),
+            handover: Handover::default(),
             founding: None,
             next_tick: now + TICK,
             enquire_at: now + if is_new { FOUNDING_GRACE } else { ENQUIRE_AFTER },
@@ -91,11 +79,11 @@ impl Seat {
                     if consensus.committed() >= crew.since.index { crew.refounded } else { Term(0) };
                 ctx.reply(client, HostMessage::Crew { term, hosts: crew.hosts(), recovery });
             }
-            ClientMessage::Goodbye => _ = self.member.visitors.remove(&client),
+            ClientMessage::Goodbye => self.member.on_goodbye(client),
             ClientMessage::Inputs(inputs) => {
                 let consensus = &self.member.consensus;
-                match consensus.leader().or(self.cast.as_ref().map(|&(successor, ..)| successor)) {
-                    Some(leader) if leader != consensus.me && self.arrived.is_none() => {
+                match consensus.leader().or(self.handover.successor()) {
+                    Some(leader) if leader != consensus.me && !self.handover.has_arrived() => {
                         ctx.tell(consensus.me, leader, MemberMessage::Forward { client, inputs });
                     }
                     _ => self.take_inputs(ctx.now, client, inputs),
@@ -107,23 +95,16 @@ impl Seat {
     fn take_inputs(&mut self, now: Time, client: ClientId, inputs: Inputs) {
         let untaken = match &mut self.source {
             Some(source) => source.on_inputs(now, &self.member, client, inputs),
-            None => self.arrived.is_some().then_some(inputs),
+            None => self.handover.has_arrived().then_some(inputs),
         };
-        self.early
-            .extend(untaken.filter(|_| self.early.len() < EARLY_MESSAGES).map(|inputs| (client, inputs)));
+        untaken.into_iter().for_each(|inputs| self.handover.hold(client, inputs));
     }
 
     pub fn on_member(&mut self, ctx: &mut Context, from: MemberId, message: MemberMessage) {
         let consensus = &mut self.member.consensus;
         match message {
             MemberMessage::Raft(message) => consensus.step(ctx, from, message),
-            MemberMessage::Fence(mut fence) => {
-                if fence.at.term >= consensus.term() && fence.tail.term == fence.at.term {
-                    consensus.step(ctx, from, std::mem::take(&mut fence.tail));
-                    self.arrived = Some((from, fence));
-                    ctx.sync_within(Duration::ZERO);
-                }
-            }
+            MemberMessage::Fence(fence) => self.handover.on_fence(ctx, consensus, from, fence),
             MemberMessage::Brief(brief) => {
                 if brief.term == consensus.term() && !consensus.is_leader() {
                     self.on_brief(ctx, from, brief);
@@ -149,7 +130,7 @@ impl Seat {
             ctx.notice(Notice::Duty(brief.duty));
         }
         let member = &mut self.member;
-        member.needs = brief.needs;
+        member.set_needs(brief.needs);
         let upkeep = Upkeep {
             donors: &brief.donors,
             urgency: Urgency {
@@ -167,12 +148,12 @@ impl Seat {
             stamp: ctx.now,
             echo: brief.stamp,
             crew: member.consensus.crew().since,
-            base: member.bases.held(&member.consensus).map(|base| base.index),
-            has_copy: member.copy.is_some(),
-            lag: member.copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
-            load: member.copy.as_ref().and_then(|copy| copy.meter.load(brief.turn_rate)),
-            clients: member.visitors.keys().copied().collect(),
-            unserved: member.visitors.values().any(|visitor| visitor.hello.unserved),
+            base: member.base().map(|base| base.index),
+            has_copy: member.copy().is_some(),
+            lag: member.lag(ctx.now),
+            load: member.copy().and_then(|copy| copy.meter.load(brief.turn_rate)),
+            clients: member.visitors().keys().copied().collect(),
+            unserved: member.hears_complaint(),
             draining: ctx.host.draining,
         };
         ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
@@ -180,29 +161,11 @@ impl Seat {
     }
 
     pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
-        let Some(copy) = &mut self.member.copy else { return };
         match (report, &mut self.source) {
-            (CopyReport::Ready { position, ledger }, _) => copy.on_ready(ctx.now, position, *ledger),
-            (CopyReport::Replayed { outcomes, usage }, _) if copy.expects(&outcomes) => {
-                copy.on_done(outcomes, usage)
-            }
-            (CopyReport::Replayed { .. }, _) => {
-                ctx.notice(Notice::CopyFailed("its reports came out of order".into()));
-                self.member.drop_copy(ctx);
-            }
             (CopyReport::Ran { ran, usage }, Some(source)) => {
                 source.on_ran(ctx, &mut self.member, ran, usage)
             }
-            // Those turns will never be logged.
-            (CopyReport::Ran { .. }, None) => self.member.drop_copy(ctx),
-            (CopyReport::Diverged(divergence), _) => {
-                ctx.notice(Notice::Diverged { position: divergence.position, why: divergence.why });
-                self.member.condemn_copy(ctx);
-            }
-            (CopyReport::Failed(why), _) => {
-                ctx.notice(Notice::CopyFailed(why));
-                self.member.condemn_copy(ctx);
-            }
+            (report, _) => self.member.on_copy(ctx, report),
         }
     }
 
@@ -215,15 +178,17 @@ impl Seat {
         }
         if leading.is_some() && self.source.is_none() {
             self.source = Some(Source::new(ctx, &self.member, fenced_from));
+            self.handover.on_taking_over(ctx.now, &self.member, fenced_from);
         }
         if self.member.consensus.leader().is_some() {
-            (self.cast, self.founding) = (None, None);
+            self.founding = None;
+            self.handover.on_leader_known();
         }
     }
 
     fn step_down(&mut self, ctx: &mut Context, stopped: Option<Duration>) {
         (self.duty, self.brief) = (Duty::Standby, None);
-        self.early.clear();
+        self.handover.on_stepping_down();
         ctx.notice(Notice::SteppedDown { stopped });
     }
 
@@ -234,10 +199,12 @@ impl Seat {
             self.tick(ctx);
         }
         ctx.wake_at(self.next_tick);
-        self.take_fence(ctx);
+        if let Some(from) = self.handover.take_fence(ctx, &mut self.member.consensus) {
+            self.follow_raft(ctx, Some(from));
+        }
 
         let near = matches!(self.duty, Duty::Successor { near: true, .. });
-        self.member.advance(ctx, near || self.source.is_some() || self.arrived.is_some());
+        self.member.advance(ctx, near || self.source.is_some() || self.handover.has_arrived());
         if !self.member.consensus.knows_closed()
             && let Some(tombstone) = self.member.tombstone()
         {
@@ -248,7 +215,7 @@ impl Seat {
 
         let (consensus, usual) = (&self.member.consensus, ctx.host.settings.sync_patience);
         let patience = match (&self.source, &self.brief) {
-            (Some(source), _) => source.sync_patience().min(usual),
+            (Some(source), _) => source.sync_patience(&self.handover).min(usual),
             (None, Some(brief)) if !brief.paces_commit && brief.term == consensus.term() => {
                 let is_learner = consensus.log().newest_crew().learners.contains(&consensus.me);
                 if is_learner { Duration::MAX } else { usual }
@@ -278,41 +245,24 @@ impl Seat {
             }
             None => {}
         }
-        if let Some((successor, fence, repeats @ 1..)) = &mut self.cast {
-            *repeats -= 1;
-            ctx.tell(consensus.me, *successor, MemberMessage::Fence(fence.clone()));
-        }
+        self.handover.tick(ctx, consensus.me);
         self.follow_raft(ctx, None);
-    }
-
-    fn take_fence(&mut self, ctx: &mut Context) {
-        let consensus = &mut self.member.consensus;
-        if self.arrived.take_if(|(from, fence)| !consensus.fence_is_current(*from, fence)).is_some()
-            && self.source.is_none()
-        {
-            self.early.clear();
-        }
-        if let Some((from, fence)) = self.arrived.take_if(|_| consensus.is_log_synced()) {
-            consensus.take_fence(ctx, from, &fence);
-            self.follow_raft(ctx, Some(from.host()));
-        }
     }
 
     fn lead(&mut self, ctx: &mut Context, tick: bool) -> Option<Exit> {
         let source = self.source.as_mut()?;
         if source.open(ctx.now, &mut self.member) {
-            for (client, inputs) in self.early.drain(..) {
+            for (client, inputs) in self.handover.take_held() {
                 source.on_inputs(ctx.now, &self.member, client, inputs);
             }
         }
         let me = self.member.consensus.me;
-        match source.poll(ctx, &mut self.member, tick)? {
-            Departure::Fenced { to, fence, stopped } => {
-                ctx.tell(me, to, MemberMessage::Fence(fence.clone()));
+        match source.poll(ctx, &mut self.member, &mut self.handover, tick)? {
+            Departure::Fenced { to, stopped } => {
                 for (client, inputs) in self.source.take()?.into_unrun_inputs() {
                     ctx.tell(me, to, MemberMessage::Forward { client, inputs });
                 }
-                self.cast = Some((to, fence, FENCE_REPEATS));
+
                 self.step_down(ctx, Some(stopped));
                 None
             }
@@ -356,7 +306,7 @@ impl Seat {
     }
 
     pub fn status(&self, ctx: &Context) -> SessionStatus {
-        let Member { consensus, bases, copy, visitors, needs, .. } = &self.member;
+        let (member, consensus) = (&self.member, &self.member.consensus);
 
         SessionStatus {
             session: ctx.session,
@@ -370,10 +320,10 @@ impl Seat {
             log_start: consensus.log().outline.start.index,
             log_end: consensus.end(),
             committed: consensus.committed(),
-            base: bases.held(consensus),
-            lag: copy.as_ref().and_then(|copy| copy.lag(ctx.now)),
-            needs: *needs,
-            clients: visitors.len(),
+            base: member.base(),
+            lag: member.lag(ctx.now),
+            needs: member.needs(),
+            clients: member.visitors().len(),
             state: state::of(ctx, &self.member, self.source.as_ref()),
             unanswered_effects: self.member.ledger().map_or(0, Ledger::unanswered_effects),
         }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use statite_sky::Advice;
 
-use self::handover::Handover;
+pub(crate) use self::handover::Handover;
 use self::placement::Placement;
 use self::reshape::Reshaper;
 use self::roster::Roster;
@@ -29,12 +29,10 @@ use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
 use crate::member::{Consensus, Member, Upkeep, Urgency};
-use crate::wire::{
-    Brief, Duty, Enquiry, Fence, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone,
-};
+use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
-    ClientId, Closure, Ending, EntryKind, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned,
-    Term, Time, Usage,
+    ClientId, Closure, Ending, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned, Term,
+    Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -56,7 +54,7 @@ pub(crate) struct Source {
     roster: Roster,
     placement: Placement,
     reshaper: Reshaper,
-    handover: Handover,
+
     strain: Strain,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
@@ -72,7 +70,7 @@ pub(crate) struct Source {
 
 /// How a source's time ends, unless an election ends it.
 pub(crate) enum Departure {
-    Fenced { to: MemberId, fence: Fence, stopped: Duration },
+    Fenced { to: MemberId, stopped: Duration },
     Disbanded(Tombstone),
 }
 
@@ -93,7 +91,7 @@ impl Source {
             },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
-            handover: Handover::new(ctx.now, member, fenced_from),
+
             strain: Strain::new(ctx.now),
             service: None,
             closure: Closure::Open,
@@ -120,18 +118,12 @@ impl Source {
 
     /// Logs the turns that the copy has run.
     pub fn on_ran(&mut self, ctx: &mut Context, member: &mut Member, mut ran: Ran, usage: Usage) {
-        let (Some(service), Some(copy)) = (&mut self.service, &mut member.copy) else {
+        let Some(service) = self.service.as_mut().filter(|_| member.expects(&ran)) else {
             return member.drop_copy(ctx);
         };
-        if ran.outcome.position != member.consensus.next_position()
-            || !copy.expects(std::slice::from_ref(&ran.outcome))
-        {
-            return member.drop_copy(ctx);
-        }
         service.on_ran(ctx.now, &mut ran);
         let unfinished = ran.outcome.unfinished_turn().cloned();
-        copy.on_done(vec![ran.outcome], usage);
-        member.consensus.propose(ctx, EntryKind::Turns, ran.data);
+        member.log_turns(ctx, ran, usage);
         if let Some(note) = unfinished {
             self.on_unfinished_turn(ctx, member, note);
         }
@@ -236,8 +228,8 @@ impl Source {
     }
 
     /// The source's own sync hides behind the round trip to its nearest follower, but a fence needs it done.
-    pub fn sync_patience(&self) -> Duration {
-        let nearest = self.roster.nearest().filter(|_| !self.handover.is_poised());
+    pub fn sync_patience(&self, handover: &Handover) -> Duration {
+        let nearest = self.roster.nearest().filter(|_| !handover.is_poised());
         nearest.map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
     }
 
@@ -257,23 +249,25 @@ impl Source {
 
     /// Opens the service if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
-        if self
-            .service
-            .as_ref()
-            .is_some_and(|service| member.copy.as_ref().is_none_or(|c| c.id != service.copy))
-        {
+        if self.service.as_ref().is_some_and(|service| !member.has_copy(service.copy)) {
             self.drop_service(member);
         }
         if self.service.is_none()
-            && let Some(copy) = member.copy.as_ref().filter(|copy| copy.is_at(member.consensus.end()))
+            && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
         {
             self.service = Some(Service::open(now, copy, &member.consensus));
-            member.visitors.values_mut().for_each(|visitor| visitor.answered = false);
+            member.reopen_hellos();
         }
         self.service.is_some()
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, member: &mut Member, tick: bool) -> Option<Departure> {
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        member: &mut Member,
+        handover: &mut Handover,
+        tick: bool,
+    ) -> Option<Departure> {
         if tick || self.review {
             self.look_around(ctx, member);
         }
@@ -286,20 +280,20 @@ impl Source {
         }
 
         // A batch's position is chosen before it runs, so nothing else is logged until all have run.
-        self.review |= tick || self.handover.is_poised();
+        self.review |= tick || handover.is_poised();
         let is_running = self.service.as_ref().is_some_and(Service::is_running);
         if !member.consensus.is_leader() || (is_running && self.review) {
             return None;
         }
         if std::mem::take(&mut self.review) {
-            self.handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
-            if !self.handover.is_stopping() && !self.handover.is_poised() {
+            handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
+            if !handover.is_stopping() && !handover.is_poised() {
                 self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
                 member.advance(ctx, true);
             }
         }
-        if self.handover.is_stopping() {
-            return self.handover.try_fence(ctx, member, &self.roster);
+        if handover.is_stopping() {
+            return handover.try_fence(ctx, &mut member.consensus, &self.roster);
         }
         if let Some(service) = &mut self.service {
             service.close(self.closure);
@@ -344,10 +338,9 @@ impl Source {
 
     /// Tells each follower what to hold, and holds itself to the same.
     fn brief(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
-        let turn_rate = member.copy.as_ref().map_or(0.0, |copy| copy.meter.turn_rate);
-        if let Some(copy) = member.copy.as_ref().filter(|_| self.service.is_some()) {
-            member.needs.state_bytes = member.needs.state_bytes.max(copy.state_bytes);
-            member.needs.cores = copy.meter.load(turn_rate).unwrap_or(member.needs.cores);
+        let turn_rate = member.copy().map_or(0.0, |copy| copy.meter.turn_rate);
+        if self.service.is_some() {
+            member.measure_needs();
         }
         let trim_through = self.roster.trim_point(member);
         let hot_followers = self.roster.hot_hosts(ctx.now);
@@ -402,7 +395,7 @@ impl Source {
                 donors: self.placement.rank_donors(follower.host(), donors),
                 seed_within,
                 waits_to_load: waiting.contains(&follower),
-                needs: member.needs,
+                needs: member.needs(),
                 turn_rate,
                 catching_up,
             };

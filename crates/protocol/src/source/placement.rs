@@ -115,7 +115,7 @@ impl Placement {
             members: consensus.crew().hosts().into_iter().filter(|&host| host != me).collect(),
             successor,
             successor_is_hot: successor.is_some_and(|host| roster.hot_hosts(ctx.now).contains(&host)),
-            convoy_bytes: successor.map_or(0, |to| ctx.join_convoy(to, member.needs.state_bytes)),
+            convoy_bytes: successor.map_or(0, |to| ctx.join_convoy(to, member.needs().state_bytes)),
             avoid,
             pinned: self.request.and_then(|(to, _)| to),
         };

@@ -70,7 +70,7 @@ enum Stage {
 fn stage(now: Time, holder: MemberId, member: &Member, roster: &Roster) -> Stage {
     let (has_copy, lag) = match roster.get(holder) {
         Some(follower) => follower.current(now).map_or((false, None), |report| (report.has_copy, report.lag)),
-        None => (member.copy.is_some(), member.copy.as_ref().and_then(|copy| copy.lag(now))),
+        None => (member.copy().is_some(), member.lag(now)),
     };
     // A copy has a lag once it has reached the end of the log, though a backlog may since have outrun it.
     match (has_copy, lag) {

@@ -265,7 +265,7 @@ impl Roster {
         let voters = self.iter().filter(|(voter, _)| member.consensus.crew().voters.contains(voter));
         let theirs =
             voters.filter_map(|(voter, follower)| Some((voter, follower.current(self.observed)?.base?)));
-        let own = member.bases.held(&member.consensus).map(|base| (member.consensus.me, base.index));
+        let own = member.base().map(|base| (member.consensus.me, base.index));
         theirs.chain(own).collect()
     }
 

@@ -99,7 +99,7 @@ impl Service {
     }
 
     pub fn on_inputs(&mut self, now: Time, member: &Member, client: ClientId, mut inputs: Inputs) {
-        if let (Some(copy), None) = (&member.copy, &self.confirmation) {
+        if let (Some(copy), None) = (member.copy(), &self.confirmation) {
             if self.closure != Closure::Open {
                 inputs.payloads.clear();
             }
@@ -138,13 +138,13 @@ impl Service {
     pub fn run(&mut self, ctx: &mut Context, member: &mut Member, may_run_turns: bool) {
         let consensus = &member.consensus;
         let last = consensus.end().index + self.running;
-        let Some(copy) = member.copy.as_mut().filter(|copy| copy.is_fed_to(last)) else { return };
+        let Some(copy) = member.copy().filter(|copy| copy.is_fed_to(last)) else { return };
         if copy.unreleased_entries() > UNCOMMITTED_ENTRIES || consensus.is_backed_up(ctx) {
             return;
         }
         let committed = copy.released();
         if self.closure == Closure::Closing && !self.is_running() {
-            self.wind_down(committed, &member.visitors);
+            self.wind_down(committed, member.visitors());
         }
         // Notes apply after an entry's turns, which would still be judged by the failures that a resumption forgives.
         let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
@@ -175,7 +175,7 @@ impl Service {
             most_bytes: if runs_turns { ctx.host.settings.entry_bytes } else { 0 },
             sent_ahead: self.is_running(),
         };
-        copy.run(ctx, batch);
+        member.run(ctx, batch);
         (self.running, self.last_batch) = (self.running + 1, ctx.now);
     }
 
@@ -246,11 +246,8 @@ impl Service {
 
     /// Everything that the outside world sees of a session leaves from here.
     pub fn emit(&mut self, ctx: &mut Context, member: &mut Member, inherited: Index) {
-        let Member { consensus, copy, visitors, .. } = member;
-        let committed = copy.as_ref().and_then(|copy| copy.committed_ledger(consensus));
-        let (Some((ledger, _)), Some(lease)) =
-            (committed.filter(|(_, at)| at.index >= inherited), consensus.lease(ctx))
-        else {
+        let lease = member.consensus.lease(ctx);
+        let (Some((consensus, ledger, visitors)), Some(lease)) = (member.audience(inherited), lease) else {
             self.serving_since = None;
             return;
         };
@@ -300,7 +297,7 @@ impl Service {
 
     /// The length of the queue, if the copy is busy and it holds more than a moment's work.
     pub fn backlog(&self, member: &Member) -> Option<usize> {
-        let meter = &member.copy.as_ref().filter(|_| self.is_open_for_turns())?.meter;
+        let meter = &member.copy().filter(|_| self.is_open_for_turns())?.meter;
         let busy = meter.load(meter.turn_rate)? > BUSY;
         Some(self.connections.waiting())
             .filter(|&queued| busy && queued as f32 > meter.turn_rate * BACKLOG.as_secs_f32())

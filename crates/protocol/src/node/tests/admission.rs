@@ -70,7 +70,14 @@ fn only_a_restored_sessions_founder_starts_with_a_base() {
         let mut alone = Alone::empty();
         let charter = Charter { founders: [alone.reserve(), member(1), member(2)], ancestors, ..charter() };
         alone.node.operate(ms(0), Request::Found(charter.clone()));
-        alone.node.seats[&charter.id()].member.bases.stored.clone()
+        alone
+            .node
+            .seats
+            .remove(&charter.id())
+            .unwrap()
+            .member
+            .dissolve(&mut alone.node.host.at(ms(0), charter.id()))
+            .0
     };
     let ancestor = Ancestor { session: charter().id(), effects: Seq(0) };
     assert_eq!([bases(vec![ancestor]), bases(vec![])], [vec![Position::RESTORED], vec![]]);

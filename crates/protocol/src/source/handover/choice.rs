@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::Departure;
-use super::placement::Placement;
-use super::roster::{Follower, Roster};
-use super::service::Service;
+use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
-use crate::{HostId, MemberId, MoveCause, Notice, Time};
+use crate::source::placement::Placement;
+use crate::source::roster::{Follower, Roster};
+use crate::source::service::Service;
+use crate::{MemberId, MoveCause, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
@@ -21,46 +21,9 @@ const COMPLAINT: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
 const LULL: Duration = Duration::from_millis(40);
-/// A stop that has not become a fence by then is given up.
-const STOP_LIMIT: Duration = Duration::from_millis(250);
-/// How long a source that left its clients unserved is not given the session back.
-const DISGRACE: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub(super) struct Handover {
-    /// Such a source, and until when.
-    disgraced: Option<(HostId, Time)>,
-    /// Since when the planned fence has been due and possible.
-    possible_since: Option<Time>,
-    /// Since when it has waited only for a lull.
-    poised_since: Option<Time>,
-    stop: Option<Stop>,
-}
-
-#[derive(Clone, Copy)]
-struct Stop {
-    to: MemberId,
-    why: MoveCause,
-    since: Time,
-}
 
 impl Handover {
-    pub fn new(now: Time, member: &Member, fenced_from: Option<HostId>) -> Self {
-        let complained = member.visitors.values().any(|visitor| visitor.hello.unserved);
-        let disgraced = fenced_from.filter(|_| complained).map(|host| (host, now + DISGRACE));
-        Self { disgraced, ..Self::default() }
-    }
-
-    pub fn is_stopping(&self) -> bool {
-        self.stop.is_some()
-    }
-
-    /// Whether to [`consider`](Self::consider) again at every chance.
-    pub fn is_poised(&self) -> bool {
-        self.poised_since.is_some()
-    }
-
-    pub fn consider(
+    pub(in crate::source) fn consider(
         &mut self,
         ctx: &mut Context,
         member: &Member,
@@ -69,8 +32,9 @@ impl Handover {
         service: Option<&Service>,
     ) {
         let (now, consensus) = (ctx.now, &member.consensus);
-        let poised_since = self.poised_since.take().unwrap_or(now);
-        if self.stop.is_some() || !placement.has_advice() || !consensus.has_committed_own_term() {
+        let Phase::Waiting { possible_since, poised_since } = self.phase else { return };
+        self.phase = Phase::Waiting { possible_since, poised_since: None };
+        if !placement.has_advice() || !consensus.has_committed_own_term() {
             return;
         }
         let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
@@ -79,27 +43,33 @@ impl Handover {
             knows_crew && follower.is_hot(now) && consensus.can_fence_with(successor)
         };
         let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
-        let planned = self.planned(ctx, member, &candidates, placement);
-        if planned.is_some() && !consensus.is_ready_to_fence() && now < poised_since + LULL {
-            self.poised_since = Some(poised_since);
-            ctx.sync_within(Duration::ZERO);
+        let possible = self.planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now));
+        let possible_since = possible.map(|_| possible_since.unwrap_or(now));
+        let (planned, poised_since) = (possible.flatten(), poised_since.unwrap_or(now));
+        self.phase = if planned.is_some() && !consensus.is_ready_to_fence() && now < poised_since + LULL {
+            Phase::Waiting { possible_since, poised_since: Some(poised_since) }
         } else if let Some((to, why)) =
             planned.or_else(|| self.rescue(ctx, member, &candidates, placement, service))
         {
-            self.stop = Some(Stop { to, why, since: now });
+            Phase::Stopping { to, why, since: now, possible_since }
+        } else {
+            Phase::Waiting { possible_since, poised_since: None }
+        };
+        if self.is_poised() || self.is_stopping() {
             ctx.sync_within(Duration::ZERO);
         }
     }
 
+    /// `None` unless the planned fence is due and possible. The inner value is `None` while a better moment is awaited.
     fn planned(
-        &mut self,
+        &self,
         ctx: &Context,
         member: &Member,
         candidates: &[(MemberId, &Follower)],
         placement: &Placement,
-    ) -> Option<(MemberId, MoveCause)> {
+        waiting_since: Time,
+    ) -> Option<Option<(MemberId, MoveCause)>> {
         let now = ctx.now;
-        let waiting_since = self.possible_since.take().unwrap_or(now);
         let next =
             placement.next(now).filter(|next| next.after.is_zero() && !placement.is_shunned(next.to))?;
         let &(successor, follower) = candidates.iter().find(|(candidate, _)| candidate.host() == next.to)?;
@@ -112,15 +82,14 @@ impl Handover {
         if !self.would_serve(now, member, successor, follower) && haste.is_none() && !window.is_zero() {
             return None;
         }
-        self.possible_since = Some(waiting_since);
 
         let report = follower.current(now)?;
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let connected = member.visitors.keys().all(|client| report.clients.contains(client));
+        let connected = member.visitors().keys().all(|client| report.clients.contains(client));
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
         let go = (in_step && connected) || overdue || now.since(waiting_since) > PERFECTION;
         let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
-        go.then_some((successor, why))
+        Some(go.then_some((successor, why)))
     }
 
     /// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
@@ -140,8 +109,8 @@ impl Handover {
         // The founders all start from nothing. Were the first source to give way to whichever is done
         // first, every new session would end up on the fastest host.
         let is_starting = member.consensus.is_first_term();
-        let is_cold = serving_since.is_none()
-            && !member.copy.as_ref().is_some_and(|copy| is_starting || copy.is_hot(now));
+        let is_cold =
+            serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
         if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
             let &(best, _) = lasting
                 .max_by_key(|&&(it, follower)| (self.would_serve(now, member, it, follower), window(it)))?;
@@ -161,29 +130,6 @@ impl Handover {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.clients.contains(client));
         let is_disgraced =
             self.disgraced.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        !is_disgraced && (member.visitors.is_empty() || member.visitors.keys().any(is_heard))
-    }
-
-    /// Casts the fence once the source's own disk allows. No turn has run since the stop began.
-    pub fn try_fence(
-        &mut self,
-        ctx: &mut Context,
-        member: &mut Member,
-        roster: &Roster,
-    ) -> Option<Departure> {
-        let Stop { to, why, since } = self.stop?;
-        let consensus = &mut member.consensus;
-        if !consensus.is_ready_to_fence() && !ctx.is_due(since + STOP_LIMIT) {
-            return None;
-        }
-        self.stop = None;
-        ctx.wake_at(ctx.now);
-        if !consensus.is_ready_to_fence() || !consensus.can_fence_with(to) {
-            return None;
-        }
-        let echo = roster.get(to)?.current(ctx.now)?.stamp;
-        let fence = consensus.cast_fence(ctx, to, echo)?;
-        ctx.notice(Notice::Fencing { to: to.host(), at: fence.at, why });
-        Some(Departure::Fenced { to, fence, stopped: ctx.now.since(since) })
+        !is_disgraced && (member.visitors().is_empty() || member.visitors().keys().any(is_heard))
     }
 }

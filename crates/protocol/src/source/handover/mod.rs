@@ -1,0 +1,161 @@
+//! This member's part in a handover, at either end. It outlasts the source, since a fence is repeated after its sender
+//! has stepped down, and held before its receiver has taken over. [`choice`] says when to begin one.
+
+mod choice;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Departure;
+use super::roster::Roster;
+use crate::context::Context;
+use crate::member::{Consensus, Member};
+use crate::wire::{Fence, Inputs, MemberMessage};
+use crate::{ClientId, HostId, MemberId, MoveCause, Notice, Time};
+
+/// A stop that has not become a fence by then is given up.
+const STOP_LIMIT: Duration = Duration::from_millis(250);
+/// How many ticks a fence is repeated for, before it is left to an election.
+const FENCE_REPEATS: u32 = 8;
+/// Bounds the inputs that wait for this member to serve.
+const EARLY_MESSAGES: usize = 512;
+/// How long a source that left its clients unserved is not given the session back.
+const DISGRACE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    phase: Phase,
+    /// Inputs that came after a fence or an election, and before this member could run them.
+    early: VecDeque<(ClientId, Inputs)>,
+    /// The source before this one, if it left its clients unserved, and until when that counts.
+    disgraced: Option<(HostId, Time)>,
+}
+
+/// A source goes from `Waiting` through `Stopping` to `Sent`. Its successor goes from `None` through `Arrived` to
+/// `Waiting`.
+#[derive(Default)]
+enum Phase {
+    #[default]
+    None,
+    Waiting {
+        /// Since when the planned fence has been due and possible.
+        possible_since: Option<Time>,
+        /// Since when it has waited only for its log to be synced.
+        poised_since: Option<Time>,
+    },
+    /// No turn is run.
+    Stopping { to: MemberId, why: MoveCause, since: Time, possible_since: Option<Time> },
+    /// The fence is repeated until some leader is heard.
+    Sent { to: MemberId, fence: Fence, repeats: u32 },
+    /// The fence waits for the log under it to be synced.
+    Arrived { from: MemberId, fence: Fence },
+}
+
+impl Handover {
+    pub fn on_taking_over(&mut self, now: Time, member: &Member, fenced_from: Option<HostId>) {
+        self.disgraced = fenced_from.filter(|_| member.hears_complaint()).map(|host| (host, now + DISGRACE));
+        self.phase = Phase::Waiting { possible_since: None, poised_since: None };
+    }
+
+    pub fn on_stepping_down(&mut self) {
+        self.early.clear();
+        if matches!(self.phase, Phase::Waiting { .. } | Phase::Stopping { .. }) {
+            self.phase = Phase::None;
+        }
+    }
+
+    pub fn on_leader_known(&mut self) {
+        if self.successor().is_some() {
+            self.phase = Phase::None;
+        }
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
+        matches!(self.phase, Phase::Stopping { .. })
+    }
+
+    /// Whether to consider stopping again at every chance.
+    pub(super) fn is_poised(&self) -> bool {
+        matches!(self.phase, Phase::Waiting { poised_since: Some(_), .. })
+    }
+
+    /// Whom this member has sent a fence that is not known to have been taken.
+    pub fn successor(&self) -> Option<MemberId> {
+        if let Phase::Sent { to, .. } = self.phase { Some(to) } else { None }
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        matches!(self.phase, Phase::Arrived { .. })
+    }
+
+    /// Sends the fence once the source's own disk allows.
+    pub(super) fn try_fence(
+        &mut self,
+        ctx: &mut Context,
+        consensus: &mut Consensus,
+        roster: &Roster,
+    ) -> Option<Departure> {
+        let Phase::Stopping { to, why, since, possible_since } = self.phase else { return None };
+        if !consensus.is_ready_to_fence() && !ctx.is_due(since + STOP_LIMIT) {
+            return None;
+        }
+        self.phase = Phase::Waiting { possible_since, poised_since: None };
+        ctx.wake_at(ctx.now);
+        if !consensus.is_ready_to_fence() || !consensus.can_fence_with(to) {
+            return None;
+        }
+        let echo = roster.get(to)?.current(ctx.now)?.stamp;
+        let fence = consensus.cast_fence(ctx, to, echo)?;
+        ctx.notice(Notice::Fencing { to: to.host(), at: fence.at, why });
+        ctx.tell(consensus.me, to, MemberMessage::Fence(fence.clone()));
+        self.phase = Phase::Sent { to, fence, repeats: FENCE_REPEATS };
+        Some(Departure::Fenced { to, stopped: ctx.now.since(since) })
+    }
+
+    pub fn tick(&mut self, ctx: &mut Context, me: MemberId) {
+        if let Phase::Sent { to, fence, repeats: repeats @ 1.. } = &mut self.phase {
+            *repeats -= 1;
+            ctx.tell(me, *to, MemberMessage::Fence(fence.clone()));
+        }
+    }
+
+    pub fn on_fence(
+        &mut self,
+        ctx: &mut Context,
+        consensus: &mut Consensus,
+        from: MemberId,
+        mut fence: Fence,
+    ) {
+        if fence.at.term >= consensus.term() && fence.tail.term == fence.at.term {
+            consensus.step(ctx, from, std::mem::take(&mut fence.tail));
+            if !consensus.is_leader() {
+                self.phase = Phase::Arrived { from, fence };
+                ctx.sync_within(Duration::ZERO);
+            }
+        }
+    }
+
+    /// Makes this member the leader if a fence has arrived and its log is synced. Returns the host that sent it.
+    pub fn take_fence(&mut self, ctx: &mut Context, consensus: &mut Consensus) -> Option<HostId> {
+        let Phase::Arrived { from, ref fence } = self.phase else { return None };
+        if !consensus.fence_is_current(from, fence) {
+            self.phase = Phase::None;
+            self.early.clear();
+            return None;
+        }
+        consensus.is_log_synced().then(|| {
+            consensus.take_fence(ctx, from, fence);
+            from.host()
+        })
+    }
+
+    pub fn hold(&mut self, client: ClientId, inputs: Inputs) {
+        if self.early.len() < EARLY_MESSAGES {
+            self.early.push_back((client, inputs));
+        }
+    }
+
+    pub fn take_held(&mut self) -> impl Iterator<Item = (ClientId, Inputs)> {
+        self.early.drain(..)
+    }
+}
