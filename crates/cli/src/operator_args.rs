@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result};
-use statite_client::{Operator, ProcessId};
+use statite_admin::Operator;
+use statite_client::ProcessId;
 use statite_protocol::HostId;
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, load_cluster, read_credential};

@@ -6,7 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
-use statite_client::{Cluster, ClusterFile, ClusterKey, Operator, write_secret};
+use statite_admin::Operator;
+use statite_client::ClusterKey;
+use statite_cluster::{Cluster, ClusterFile, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options};

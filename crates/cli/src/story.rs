@@ -1,7 +1,7 @@
 //! One handover: why it went where it did, and where its time went.
 
 use serde_json::{Value, json};
-use statite_client::operator::{Candidate, Handover, Phases};
+use statite_admin::{Candidate, Handover, Phases};
 use statite_protocol::{MoveCause, Shunned};
 
 use crate::output::{millis, or_dash, span, timestamp};

@@ -1,5 +1,4 @@
-//! Sockets and threads around the protocol's client, the operator's client, and the cluster file
-//! from which both start.
+//! Sockets and threads around the protocol's client.
 //!
 //! Most programs want a [`Session`], which runs on a thread of its own:
 //!
@@ -23,16 +22,15 @@
 //!
 //! A [`Driver`] is the same client without the thread, for a caller that has a loop already.
 
-mod cluster;
 mod driver;
 mod ground;
-pub mod operator;
+
 mod session;
 
-pub use cluster::{Cluster, ClusterFile, FileError, read_secret, write_secret};
 pub use driver::{Driver, wait_any};
 pub use ground::{OpenError, Options};
-pub use operator::Operator;
+
 pub use session::{Refused, Session};
+pub use statite_cluster::{Cluster, FileError, read_secret};
 pub use statite_net::{BindError, CellId, ClusterKey, Credential, Grant, ProcessId};
 pub use statite_protocol::{ClientEvent, ClientSettings, OfferError, Seq, Start};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use statite_client::operator::Happening;
+use statite_admin::Happening;
 use statite_protocol::{Notice, SessionId};
 use statite_store::{Disk, RealDisk};
 

@@ -10,7 +10,7 @@ use std::{fs, io, thread};
 use rustix::thread::{Pid, gettid};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use statite_client::{ClusterFile, FileError, read_secret};
+use statite_cluster::{ClusterFile, FileError, read_secret};
 use statite_courier::Courier;
 use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
 use statite_protocol::{Driver, HostId, Input};

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use statite_client::operator::{Candidate, Happening};
+use statite_admin::{Candidate, Happening};
 use statite_protocol::{Input, SessionId};
 use statite_sky::{HostId, SiteName, Situation, Sky, SkyTime};
 

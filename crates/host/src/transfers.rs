@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use crossbeam_channel::{Receiver, bounded};
-use statite_client::operator::Happening;
+use statite_admin::Happening;
 use statite_courier::{Courier, Fetched, Transfer};
 use statite_protocol::{Fetch, Input, Position, SessionId, TransferId};
 use statite_store::Bases;

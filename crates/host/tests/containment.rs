@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{Fleet, eventually, still_sky};
-use statite_client::operator::NewSession;
+use statite_admin::NewSession;
 use statite_client::{Grant, Options, Session};
 use statite_membrane::{Assets, Bundle, Manifest};
 use statite_protocol::wire::Reason;

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Fleet, eventually, metric, still_sky};
-use statite_client::operator::Call;
+use statite_admin::Call;
 use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Index, Needs, Notice};
 use statite_store::MemoryDisk;

@@ -8,7 +8,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use common::{Fleet, eventually, metric, still_sky};
-use statite_client::operator::{Call, OperatorError};
+use statite_admin::{Call, OperatorError};
 use statite_host::archive::Archive;
 use statite_host::config::Engine;
 use statite_host::{Host, HostConfig, HostError, RealEnvironment};

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Fleet, eventually, still_sky};
-use statite_client::ClusterFile;
+use statite_cluster::ClusterFile;
 use statite_protocol::HostId;
 use statite_sky::SkyConfig;
 

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
-use statite_client::Operator;
-use statite_client::operator::NewSession;
+use statite_admin::{NewSession, Operator};
 use statite_emulator::TerminalId;
 use statite_membrane::Bundle;
 use statite_protocol::{Needs, SessionId};

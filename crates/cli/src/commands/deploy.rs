@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
 use serde_json::json;
-use statite_client::operator::OperatorError;
+use statite_admin::OperatorError;
 use statite_membrane::Bundle;
 
 use crate::cluster_files::hosts_or_processes;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
-use statite_client::operator::NewSession;
+use statite_admin::NewSession;
 use statite_client::{ClientEvent, Grant, Options, Session};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;

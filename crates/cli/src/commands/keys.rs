@@ -10,7 +10,8 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
-use statite_client::{ClusterFile, ClusterKey, write_secret};
+use statite_client::ClusterKey;
+use statite_cluster::{ClusterFile, write_secret};
 use statite_net::{AddressBook, CellId, HostAddress, HostId, ProcessId};
 use statite_sky::{SkyConfig, Train};
 

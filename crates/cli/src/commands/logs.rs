@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_client::operator::{Happening, Reader, Record, Survey, Topic};
+use statite_admin::{Happening, Reader, Record, Survey, Topic};
 use statite_protocol::HostId;
 
 use crate::operator_args::OperatorArgs;

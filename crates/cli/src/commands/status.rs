@@ -6,7 +6,7 @@ use std::time::Instant;
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_client::operator::{OperatorError, Sighting};
+use statite_admin::{OperatorError, Sighting};
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
-use statite_client::{CellId, Cluster, ClusterKey, Grant, Operator};
+use statite_admin::Operator;
+use statite_client::{CellId, Cluster, ClusterKey, Grant};
 use statite_protocol::SessionId;
 
 use crate::cluster_files::{CLUSTER_FILE, KEY_FILE, choose_site, load_cluster, read_key};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
+use statite_admin::{Happening, Record, Sighting, handovers};
 use statite_check::{AFTERMATH, Handover, Spread, Violation};
-use statite_client::operator::{Happening, Record, Sighting, handovers};
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::scenario::Scenario;
 use statite_protocol::{HostId, MemberId, Notice, Position, SessionId, SiteId, Term};

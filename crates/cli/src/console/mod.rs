@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, miette};
 use parking_lot::Mutex;
-use statite_client::Operator;
+use statite_admin::Operator;
 use statite_lab::Lab;
 
 use self::chronicle::Chronicle;

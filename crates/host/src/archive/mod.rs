@@ -12,7 +12,7 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use statite_client::operator::OperatorError;
+use statite_admin::OperatorError;
 use statite_protocol::{Charter, Divergence, HostId, Position, wire};
 
 pub use self::replay::{FailedTurn, Replayed};

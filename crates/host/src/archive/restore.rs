@@ -1,8 +1,7 @@
 //! From a save to a new session. The log is replayed here, so hosts get nothing but a base.
 
 use bytes::Bytes;
-use statite_client::Operator;
-use statite_client::operator::{NewSession, OperatorError};
+use statite_admin::{NewSession, Operator, OperatorError};
 use statite_courier::Base;
 use statite_membrane::Engine;
 use statite_protocol::{Ancestor, Charter, Ledger, Needs, SiteId, wire};

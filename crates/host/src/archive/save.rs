@@ -8,8 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_client::Operator;
-use statite_client::operator::{Call, OperatorError, Reply, Sighting};
+use statite_admin::{Call, Operator, OperatorError, Reply, Sighting};
 use statite_protocol::wire::{self, SessionStatus, Trace};
 use statite_protocol::{Entry, HostId, Index, Position, SessionId};
 use statite_store::BaseReader;

@@ -6,7 +6,7 @@ mod upload;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use statite_client::operator::{Call, Reply};
+use statite_admin::{Call, Reply};
 use statite_membrane::Bundle;
 use statite_net::Peer;
 use statite_protocol::wire::{self, Request, Response};

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use statite_client::operator::{LANE, Reply};
+use statite_admin::{LANE, Reply};
 use statite_net::{Endpoint, Grant};
 use statite_protocol::{ClientId, Driver, Input, SessionId, Time, wire};
 use statite_store::{Log, Submitter};

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use statite_client::operator::LANE;
+use statite_admin::LANE;
 use statite_net::{Event, Grant, Peer};
 use statite_protocol::{ClientId, Input, SessionId, Time, wire};
 

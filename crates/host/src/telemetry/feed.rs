@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_client::operator::{Cursor, Happening, Page, Record, Topic};
+use statite_admin::{Cursor, Happening, Page, Record, Topic};
 use statite_protocol::SessionId;
 
 const KEPT: usize = 4096;

@@ -6,7 +6,7 @@ mod metrics;
 
 use std::sync::Arc;
 
-use statite_client::operator::Happening;
+use statite_admin::Happening;
 use statite_membrane::LogLevel;
 use statite_protocol::{Notice, SessionId};
 

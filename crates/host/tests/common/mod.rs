@@ -12,8 +12,9 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use statite_client::operator::{NewSession, Sighting};
-use statite_client::{Cluster, ClusterFile, ClusterKey, Operator, write_secret};
+use statite_admin::{NewSession, Operator, Sighting};
+use statite_client::ClusterKey;
+use statite_cluster::{Cluster, ClusterFile, write_secret};
 use statite_host::config::{Bind, Engine};
 use statite_host::{Environment, Host, HostConfig};
 use statite_net::{AddressBook, AddressRule, Plane};
@@ -172,7 +173,7 @@ impl Fleet {
         eventually("the crew settles", || {
             let hosts =
                 running.iter().map(|&host| host.into()).zip(self.operator.status_of(&running)).collect();
-            let session = statite_client::operator::Survey { hosts }.find("job").ok()?;
+            let session = statite_admin::Survey { hosts }.find("job").ok()?;
             let crew = &session.status().crew;
             let is_ready = |host| {
                 let held = session.holders.iter().find(|(holder, _)| *holder == host).map(|(_, held)| held);

@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
-use statite_client::{Cluster, ClusterFile, ClusterKey, Operator, write_secret};
+use statite_admin::Operator;
+use statite_client::ClusterKey;
+use statite_cluster::{Cluster, ClusterFile, write_secret};
 use statite_emulator::{self as emulator, Emulator, Lane, Quality, Terminal, TerminalId};
 use statite_host::HostConfig;
 use statite_host::config::Bind;

@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::{Signal, raise};
 use parking_lot::{Condvar, Mutex};
-use statite_client::operator::Happening;
+use statite_admin::Happening;
 use statite_host::Environment;
 use statite_protocol::{Notice, SessionId};
 use statite_store::Disk;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use statite_client::operator::Happening;
+use statite_admin::Happening;
 use statite_protocol::{Notice, SessionId};
 
 use crate::scenario::Phase;

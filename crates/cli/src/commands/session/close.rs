@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_client::Operator;
-use statite_client::operator::{Call, Fate, Sighting};
+use statite_admin::{Call, Fate, Operator, Sighting};
 use statite_protocol::HostId;
 use statite_protocol::wire::{Request, State};
 

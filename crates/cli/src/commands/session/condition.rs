@@ -1,6 +1,6 @@
 //! What a session that is not serving waits for, and what an operator can do about it.
 
-use statite_client::operator::Sighting;
+use statite_admin::Sighting;
 use statite_protocol::wire::State;
 use statite_protocol::{ClientId, Dispute};
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
-use statite_client::operator::{Call, NewSession, Reply, Survey};
-use statite_client::{CellId, Operator, ProcessId};
+use statite_admin::{Call, NewSession, Operator, Reply, Survey};
+use statite_client::{CellId, ProcessId};
 use statite_protocol::MemberId;
 
 use super::within;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use statite_client::operator::Sighting;
+use statite_admin::Sighting;
 use statite_protocol::wire::{Duty, Role, SessionStatus};
 use statite_protocol::{HostId, SiteName};
 use statite_sky::Sky;

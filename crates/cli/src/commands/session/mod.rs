@@ -14,8 +14,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
-use statite_client::Operator;
-use statite_client::operator::{Reader, Sighting, Topic, handovers};
+use statite_admin::{Operator, Reader, Sighting, Topic, handovers};
 use statite_protocol::{HostId, Position};
 
 use crate::exit;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_client::Operator;
-use statite_client::operator::{Call, OperatorError, Sighting};
+use statite_admin::{Call, Operator, OperatorError, Sighting};
 use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute};
 

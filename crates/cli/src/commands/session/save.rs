@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_client::Operator;
+use statite_admin::Operator;
 use statite_host::archive::{Archive, Saved};
 
 use super::find;

@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     /// The settings of a client's or an operator's endpoint. `bind` overrides the file's.
-    pub(crate) fn caller(&self, bind: Option<SocketAddr>, credential: Credential) -> Config {
+    pub fn caller(&self, bind: Option<SocketAddr>, credential: Credential) -> Config {
         let any = match self.file.book.hosts.first() {
             Some(host) if host.live.is_ipv6() => (Ipv6Addr::UNSPECIFIED, 0).into(),
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),

@@ -12,6 +12,7 @@ mod survey;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use statite_cluster::Cluster;
 use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId};
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
@@ -23,7 +24,6 @@ pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::restore::{Fate, WriteBase};
 pub use self::survey::{NameError, Sighting, Survey};
-use crate::Cluster;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OperatorError {
