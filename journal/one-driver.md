@@ -32,4 +32,4 @@ Which pool a job goes to and when a thread is added depend on measured times, an
 
 ## A wrong guess
 
-I expected the simulator to find bugs in the bookkeeping once it ran it. Its usual seeds passed at the first try. The gain so far is that the order of reports no longer depends on the pool.
+I expected the simulator to find bugs in the bookkeeping once it ran it. It has found none. The gain so far is that the order of reports no longer depends on the pool.
