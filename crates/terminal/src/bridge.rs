@@ -68,7 +68,7 @@ struct Bridge<'a> {
     seat: Arc<Seat>,
     next_input: Seq,
     digest: Digest,
-    served: bool,
+    warned: bool,
     heard_at: Instant,
     alive_at: Instant,
 }
@@ -116,7 +116,7 @@ impl<'a> Bridge<'a> {
         blocked(socket.write(opened.into()))?;
         let now = Instant::now();
         let next_input = acknowledged.next();
-        Ok(Self { socket, driver, seat, next_input, digest, served: false, heard_at: now, alive_at: now })
+        Ok(Self { socket, driver, seat, next_input, digest, warned: false, heard_at: now, alive_at: now })
     }
 
     fn run(mut self) -> End {
@@ -137,9 +137,10 @@ impl<'a> Bridge<'a> {
         while let Some(event) = self.driver.next_event() {
             self.tell(event)?;
         }
-        // Once a host has served it, the token is good, and a rejection says more about that host.
-        if let Some(rejection) = self.driver.rejection().filter(|_| !self.served) {
-            return Err(Code::BadToken.because(rejection).into());
+        // The token's signature has been checked here, so it is the host that is wrong.
+        if let Some(rejection) = self.driver.rejection().filter(|_| !self.warned) {
+            tracing::warn!(rejection, "a host's address in the cluster file is wrong");
+            self.warned = true;
         }
         self.keep_alive()?;
         let unsent = blocked(self.socket.flush())?.is_none();
@@ -189,10 +190,7 @@ impl<'a> Bridge<'a> {
                 self.digest = self.digest.chain(&payload);
                 messages::output(number, self.digest, &payload)
             }
-            ClientEvent::Moved { term, host } => {
-                self.served = true;
-                ToHeadset::Moved { term, host }.into()
-            }
+            ClientEvent::Moved { term, host } => ToHeadset::Moved { term, host }.into(),
             ClientEvent::Failed(failed) => {
                 ToHeadset::Failed { input: failed.number, message: failed.why }.into()
             }

@@ -66,3 +66,15 @@ fn a_forged_token_is_refused_even_when_no_host_can_be_asked() {
         "bad_token"
     );
 }
+
+#[test]
+fn hosts_of_another_cluster_do_not_make_a_good_token_bad() {
+    let (mut ours, theirs) = (Cluster::start(), Cluster::start());
+    let (token, path) = (ours.token(0), ours.path("cluster.toml"));
+    let [from, to] = [&ours, &theirs].map(|cluster| format!("{}:", cluster.terminal_address.ip()));
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&from, &to)).unwrap();
+    ours.kill_terminal();
+    ours.start_terminal();
+    let refusal = Connection::open(ours.terminal_address, &token, Value::Null).expect("refused");
+    assert_eq!(refusal["reason"], "unreachable");
+}
