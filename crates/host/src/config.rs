@@ -32,6 +32,10 @@ pub struct HostConfig {
     /// They hold old sessions' bytes, so those hosts must all be of this cluster.
     #[serde(default)]
     pub share_scrap: bool,
+    /// How much of those files is kept to be overwritten, which stalls a disk less than freeing them.
+    /// Hosts that share a pool share this too. Zero keeps none.
+    #[serde(default = "default_scrap_mib")]
+    pub scrap_mib: u64,
     #[serde(default)]
     pub engine: Engine,
     /// How long a host that was told to stop may take to hand its sessions on, such as `"60s"`.
@@ -105,8 +109,11 @@ pub struct Tuning {
     pub catch_up: CatchUp,
     /// How much of each log's end is kept in memory.
     pub log_cache_kib: usize,
-    /// A new base is taken once the log has outgrown both the state and this.
+    /// A log may always grow by this much before a new base is taken.
     pub least_log_mib: u64,
+    /// A new base is taken once a log has grown by an equal share of this, but not before it has grown by
+    /// half its state, and at the latest by all of it. More takes disk, and less takes processor time.
+    pub log_budget_mib: u64,
     /// Whether bases go by deadline and yield to live traffic. Otherwise they go as fast as they can.
     pub paced_seeding: bool,
     /// Whether the log is written through io_uring where the system allows it. Otherwise a thread writes it.
@@ -133,6 +140,10 @@ pub enum ConfigError {
     Syntax { path: PathBuf, cause: Box<toml::de::Error> },
 }
 
+fn default_scrap_mib() -> u64 {
+    statite_store::Settings::default().scrap_bytes >> 20
+}
+
 fn default_drain_time() -> Duration {
     Duration::from_secs(60)
 }
@@ -148,6 +159,7 @@ impl HostConfig {
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
             share_scrap: false,
+            scrap_mib: default_scrap_mib(),
             engine: Engine::default(),
             drain_time: default_drain_time(),
             bind,
@@ -202,6 +214,7 @@ impl HostConfig {
             },
             log_cache_bytes: tuning.log_cache_kib.saturating_mul(1 << 10),
             least_log_bytes: bytes(Some(tuning.least_log_mib)),
+            log_budget_bytes: bytes(Some(tuning.log_budget_mib)),
             ..Settings::default()
         }
     }
@@ -223,6 +236,7 @@ impl Default for Tuning {
             },
             log_cache_kib: usual.log_cache_bytes >> 10,
             least_log_mib: usual.least_log_bytes >> 20,
+            log_budget_mib: usual.log_budget_bytes >> 20,
             paced_seeding: true,
             io_uring: true,
         }

@@ -121,7 +121,11 @@ impl Host {
             environment.disk(),
             &log_directory,
             &base_directory,
-            statite_store::Settings { shares_scrap: config.share_scrap, ..Default::default() },
+            statite_store::Settings {
+                shares_scrap: config.share_scrap,
+                scrap_bytes: config.scrap_mib.saturating_mul(1 << 20),
+                ..Default::default()
+            },
             forward_to(mailbox.clone()),
         )?;
         if let Some(found) = stored.iter().find_map(statite_protocol::Stored::foreign_version) {

@@ -31,7 +31,7 @@ impl Needs {
             // Beside each member's copy there is a base being cut.
             needs.memory += (MEMBERS + 1) * state;
             needs.bases += (MEMBERS + 1) * (state as f64 * load.incompressible) as u64;
-            // A log is trimmed once it has outgrown the state.
+            // A log is trimmed at the latest when it has outgrown the state.
             let offered = (load.bytes_per_second() * scenario.duration.as_secs_f64()) as u64;
             needs.logs += MEMBERS * offered.min(state.max(16 * MIB));
         }

@@ -36,6 +36,8 @@ pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
+    /// How many sessions it is a member of, as of the last poll.
+    pub replicas: usize,
     /// The successor and the size of each session that this host leads, and when it last said so.
     departures: BTreeMap<SessionId, (HostId, u64, Time)>,
     /// Until when the sending of old log to followers is booked.
@@ -57,6 +59,7 @@ impl Host {
             id,
             settings,
             draining: false,
+            replicas: 0,
             departures: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,

@@ -32,8 +32,21 @@ pub struct Settings {
     pub catch_up: CatchUp,
     /// How much of the log's end is kept in memory. The rest is read from disk when needed.
     pub log_cache_bytes: usize,
-    /// A new base is taken once the log has outgrown both the state and this.
+    /// A log may always grow by this much before a new base is taken.
     pub least_log_bytes: u64,
+    /// What a host's logs share between them, for growing beyond half their states.
+    pub log_budget_bytes: u64,
+}
+
+impl Settings {
+    /// How much a log may grow before a new base is taken, on a host with so many replicas.
+    ///
+    /// Bases cost processor time and logs cost disk. A host needs disk only for its busiest minutes,
+    /// so with few replicas it takes half as many bases. That includes the last few as it leaves a site.
+    pub fn longest_log_bytes(&self, state_bytes: u64, replicas: usize) -> u64 {
+        let share = self.log_budget_bytes / replicas.max(1) as u64;
+        share.clamp(state_bytes / 2, state_bytes).max(self.least_log_bytes)
+    }
 }
 
 impl Default for Settings {
@@ -48,6 +61,7 @@ impl Default for Settings {
             catch_up: CatchUp::Either,
             log_cache_bytes: 2 << 20,
             least_log_bytes: 16 << 20,
+            log_budget_bytes: 1536 << 20,
         }
     }
 }

@@ -28,11 +28,18 @@ pub struct Settings {
     pub base_bytes_per_second: u64,
     /// Whether unwanted files are pooled with those of stores in neighbouring directories.
     pub shares_scrap: bool,
+    /// How much of them is kept to be overwritten, in each pool.
+    pub scrap_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { segment_bytes: 4 << 20, base_bytes_per_second: 400 << 20, shares_scrap: false }
+        Self {
+            segment_bytes: 4 << 20,
+            base_bytes_per_second: 400 << 20,
+            shares_scrap: false,
+            scrap_bytes: 2 << 30,
+        }
     }
 }
 
@@ -54,7 +61,7 @@ impl Store {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        let yard_for = |home: &Path| Scrapyard::open(disk.clone(), home, settings.shares_scrap).at(home);
+        let yard_for = |home: &Path| Scrapyard::open(disk.clone(), home, settings).at(home);
         let log_yard = yard_for(log_directory)?;
         let base_yard =
             if base_directory == log_directory { log_yard.clone() } else { yard_for(base_directory)? };

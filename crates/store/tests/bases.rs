@@ -159,6 +159,21 @@ fn a_small_base_leaves_large_scrap_which_goes_when_room_is_short() {
 }
 
 #[test]
+fn scrap_is_kept_only_up_to_its_limit() {
+    let (disk, home, (preamble, memory)) = (MemoryDisk::default(), Path::new("d"), state(1, 300));
+    disk.claim_room(u64::MAX);
+    let scrap_bytes = encode(&preamble, &memory).len() as u64 * 5 / 2;
+    let settings = Settings { scrap_bytes, ..Settings::default() };
+    let (store, _) = Store::open(Arc::new(disk.clone()), home, home, settings, drop).unwrap();
+    for term in 1..=5 {
+        let position = Position { term: Term(term), ..POSITION };
+        store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
+    }
+    store.bases.forget(SESSION).unwrap();
+    eventually(|| disk.list(home).unwrap().len() == 2 && files(&disk, home, "scrap").len() == 2);
+}
+
+#[test]
 fn a_base_that_a_backup_links_to_is_never_changed() {
     let directory = tempfile::tempdir().unwrap();
     let (bases, backup) = (directory.path().join("bases"), directory.path().join("backup"));
@@ -212,7 +227,8 @@ fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
     (0..40).for_each(|n| enrol(&first, SessionId([n + 2; 16])));
     first.bases.save(&old.0, &old.1).unwrap();
     drop(first);
-    let scrapyard = Scrapyard::open(Arc::new(disk.clone()), Path::new("all/first"), true).unwrap();
+    let shared = Settings { shares_scrap: true, ..Settings::default() };
+    let scrapyard = Scrapyard::open(Arc::new(disk.clone()), Path::new("all/first"), shared).unwrap();
     for path in
         &[files(&disk, Path::new("all/first"), "log"), files(&disk, Path::new("all/first"), "base")].concat()
     {

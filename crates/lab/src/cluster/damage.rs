@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rand::Rng;
-use statite_store::{RealDisk, Scrapyard};
+use statite_store::{RealDisk, Scrapyard, Settings};
 
 use super::scratch::HostDisk;
 use crate::scenario::Aftermath;
@@ -81,7 +81,10 @@ impl HostDisk {
             fs::rename(directory, &wreck)?;
             // Whatever this leaves goes with the run's directory.
             let clear_away = move || {
-                let (files, scrapyard) = (files(&wreck), Scrapyard::open(Arc::new(RealDisk), &wreck, true)?);
+                // Hosts see to the pool's size.
+                let settings = Settings { shares_scrap: true, scrap_bytes: u64::MAX, ..Settings::default() };
+                let (files, scrapyard) =
+                    (files(&wreck), Scrapyard::open(Arc::new(RealDisk), &wreck, settings)?);
                 files.iter().for_each(|(path, _)| drop(scrapyard.put(path)));
                 io::Result::Ok(())
             };

@@ -121,7 +121,7 @@ impl Testbed {
         let (addresses, traits) = (self.emulator.addresses(), blueprint.sky.traits(host.host));
         let [live, bulk] = Lane::ALL.map(|lane| addresses.bind_host(host, lane));
         let (disk, bind) = (self.scratch.disk(host), Bind { live, bulk, metrics: None });
-        let config = HostConfig {
+        let mut config = HostConfig {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
@@ -131,6 +131,7 @@ impl Testbed {
             protocol: blueprint.scenario.hosts.protocol.clone(),
             ..HostConfig::new(host.host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
         };
+        config.scrap_mib = blueprint.scenario.lab.scrap_mib.unwrap_or(config.scrap_mib);
         write_secret(&config.credentials, &self.key.host(host)).doing("give a host its key")?;
         config.save(&file("toml")).doing("configure a host")?;
 

@@ -242,6 +242,8 @@ pub struct LabSettings {
     pub log_dir: Option<PathBuf>,
     /// Where hosts keep their bases. The default is beside the logs.
     pub base_dir: Option<PathBuf>,
+    /// How much of hosts' deleted files a machine keeps for them to overwrite. The default is a host's.
+    pub scrap_mib: Option<u64>,
     /// The time allowed for starting hosts and creating sessions, before the sky begins to move.
     /// The default follows from their number and size. If it is too short, load starts late.
     #[serde(with = "humantime_serde")]

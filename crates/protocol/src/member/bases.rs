@@ -61,7 +61,7 @@ impl Bases {
 
     pub fn is_outgrown(&self, ctx: &Context, consensus: &Consensus, state_bytes: u64) -> bool {
         let grown = consensus.log().appended_bytes.saturating_sub(self.log_bytes_then);
-        grown > state_bytes.max(ctx.host.settings.least_log_bytes)
+        grown > ctx.host.settings.longest_log_bytes(state_bytes, ctx.host.replicas)
     }
 
     /// Whether a base is on disk but the log has not yet reached or committed it.

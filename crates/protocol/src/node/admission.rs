@@ -14,10 +14,9 @@ use crate::{
 
 /// Beside its state, a copy needs room for its log's end and, now and then, a base being cut.
 const MEMORY_PER_STATE: f64 = 1.25;
-/// A base, the next base, and the log between them.
-const DISK_PER_STATE: f64 = 2.5;
-/// A base is deleted only once the next is whole.
-const BASES_PER_STATE: f64 = 2.0;
+/// A base is deleted only once the next is durable. A host saves one at a time, and may not yet have
+/// deleted the one that its last save replaced.
+const EXTRA_BASES: f64 = 2.0;
 /// A log's files hold up to as much garbage as entries before they are reclaimed.
 const DISK_PER_LOG: f64 = 2.0;
 
@@ -28,9 +27,10 @@ impl Node {
         let all: Vec<_> = held.chain(self.offers.promised(now)).chain([needs]).collect();
         let cores: f32 = all.iter().map(|needs| needs.cores).sum();
         let state: f64 = all.iter().map(|needs| needs.state_bytes as f64).sum();
-        // However small the state, its log is not trimmed before it has reached the least size.
-        let least_log = self.host.settings.least_log_bytes;
-        let log: f64 = all.iter().map(|needs| needs.state_bytes.max(least_log) as f64).sum();
+        let largest = all.iter().map(|needs| needs.state_bytes as f64).fold(0.0, f64::max);
+        let bases = state + state.min(EXTRA_BASES * largest);
+        let longest_log = |needs: &Needs| self.host.settings.longest_log_bytes(needs.state_bytes, all.len());
+        let logs = DISK_PER_LOG * all.iter().map(|needs| longest_log(needs) as f64).sum::<f64>();
         let Limits { cores: max_cores, memory_bytes, disk_bytes, log_disk_bytes, base_disk_bytes } =
             self.host.settings.limits;
         [
@@ -38,9 +38,9 @@ impl Node {
             (self.host.draining, "it is draining"),
             (cores > max_cores, "it has no cores to spare"),
             (state * MEMORY_PER_STATE > memory_bytes as f64, "it has no memory to spare"),
-            (state * DISK_PER_STATE > disk_bytes as f64, "it has no disk to spare"),
-            (log * DISK_PER_LOG > log_disk_bytes as f64, "it has no disk to spare for logs"),
-            (state * BASES_PER_STATE > base_disk_bytes as f64, "it has no disk to spare for bases"),
+            (bases + logs > disk_bytes as f64, "it has no disk to spare"),
+            (logs > log_disk_bytes as f64, "it has no disk to spare for logs"),
+            (bases > base_disk_bytes as f64, "it has no disk to spare for bases"),
         ]
         .into_iter()
         .find_map(|(short, why)| short.then_some(why))

@@ -111,6 +111,7 @@ impl Node {
     ///
     /// `now` must be freshly read: it is what leases are checked against.
     pub fn poll(&mut self, now: Time, actions: &mut Vec<Action>) {
+        self.host.replicas = self.seats.len();
         let (mut exits, mut findings) = (Vec::new(), Vec::new());
         for (&session, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.wake <= now) {
             let ctx = &mut self.host.at(now, session);

@@ -3,6 +3,8 @@
 //! Freeing blocks holds up every sync on the disk, far more than writing them does. So a new base or
 //! segment takes over an old one's file. Hosts that share a disk can share a yard too, which suits the sky:
 //! one lets its sessions go as the next takes them on. A file belongs to whoever renames it first.
+//!
+//! A yard has a capacity. Without one it would keep all that its hosts once needed at the same time.
 
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
@@ -14,6 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 
 use super::{Disk, Draft, File};
+use crate::Settings;
 
 const EXTENSION: &str = "scrap";
 /// The name of a shared yard, which lies beside its hosts' directories.
@@ -45,6 +48,7 @@ struct Yard {
     /// The host's own directory.
     home: PathBuf,
     directory: PathBuf,
+    capacity: u64,
 }
 
 /// A file in the yard. Its name says all this.
@@ -56,15 +60,15 @@ struct Scrap {
 
 impl Scrapyard {
     /// Also takes whatever an earlier process left half written in `home`.
-    pub fn open(disk: Arc<dyn Disk>, home: &Path, shared: bool) -> io::Result<Self> {
-        let directory = if shared { Self::shared_by(home) } else { home.to_owned() };
+    pub fn open(disk: Arc<dyn Disk>, home: &Path, settings: Settings) -> io::Result<Self> {
+        let directory = if settings.shares_scrap { Self::shared_by(home) } else { home.to_owned() };
         disk.create_directory(home)?;
         disk.create_directory(&directory)?;
         let (arrivals, arrived) = bounded(MAX_WAITING);
         for draft in disk.list(home)?.into_iter().filter(|path| has_extension(path, Draft::EXTENSION)) {
             arrivals.try_send(draft).ok();
         }
-        let yard = Arc::new(Yard { disk, home: home.to_owned(), directory });
+        let yard = Arc::new(Yard { disk, home: home.to_owned(), directory, capacity: settings.scrap_bytes });
         let tended = yard.clone();
         std::thread::Builder::new().name("scrapyard".into()).spawn(move || tended.tend(&arrived))?;
         Ok(Self { yard, arrivals })
@@ -95,13 +99,15 @@ impl Scrapyard {
 }
 
 impl Yard {
-    /// Files what arrives. Deletes what has waited too long, and anything while the disk lacks room.
+    /// Files what arrives. Deletes the oldest file if it has waited too long, or the yard or the disk is too full.
     fn tend(&self, arrived: &Receiver<PathBuf>) {
         loop {
             let room = self.disk.room(&self.directory).unwrap_or(0);
-            let oldest = self.list().min_by_key(|scrap| scrap.since);
+            let all: Vec<_> = self.list().collect();
+            let is_full = room < PLENTY || all.iter().map(|scrap| scrap.bytes).sum::<u64>() > self.capacity;
+            let oldest = all.into_iter().min_by_key(|scrap| scrap.since);
             let is_doomed =
-                |scrap: &&Scrap| room < PLENTY || scrap.since.elapsed().is_ok_and(|age| age > SHELF_LIFE);
+                |scrap: &&Scrap| is_full || scrap.since.elapsed().is_ok_and(|age| age > SHELF_LIFE);
             let freed = oldest.as_ref().filter(is_doomed).is_some_and(|scrap| self.free(scrap, room));
             let pause = if oldest.is_some() { LOOK_EVERY } else { DOZE };
             let first = arrived.recv_timeout(if freed { Duration::ZERO } else { pause });

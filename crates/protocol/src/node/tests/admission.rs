@@ -22,9 +22,20 @@ fn a_host_promises_sessions_up_to_each_of_its_limits_and_no_further() {
     let fits = [true, true, false];
     assert_eq!(reserves(Limits { cores: 2.0, ..none }, [(1.5, 0), (0.5, 0), (0.25, 0)]), fits);
     assert_eq!(reserves(Limits { memory_bytes: 125, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
-    assert_eq!(reserves(Limits { disk_bytes: 250, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
+    let disk_bytes = 2 * (100 << 20) + 2 * (100 << 20);
+    assert_eq!(reserves(Limits { disk_bytes, ..none }, [(0.0, 60 << 20), (0.0, 40 << 20), (0.0, 1)]), fits);
     assert_eq!(reserves(Limits { base_disk_bytes: 200, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
     assert_eq!(reserves(Limits { log_disk_bytes: 64 << 20, ..none }, [(0.0, 1); 3]), fits);
+}
+
+#[test]
+fn a_busy_host_counts_on_one_base_for_each_session_and_a_log_of_half_its_state() {
+    const STATE: u64 = 256 << 20;
+    let (bases, logs, none) = ((24 + 2) * STATE, 24 * 2 * (STATE / 2), Limits::default());
+    let fits: [bool; 25] = std::array::from_fn(|n| n < 24);
+    assert_eq!(reserves(Limits { base_disk_bytes: bases, ..none }, [(0.0, STATE); 25]), fits);
+    assert_eq!(reserves(Limits { log_disk_bytes: logs, ..none }, [(0.0, STATE); 25]), fits);
+    assert_eq!(reserves(Limits { disk_bytes: bases + logs, ..none }, [(0.0, STATE); 25]), fits);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One node, on host 0, given messages that a story could not easily make another host send.
 
 mod admission;
+mod bases;
 mod inquest;
 mod offers;
 mod routing;

@@ -1,0 +1,35 @@
+use super::Alone;
+use crate::fixtures::{charter, member, ms};
+use crate::member::Bases;
+use crate::wire::{Request, Response};
+use crate::{Charter, Needs};
+
+const MIB: u64 = 1 << 20;
+
+/// How many MiB a log grows by before a new base is due, on a host with so many sessions.
+fn longest_log_mib(state_mib: u64, sessions: usize) -> u64 {
+    let mut node = Alone::empty().node;
+    for number in 0..sessions {
+        let Response::Reserved(me) = node.operate(ms(0), Request::Reserve(Needs::default())) else {
+            panic!("it has no limits")
+        };
+        let charter =
+            Charter { name: format!("s{number}"), founders: [member(1), member(2), me], ..charter() };
+        assert_eq!(node.operate(ms(0), Request::Found(charter)), Response::Done);
+    }
+    node.poll(ms(0), &mut Vec::new());
+    let (&session, seat) = node.seats.iter_mut().next().unwrap();
+    let (ctx, member) = (node.host.at(ms(0), session), &mut seat.member);
+    let is_outgrown_after = |mib: &u64| {
+        member.consensus.log_mut().appended_bytes = mib * MIB + 1;
+        Bases::default().is_outgrown(&ctx, &member.consensus, state_mib * MIB)
+    };
+    (0..).find(is_outgrown_after).unwrap()
+}
+
+#[test]
+fn logs_are_shorter_on_a_busier_host_down_to_half_the_state() {
+    let sessions = [1, 6, 8, 12, 40];
+    assert_eq!(sessions.map(|sessions| longest_log_mib(256, sessions)), [256, 256, 192, 128, 128]);
+    assert_eq!(sessions.map(|sessions| longest_log_mib(1, sessions)), [16; 5]);
+}
