@@ -1,5 +1,7 @@
 //! What things cost. Every figure here was fitted to runs; `journal/sizing.md` says which.
 
+use statite_protocol::Settings;
+
 use crate::scenario::{Load, Scenario};
 
 pub(super) const MIB: f64 = (1 << 20) as f64;
@@ -38,9 +40,13 @@ pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
     load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT
 }
 
-/// A log is trimmed at this length. Its files are then kept for the next one.
-pub(super) fn longest_log_mib(scenario: &Scenario, load: &Load) -> f64 {
-    f64::from(load.state_mib).max(scenario.hosts.protocol.least_log_mib as f64)
+/// A log is trimmed at this length, in a process with so many copies. Its files are then kept for the next one.
+pub(super) fn longest_log_mib(scenario: &Scenario, load: &Load, copies: usize) -> f64 {
+    let tuning = &scenario.hosts.protocol;
+    let [least_log_bytes, log_budget_bytes] =
+        [tuning.least_log_mib, tuning.log_budget_mib].map(|mib| mib.saturating_mul(1 << 20));
+    let settings = Settings { least_log_bytes, log_budget_bytes, ..Settings::default() };
+    settings.longest_log_bytes(load.state_bytes(), copies) as f64 / MIB
 }
 
 pub(super) fn base_mib(load: &Load) -> f64 {

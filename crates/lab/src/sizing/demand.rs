@@ -14,15 +14,15 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
     let session = |((plan, cell), number): ((&SessionPlan, CellId), u64)| {
         let load = &plan.load;
         let (base_mib, log_bytes) = (costs::base_mib(load), costs::log_bytes_per_second(load));
-        let log_mib =
-            costs::longest_log_mib(scenario, load).min(log_bytes / MIB * scenario.duration.as_secs_f64());
-        // The base that allows a log to be trimmed lies beside the old one for a while.
+        // Limits matter on a busy host. Its logs are short, and only one copy at a time has a second base.
+        let log_mib = costs::longest_log_mib(scenario, load, plans.len())
+            .min(log_bytes / MIB * scenario.duration.as_secs_f64());
         let copy = Resources {
             cores: costs::app_cores(load),
             memory_mib: f64::from(load.state_mib),
-            disk_mib: 2.0 * base_mib + log_mib,
+            disk_mib: base_mib + log_mib,
             log_disk_mib: log_mib,
-            base_disk_mib: 2.0 * base_mib,
+            base_disk_mib: base_mib,
         };
         let salt = scenario.seed.wrapping_add(draw).rotate_left(32) ^ number;
         SessionDemand { site: plan.site, salt, cell, copy, base_mib, log_mbit: log_bytes * 8.0 / 1e6 }

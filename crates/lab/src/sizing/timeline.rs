@@ -85,6 +85,13 @@ impl Timeline {
                 .for_each(|(number, _)| sources[stay.session][number] = Some(stay.host));
         }
 
+        let mut copies = BTreeMap::<ProcessId, [usize; STEPS as usize]>::new();
+        for placement in &forecast.placements {
+            let process = placement.host.in_cell(cells[placement.session]);
+            let counts = copies.entry(process).or_insert([0; STEPS as usize]);
+            steps(placement.from, placement.until).for_each(|(number, _)| counts[number] += 1);
+        }
+
         let mut held = BTreeMap::<ProcessId, Vec<(Use, f64)>>::new();
         let mut flows = vec![Vec::new(); STEPS as usize];
         for placement in &forecast.placements {
@@ -93,7 +100,8 @@ impl Timeline {
             let series = held.entry(process).or_insert_with(|| vec![<_>::default(); STEPS as usize]);
             for (number, at) in steps(placement.from, placement.until) {
                 let source = sources[placement.session][number];
-                let (copy, traffic) = copy_at(at, placement, scenario, load);
+                let longest_log = costs::longest_log_mib(scenario, load, copies[&process][number]);
+                let (copy, traffic) = copy_at(at, placement, load, longest_log);
                 let (sum, rate) = &mut series[number];
                 *sum = sum.plus(Use { sources: f64::from(source == Some(placement.host)), ..copy });
                 *rate += load.input_rate();
@@ -123,11 +131,10 @@ impl Timeline {
 }
 
 /// What one copy takes at one time, and what its source sends it.
-fn copy_at(at: SkyTime, placement: &Placement, scenario: &Scenario, load: &Load) -> (Use, Traffic) {
+fn copy_at(at: SkyTime, placement: &Placement, load: &Load, longest_log: f64) -> (Use, Traffic) {
     let (age_s, seeding_s) =
         ((at - placement.from).as_secs_f64(), (placement.seeded - placement.from).as_secs_f64());
-    let (log_rate, longest_log) =
-        (costs::log_bytes_per_second(load) / MIB, costs::longest_log_mib(scenario, load));
+    let log_rate = costs::log_bytes_per_second(load) / MIB;
     let (base_mib, logged_mib) = (costs::base_mib(load), log_rate * age_s);
     let arrived = if age_s < seeding_s { age_s / seeding_s } else { 1.0 };
     let base_rate = if age_s < seeding_s { base_mib / seeding_s } else { 0.0 };
