@@ -77,6 +77,25 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
 }
 
 #[test]
+fn a_fault_has_fired_even_if_the_only_machine_that_it_hit_dies_later() {
+    let out = tempfile::tempdir().unwrap();
+    let sets = [
+        "--set=duration=10s",
+        "--set=faults=[{kind='kill', target=3, at='1s', for='1s'}]",
+        "--set=expect={faults=2, timing=false}",
+    ];
+    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7450, machine, out.path(), &sets)).collect();
+    await_line(&mut machines[4], "is healed");
+    std::thread::sleep(Duration::from_secs(2));
+    drop(machines.remove(4));
+    machines.iter_mut().for_each(|machine| _ = machine.0.wait().unwrap());
+
+    assert!(out.path().join("4/hosts/3.log").exists(), "the victim must live on the machine that died");
+    let (code, whole) = report(out.path(), 0..MACHINES);
+    assert_eq!((code, &whole["violations"]), (Some(0), &Value::Array(vec![])));
+}
+
+#[test]
 fn a_hosts_cells_on_different_machines_share_its_faults() {
     let out = tempfile::tempdir().unwrap();
     let sets = [

@@ -125,6 +125,9 @@ impl<'a> Director<'a> {
             }
         });
         let mut records = std::mem::take(&mut *director.records.lock());
+        for record in records.iter_mut().filter(|record| world.fleet.has_fired(record.number)) {
+            record.failure = None;
+        }
         records.sort_by_key(|record| record.number);
         records
     }
@@ -174,6 +177,9 @@ impl<'a> Director<'a> {
         let mut record =
             FaultRecord::new(strike.number, strike.fault.to_string(), strike.fault.kind.is_planned());
         record.failure = self.carry_out(strike, hold, &mut record).err();
+        if record.failure.is_none() {
+            self.world.fleet.fired(record.number);
+        }
         self.keep(record);
     }
 

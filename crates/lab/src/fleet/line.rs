@@ -46,6 +46,8 @@ pub(super) enum Message {
         notice: Notice,
     },
     Strike(Strike),
+    /// The fault with this number took effect on the sender's machine.
+    Fired(usize),
     /// The processor time of the sender's hosts so far.
     Used {
         cpu_s: f64,

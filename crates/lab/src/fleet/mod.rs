@@ -73,6 +73,7 @@ struct State {
     stopped: Option<String>,
     roster: BTreeMap<u32, SessionId>,
     cpu_s: BTreeMap<usize, f64>,
+    fired: BTreeSet<usize>,
 }
 
 impl Fleet {
@@ -154,6 +155,16 @@ impl Fleet {
         self.tell(Message::Strike(strike));
     }
 
+    /// Keeps it known that a fault took effect here, even if this machine dies.
+    pub fn fired(&self, fault: usize) {
+        self.tell(Message::Fired(fault));
+    }
+
+    /// On the first machine, whether any machine has said so.
+    pub fn has_fired(&self, fault: usize) -> bool {
+        self.state.lock().fired.contains(&fault)
+    }
+
     /// Keeps the cost of a machine's hosts known even if that machine dies.
     pub fn used(&self, cpu_s: f64) {
         self.tell(Message::Used { cpu_s });
@@ -197,6 +208,10 @@ impl Fleet {
                 self.state.lock().cpu_s.insert(from, cpu_s);
                 return;
             }
+            Message::Fired(fault) => {
+                self.state.lock().fired.insert(fault);
+                return;
+            }
             Message::Passed(..) | Message::Stop { .. } => (everyone, true),
             Message::Strike(_) => (everyone, false),
             Message::Created { .. } => (self.layout.ground, true),
@@ -226,8 +241,11 @@ impl Fleet {
                 self.state.lock().stopped.get_or_insert(why);
                 self.period.stop(self.clock.now());
             }
-            Message::Hello { .. } | Message::Welcome { .. } | Message::Reached(..) | Message::Used { .. } => {
-            }
+            Message::Hello { .. }
+            | Message::Welcome { .. }
+            | Message::Reached(..)
+            | Message::Used { .. }
+            | Message::Fired(_) => {}
         }
         self.changed.notify_all();
     }
