@@ -16,7 +16,6 @@ use statite_protocol::HostId;
 use statite_reference::Reference;
 use statite_sky::SkyTime;
 
-use super::notes::Notes;
 use super::oracle::{NeverMoved, app_settings};
 use crate::error::{Doing, Error};
 use crate::world::{Session, World};
@@ -126,7 +125,7 @@ struct Checker<'a> {
     pending: VecDeque<(SkyTime, Event)>,
     taken_at: Instant,
     /// Empty. The journal gets it in exchange for its events.
-    spare: Notes,
+    spare: Vec<(SkyTime, Event)>,
     /// Nothing follows what is pending.
     ended: bool,
     latencies: Vec<Duration>,
@@ -157,7 +156,7 @@ impl<'a> Checker<'a> {
             export: Ok(export),
             pending: VecDeque::new(),
             taken_at: Instant::now(),
-            spare: Notes::default(),
+            spare: Vec::new(),
             ended: false,
             latencies: Vec::new(),
             handovers_told: 0,
@@ -175,7 +174,7 @@ impl<'a> Checker<'a> {
         // Read first, so that what was written before the cut is still checked.
         self.ended = self.session.journal.is_cut();
         self.session.journal.swap(&mut self.spare);
-        self.pending.extend(self.spare.drain());
+        self.pending.extend(self.spare.drain(..));
         true
     }
 

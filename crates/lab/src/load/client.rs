@@ -10,7 +10,6 @@ use statite_protocol::{ClientId, Digest, Seq};
 use statite_reference::{Kind, Output};
 use statite_sky::SkyTime;
 
-use super::notes::Notes;
 use super::schedule::Schedule;
 use crate::error::{Doing, Error};
 use crate::feed;
@@ -19,6 +18,8 @@ use crate::world::{Session, World};
 
 /// A backlog is offered in pieces, so that answers are read in between.
 const MOST_AT_ONCE: usize = 1024;
+
+pub(super) type Notes = Vec<(SkyTime, Event)>;
 
 pub(super) struct Client<'a> {
     world: &'a World,
@@ -109,9 +110,7 @@ impl<'a> Client<'a> {
             return;
         };
         driver.receive_tapped(|at, host, message| {
-            if let Some(event) = Event::arrival(client, host, message) {
-                notes.push(clock.time_of(at), event);
-            }
+            notes.extend(Event::arrival(client, host, message).map(|event| (clock.time_of(at), event)));
         });
         let (now, session) = (clock.now(), self.session.number);
         while let Some(event) = driver.next_event() {
@@ -120,13 +119,13 @@ impl<'a> Client<'a> {
                     let saved = (through.beyond(self.acknowledged) as usize).min(self.unacknowledged.len());
                     self.unacknowledged.drain(..saved);
                     self.acknowledged = self.acknowledged + saved as u64;
-                    notes.push(now, Event::Acknowledged { client, through });
+                    notes.push((now, Event::Acknowledged { client, through }));
                 }
                 ClientEvent::Output { number, payload } => {
                     let receipt_for = receipt_in(&payload, client);
                     self.receipts = receipt_for.unwrap_or(self.receipts);
                     (self.outputs, self.digest) = (number, self.digest.chain(&payload));
-                    notes.push(now, Event::Delivered { client, output: number, payload, receipt_for });
+                    notes.push((now, Event::Delivered { client, output: number, payload, receipt_for }));
                 }
                 ClientEvent::Refused(refusal) if loaded || !refusal.can_reopen() => {
                     self.refused_for_good = !refusal.can_reopen();
@@ -135,7 +134,7 @@ impl<'a> Client<'a> {
                         client,
                         refusal: refusal.clone(),
                     });
-                    notes.push(now, Event::Refused { client, refusal });
+                    notes.push((now, Event::Refused { client, refusal }));
                 }
                 ClientEvent::Reopened if loaded => {
                     self.world.feed.publish(feed::Event::Reopened { session, client })
@@ -173,7 +172,7 @@ impl<'a> Client<'a> {
         }
         let input = input?;
         self.unacknowledged.push_back(payload.clone());
-        notes.push(now, Event::Offered { client: self.id, input, due, payload });
+        notes.push((now, Event::Offered { client: self.id, input, due, payload }));
         Ok(())
     }
 

@@ -12,8 +12,7 @@ use statite_reference::FINAL_INPUT;
 use statite_sky::SkyTime;
 
 use super::Presence;
-use super::client::Client;
-use super::notes::Notes;
+use super::client::{Client, Notes};
 use crate::error::Error;
 use crate::scenario::millis;
 use crate::world::{Session, World};
@@ -46,7 +45,7 @@ impl<'a> Headsets<'a> {
             clients: (0..session.plan.load.clients)
                 .map(|id| Client::new(world, session, ClientId(id)))
                 .collect(),
-            notes: Notes::default(),
+            notes: Notes::new(),
             batch_ends: now,
             due: None,
             last_turn: now,
@@ -131,7 +130,7 @@ impl<'a> Headsets<'a> {
 
         let done = |client: &Client| client.next_due(start) >= end && client.is_served();
         if !self.audited && now >= end + AUDIT_AFTER && self.clients.iter().all(done) {
-            self.notes.push(now, Event::LoadEnded);
+            self.notes.push((now, Event::LoadEnded));
             let first = &mut self.clients[0];
             self.audited = first.offer(now, now, Bytes::from_static(FINAL_INPUT), &mut self.notes).is_ok();
             first.inputs_due += u64::from(self.audited);
@@ -153,8 +152,10 @@ impl<'a> Headsets<'a> {
         if let Some(start) = period.start() {
             self.clients.iter_mut().for_each(|client| client.give_up(start, period.end()));
         }
-        let inputs_due = self.clients.iter().map(|client| client.inputs_due).sum();
-        self.notes.push(now, Event::End { inputs_due });
+        self.notes.push((
+            now,
+            Event::End { inputs_due: self.clients.iter().map(|client| client.inputs_due).sum() },
+        ));
         self.session.journal.append(&mut self.notes);
     }
 }

@@ -4,7 +4,6 @@
 mod checker;
 mod client;
 mod headsets;
-mod notes;
 mod oracle;
 mod schedule;
 mod shift;
@@ -18,7 +17,6 @@ use statite_check::Event;
 use statite_sky::SkyTime;
 
 pub(crate) use self::checker::{Gauges, SharedChecker, check, check_on_disk_core};
-use self::notes::Notes;
 pub(crate) use self::oracle::app_settings;
 pub(crate) use self::shift::{offer, share_out};
 
@@ -28,29 +26,27 @@ const JOURNAL_LIMIT: usize = 1 << 20;
 /// A session's record, between those who see events and the thread that checks them.
 #[derive(Default)]
 pub(crate) struct Journal {
-    unchecked: Mutex<Notes>,
+    unchecked: Mutex<Vec<(SkyTime, Event)>>,
     /// Events were dropped, so nothing after them can be judged.
     cut: AtomicBool,
 }
 
 impl Journal {
     pub fn add(&self, at: SkyTime, event: Event) {
-        let mut notes = Notes::default();
-        notes.push(at, event);
-        self.append(&mut notes);
+        self.append(&mut vec![(at, event)]);
     }
 
-    fn append(&self, events: &mut Notes) {
+    fn append(&self, events: &mut Vec<(SkyTime, Event)>) {
         let mut unchecked = self.unchecked.lock();
         if unchecked.len() >= JOURNAL_LIMIT || self.is_cut() {
             self.cut.store(true, Relaxed);
-            *events = Notes::default();
+            events.clear();
         }
         unchecked.append(events);
     }
 
     /// `empty` takes the place of the events, so that its memory is used again.
-    fn swap(&self, empty: &mut Notes) {
+    fn swap(&self, empty: &mut Vec<(SkyTime, Event)>) {
         std::mem::swap(&mut *self.unchecked.lock(), empty);
     }
 

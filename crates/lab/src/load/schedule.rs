@@ -2,22 +2,17 @@
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use crate::scenario::Load;
-
-/// Payloads are cut from blocks of this size, so that most need no allocation.
-const BLOCK_BYTES: usize = 16 << 10;
 
 /// One client's inputs, for ever. Times count from the start of the load.
 pub(crate) struct Schedule {
     random: SmallRng,
     video: Option<Video>,
     telemetry: Telemetry,
-    /// What is left of the current block.
-    block: BytesMut,
 }
 
 struct Telemetry {
@@ -47,8 +42,7 @@ impl Schedule {
     pub fn technician(load: &Load, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let video = (load.video_rate > 0.0).then(|| Video::new(load, &mut random));
-        let telemetry = Telemetry::new(load.telemetry_rate, load, &mut random);
-        Self { random, video, telemetry, block: BytesMut::new() }
+        Self { telemetry: Telemetry::new(load.telemetry_rate, load, &mut random), video, random }
     }
 
     pub fn guest(load: &Load, seed: u64) -> Self {
@@ -66,12 +60,9 @@ impl Schedule {
             Some(video) if video_first => video.advance(),
             _ => self.telemetry.advance(&mut self.random),
         };
-        if self.block.len() < bytes {
-            self.block = BytesMut::zeroed(bytes.max(BLOCK_BYTES));
-        }
-        let mut payload = self.block.split_to(bytes);
+        let mut payload = vec![0; bytes];
         self.random.fill_bytes(&mut payload);
-        payload.freeze()
+        payload.into()
     }
 
     fn video_s(&self) -> f64 {
