@@ -128,7 +128,8 @@ pub(crate) struct Claim {
 impl Claim {
     pub fn any() -> Result<Self, Error> {
         const FIRST: u8 = 16;
-        const COUNT: u8 = 232;
+        // Blocks from 200 on are left to programs that choose theirs by hand, as the audit does.
+        const COUNT: u8 = 184;
         // A random start keeps a new run away from what an earlier one has not finished closing.
         let start = rand::random_range(0..COUNT);
         let mut last_error = io::Error::from(io::ErrorKind::AddrInUse);
