@@ -100,6 +100,8 @@ lateness; the others count the client library's timers too. Hosts were being cha
 - **Checkers that yield their core every 0.1 ms** made nothing better. Median latency above the floor went from 5.2 to 5.9 ms
   on the four cores, and from 7.7 to 9.4 ms with 16 sessions, in a pair whose second run had company. It was not kept.
 
+The numbers of threads [have since been cut](lab-cost.md).
+
 ## Queues
 
 A link's queue is one atomic number, the time at which it will be idle. Threads of both lanes share it and never wait for
