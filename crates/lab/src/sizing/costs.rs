@@ -15,8 +15,8 @@ const TURN_TIME: f64 = 1.15;
 
 /// The most that a process spends on waking up, syncing and sending. Its sessions share those.
 const ROUND_CORES: f64 = 0.8;
-/// The inputs a second at which it spends half of that.
-const HALF_BUSY_RATE: f64 = 20_000.0;
+/// It spends half of that when its copies get this many batches a second.
+const HALF_BUSY_BATCHES: f64 = 5.0 * 1000.0;
 /// What each copy spends on an input however many share a round.
 const COPY_US: f64 = 4.5;
 /// Cutting, packing, sending and storing a base, for each MiB of it.
@@ -58,9 +58,14 @@ pub(super) fn app_cores(load: &Load) -> f64 {
     load.input_rate() * load.compute_us * TURN_TIME / 1e6
 }
 
-/// Of one process whose copies together take so many inputs a second, for all but their turns.
-pub(super) fn runtime_cores(rate: f64) -> f64 {
-    ROUND_CORES * rate / (rate + HALF_BUSY_RATE) + rate * COPY_US / 1e6
+/// A client sends whatever is due, but not more often than its library's interval.
+pub(super) fn batch_rate(scenario: &Scenario, load: &Load) -> f64 {
+    load.input_rate().min(1e3 / scenario.clients.batch_ms)
+}
+
+/// Of one process, for all but turns, if its copies together get so many inputs and batches a second.
+pub(super) fn runtime_cores(inputs: f64, batches: f64) -> f64 {
+    ROUND_CORES * batches / (batches + HALF_BUSY_BATCHES) + inputs * COPY_US / 1e6
 }
 
 pub(super) fn relay_cores(rate: f64) -> f64 {

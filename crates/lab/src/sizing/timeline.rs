@@ -92,7 +92,7 @@ impl Timeline {
             steps(placement.from, placement.until).for_each(|(number, _)| counts[number] += 1);
         }
 
-        let mut held = BTreeMap::<ProcessId, Vec<(Use, f64)>>::new();
+        let mut held = BTreeMap::<ProcessId, Vec<(Use, f64, f64)>>::new();
         let mut flows = vec![Vec::new(); STEPS as usize];
         for placement in &forecast.placements {
             let (load, cell) = (&plans[placement.session].load, cells[placement.session]);
@@ -102,15 +102,16 @@ impl Timeline {
                 let source = sources[placement.session][number];
                 let longest_log = costs::longest_log_mib(scenario, load, copies[&process][number]);
                 let (copy, traffic) = copy_at(at, placement, load, longest_log);
-                let (sum, rate) = &mut series[number];
+                let (sum, rate, batches) = &mut series[number];
                 *sum = sum.plus(Use { sources: f64::from(source == Some(placement.host)), ..copy });
                 *rate += load.input_rate();
+                *batches += costs::batch_rate(scenario, load);
                 let sender = source.filter(|&source| source != placement.host);
                 flows[number].extend(sender.map(|source| (source.in_cell(cell), process, traffic)));
             }
         }
-        let with_runtime = |(copies, rate): (Use, f64)| Use {
-            host_cores: copies.host_cores + costs::runtime_cores(rate),
+        let with_runtime = |(copies, rate, batches): (Use, f64, f64)| Use {
+            host_cores: copies.host_cores + costs::runtime_cores(rate, batches),
             lab_cores: costs::relay_cores(rate),
             log_mib: copies.log_mib + if rate > 0.0 { costs::LOG_RESERVE_MIB } else { 0.0 },
             ..copies
