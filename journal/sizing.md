@@ -1,0 +1,51 @@
+# Sizing a run
+
+`statite plan` prices the forecast's copies process by process, and adds them up under the layout that the lab would really use. A number of machines is enough when 95% of copies' time is spent on one that is at most 70% busy.
+
+## The problem
+
+The first runs of 150 sessions [were sized from one host's needs](fleet.md#the-runs). That left out the lab, the logs' own disk, and the other hosts on the same machine, and all three ran out.
+
+## The prices
+
+They are in `crates/lab/src/sizing/costs.rs`. The plan over what was measured:
+
+| Run | Hosts' cores | Mean memory | Peak memory | Peak disk | The lab's cores |
+|---|---|---|---|---|---|
+| [`fleet-24`](../docs/results/fleet-24/report.json), 16 machines | 0.98 | 1.14 | 1.04 | 1.16 | 1.04 |
+| [`fleet-150`](../docs/results/fleet-150/report.json), 48 machines, one cell | 1.15 | 1.04 | 1.01 | 0.99 | 1.10 |
+| Half the farm with 64 MiB, at `2a20481`, on a busy machine | 1.20 | 0.91 | **0.72** | 0.97 | 1.16 |
+| 36 sessions of 16 MiB and 200 inputs a second in 3 cells, on 8 labs of one busy machine | 0.94 | 0.92 | 0.84 | **0.66** | **1.90** |
+
+The prices were fitted to these runs, so this is no independent test, and the first three are of the host as it was at `2a20481` or before. The peak of memory in the third came while a dozen copies were starved and seeded again.
+The last has faults, which the plan leaves out, and sessions so small that fixed costs rule.
+
+- A process's rounds cost less the more sessions share them, so they are priced by a curve that levels off at 0.8 cores. The first version fed it inputs, and gave 0.37 for the last run. What wakes a process is a batch.
+- A log takes 65 bytes for each input besides the payload. The plan used to count 32, and so found the fleet's links less full than they are: with the true figure, and bases of 70% of the state and not 65, 16 successors are late where 3 were.
+- A slow host sleeps, so it takes no more cores. The plan used to divide by its speed.
+
+## How many machines
+
+The first rule was that no machine is ever over 70% busy. It asked for 290 machines of 8 cores, which would have been nearly idle on average, because a run never makes quite the choices that the layout foresaw.
+Before that, bases counted towards the peak, and no number was enough; but that work gives way to clients.
+
+Below is the share of copies' time on a machine over 70% busy, for `fleet.toml` with 18 machines as the ground. The layout was made from one forecast and judged by another.
+
+| Layout made from | Cells | 130 machines | 150 | 180 |
+|---|---|---|---|---|
+| The very forecast that judges it, as a bound | 13 | 1.6% | 0.1% | 0.0% |
+| One forecast, and as much again spread over the hosts near each site. **Chosen** | 13 | 19.6% | 6.5% | 1.0% |
+| Three forecasts | 13 | 16.3% | 4.8% | 0.5% |
+| As chosen, without keeping crews apart | 13 | 19.6% | 5.6% | 1.1% |
+| As chosen | 8 | 14.9% | 3.4% | 0.4% |
+| As chosen | 22 | 30.4% | 11.7% | 2.8% |
+
+Three forecasts take three times as long at every start, for little. More cells were expected to pack better, and pack worse, since each process pays for its own rounds. So the plan takes the fewest that fit.
+
+| On 8 cores, 32 GiB, 8 GiB of log disk and 24 GiB of other | Cells | Machines | Of those, the ground |
+|---|---|---|---|
+| `fleet-150` | 2 | 37 | 5 |
+| `fleet-300` | 4 | 78 | 9 |
+| `fleet` | 11 | 164 | 18 |
+
+Cores run out first, with the logs' disk next at 5.8 GiB. In all three, bases would at times ask a pair of machines for 1.3 to 2.1 Gbit/s, and no number of machines changes that.
