@@ -46,6 +46,6 @@ Three forecasts take three times as long at every start, for little. More cells 
 |---|---|---|---|
 | `fleet-150` | 2 | 37 | 5 |
 | `fleet-300` | 4 | 78 | 9 |
-| `fleet` | 11 | 164 | 18 |
+| `fleet` | 11, where 9 are needed | 150 | 18 |
 
-Cores run out first, with the logs' disk next at 5.8 GiB. In all three, bases would at times ask a pair of machines for 1.3 to 2.1 Gbit/s, and no number of machines changes that.
+Cores run out first, with the logs' disk at 4.9 GiB. Before a busy process kept shorter logs, `fleet` needed all 11 cells and 164 machines. In all three, bases would at times ask a pair of machines for 1.3 to 2.1 Gbit/s, and no number of machines changes that.

@@ -40,7 +40,7 @@ fn smaller_machines_take_more_cells_and_more_machines() {
         (sizing["least_cells"].as_u64(), sizing["run"]["machines"].as_u64())
     };
     assert_eq!(on("cores=128"), (Some(2), Some(1)));
-    let (cells, machines) = on("cores=128,log_disk_gib=7");
+    let (cells, machines) = on("cores=128,memory_gib=9");
     assert!(cells > Some(2) && machines > Some(4), "{cells:?} cells on {machines:?} machines");
     assert_eq!(on("cores=128,memory_gib=0.2"), (None, None));
 }
