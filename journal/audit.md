@@ -269,6 +269,42 @@ On `c98467f`, the last change to the product, there were 59 runs on one machine.
 - Pause p95 was 8 to 87 ms with seven runs at once. Two runs on the quiet machine had worst pauses of 12 and 34 ms, in 21 samples. Python's time is in those, and there is no control.
 - **Not attacked:** several machines, real power loss, full-size state, and a disk short of room. So the order of the scrapyard's renames and syncs is checked only by tests on a simulated disk, and by the lab's emulated power cuts.
 
+### A round on clients, apps, the service and the operator
+
+Every earlier round attacked only hosts, and the losses that were then found came from everywhere else. [`attacks.py`](../audit/README.md#attacks-that-are-not-on-hosts)
+adds those attacks, amid the hosts' faults. `everything.py` ran three times on debug builds, with a load average of 50 to 320 on 32 cores, so **its times are hints**.
+
+| Commit | Runs | Faults | Inputs acknowledged under the new attacks | Of those, failed | Clients: honest, lying, twin | Restored and rerun | Inputs served in the older plans |
+|---|---|---|---|---|---|---|---|
+| `9228d0c` | 19 | 113 | 261,589 | 173 | 1,158, 192, 121 | 14 | 1.36 M |
+| `5a3693a` | 21 | 113 | 285,334 | 266 | 1,571, 464, 183 | 30 | 1.34 M |
+| `c8a2877` | 21 | 117 | 301,990 | 1,082 | 5,394, 2,097, 636 | 76 | 1.39 M |
+
+| Promise | How it was attacked and judged | Verdict |
+|---|---|---|
+| 1 One emitter | As before, and by bringing one saved state back twice | Held within each session. **Broken across a restore** (A and B below) |
+| 2 One value, 3 order | Every client's copy of every turn, twins' and returning clients' included | Held |
+| 4 Acknowledged means kept | Shared tokens with other bytes, lies, bursts, closes and restores. Each acknowledged input must be in the history with that process's bytes | Held |
+| 5 Effects once | The service is down at a close and a restore, and answers 404 or 501 for its position. Answers make the app trap | None was lost or applied twice. **Some were held back without end** (C) |
+| 6 No divergence | A failing turn first changes state, memory, timers, outputs and effects. The deepest call on both engines. 465 saves replayed | Held. Each failure was told before its acknowledgement, and no legal turn failed |
+| 7 Honest refusal | Each final refusal needs a cause in the record. Every disk rolled back, then saved, closed by force and restored | Held. After any recovery a client that lies is told `lost`, though nothing is |
+| 10 Abrupt loss | The older plans only | Held |
+| 11 Refusal is rare | The older plans only | Missed in `loud.py`'s `endings` on the first two commits: `unreachable` for 0.2 s with no fault. The new attacks drew many such refusals too, in all sessions at once. The machine's load may explain both, but that was not shown |
+| 15 Only an operator discards | Traps, loops, lies, crowds, expiry and clients that never confirm. Each session that nobody closed must still be there, and serve | Nothing was deleted. One session was `lost` (D) |
+
+**Findings**, as they stood at `c8a2877`:
+
+- **A. Two operators can bring one state back twice.** `session restore` and `session resume` each look and then act, and nothing orders them. Run at once, both succeed and two sessions serve (`races`).
+- **B. A second restore succeeds while the first one's crew is out of reach**, because only hosts that answer are asked for other copies (`strays`). That story showed it in two runs of three. In the third, no host that answered could vouch for the original's close, so the restore was refused for that reason.
+- **C. A closing session that is then recovered never closes.** Its clients have been told `closed` and have gone, so none can confirm its log. `session resume --accept-loss` frees it, but the advice is to wait or to discard its effects (`closes`).
+- **D.** Under `bedlam`, two disks of one crew went bad 12 s apart, before it was whole again. The session was refused as `lost`, and could still be saved. That is within the documented limit, and the check was left as it is.
+- **E.** Another program took a host's address in two runs, which are void. They showed that one host with another cluster's certificate got good tokens refused for good. `976107e` answers that, and has not been audited.
+
+**The checks can fail.** `test_history.py` tells 18 lies. On `2a20481` the stories found sessions ended by traps and by liars, and with the traps left out, 80 acknowledged inputs that were not in the history
+and five closes that succeeded while effects were owed. Two mistakes of the audit's own were corrected on the way: it took a client's `closed` for the end of a close, and gave a restored session turns that were its original's.
+
+**Not attacked:** cells, full or rotting disks beyond the older plans, 10,000 clients in turn, sites and element sets, `Origin`, files' modes, an operator who accepts a real loss, and several machines.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -310,6 +346,14 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `cbb9e1a`: the tests' disk reported a failed sync to every handle | **Not as strict**, and it hid a real risk. Put back in `bcaf44b` |
 | `4de4206`: a slow host stretches processor time, not time on the clock | More faithful, but **kinder** wherever a speed is below 1. No limit changed. Latencies from before and after cannot be compared |
 | `3783a47`: the lab's emulator keeps off the cores that hosts may claim | No limit changed. It is **kinder** to latency, so figures from before and after cannot be compared |
+| `47b305d`, `7bcebee`: tests and probes expect failed inputs and suspension, not endings | As strict. The old ones demanded the bug, and the new ones also demand that nothing is deleted. A refusal may now admit a loss as `suspended` or `barred`, which still breaks promise 4 unless data was destroyed |
+| `8457585`: the checkers' own tests; `ddd858e`: two tests of saving; `3202fc0`: the stack's test; `827cffa`: tests that gain cells; `eb54787`: the disk's limit | As strict |
+| `0c48121`: the store's bound on disk is awaited | Accepted. The bound is the same, and the old test raced another thread |
+| `5a7b9e9`: the fuzzer accepts no image after a failed turn | **Not quite as strict**: it does not check that a turn did fail |
+| `ec4f186`, `f628140`: the simulator's incidents | The old seeds keep their plans, under a stricter oracle. With incidents, the 2 s limit on service is **off for the rest of the run** after a failed input in any weather but calm, and for every session once a run has had 17 terminals |
+| `cbec08e`: the fence's test allows other messages than appends | Slightly looser than its first version: it now forbids only a request for votes |
+| `827cffa`: the fleet's scenarios have 2 to 11 cells | Faults and limits read the same, but limits are per process, so a satellite's are **that many times looser**. Results from before and after cannot be compared |
+| `50ccc0e`: overtaking reports are put in order | As strict. The old assertion lives on for reports that are wrongly numbered |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.
