@@ -42,10 +42,37 @@ is the term at the save enough, since the original may have moved since. So it g
 Keeping their accounts would let a client continue its numbers, but only one that saw nothing after the save. Every other would be refused as out of step, and its number wasted.
 Starting afresh treats all alike. The price is that outputs which nobody collected are not sent again.
 
-## When the original has stopped
+## Only one copy may run
 
-One host's word is enough if it comes from a committed log that needs no confirmation: the session is suspended, or closed. Anything else (lost, disputed, closed by force
-without a source) can be said by old disks while the session lives elsewhere. Then every host must answer, or the operator must take the responsibility.
+At first the command decided this. It asked every host, and went ahead if one vouched that the original had stopped and none showed another copy running.
+The wrong guess was that one look is enough, because a stopped session stays so until an operator acts. The audit broke that twice:
+
+- A restore that raced a resumption, or another restore, left two sessions serving, in 2 of the audit's 7 runs. Both commands had looked before either acted.
+- With the first copy's three hosts frozen, a second restore succeeded every time. The original's tombstone ended the search, and silence counted as absence.
+
+| Option | Against |
+|---|---|
+| Look again after founding, and withdraw | Both copies may have emitted by then, and a silent one is still missed |
+| Have every host answer | Some host of 1,600 is always down. It orders nothing |
+| Derive the new id from the original's | Two crews could then be founded under one id, which is worse |
+| The original records the copy, and then the copy is founded | After a crash between the two, the record names a session that may not exist. A founder that was wiped looks just like one that was never told |
+| **Found the copy stopped, have the present owner record it, and then start it** | Two more commits, a new state, and a crashed restore leaves a session to resume or close |
+
+Only the last was built. [The protocol](../docs/protocol.md#restored-copies) describes it. The record carries an epoch because ownership can return: the original
+may be resumed once its copy is closed.
+
+A majority of tombstones would not do. Three rivals can split three votes for good, and one old disk lets two majorities disagree. So all the last voters answer, as in a recovery, and are written in order.
+A closed session stays for 10 s, during which its crew can still change. Its log cannot take the record then, because members have already copied it for their tombstones. A restore ends that stay early.
+
+The look at every host that answers is still there. It gives better errors, and it is all that is left when old disks have lost the record.
+
+## A close that is interrupted by a recovery
+
+Clients were told of a close as soon as it began, and left. If the crew then lost its majority, the session waited for a client to confirm its log, for ever, and
+the only way out that the commands offered discarded its effects. The audit met that in 2 of 7 runs.
+
+A recovered log that holds the close is not enough: old disks may hold one that was never committed, while the session went on. So the source logs a second note once the
+close is committed. A log with that note holds every turn, and needs only the service's word. Clients are told one commit later than before, so there is always either the note or a client that has not left.
 
 ## What went wrong
 

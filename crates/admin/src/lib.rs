@@ -6,6 +6,7 @@ mod create;
 mod exchange;
 mod feed;
 mod history;
+mod owner;
 mod restore;
 mod survey;
 
@@ -22,6 +23,7 @@ pub use self::cells::Callee;
 pub use self::create::NewSession;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
+pub use self::owner::{OwnerError, Search};
 pub use self::restore::{Fate, WriteBase};
 pub use self::survey::{NameError, Sighting, Survey};
 

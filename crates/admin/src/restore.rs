@@ -25,12 +25,13 @@ pub enum Fate {
     Stopped(Option<Progress>),
     /// It is running, or will be again by itself.
     Alive(Sighting),
-    /// These hosts may hold it, and do not answer. Without any, no host has heard of it.
-    Unknown { silent: Vec<ProcessId> },
+    /// Hosts that may hold it do not answer, or none has heard of it.
+    Unknown,
 }
 
 impl Operator {
     /// Like [`create`](Self::create). The base is on the disks of two founders or more when this succeeds.
+    /// The session runs nothing until it has [taken ownership](Self::take_ownership).
     pub fn restore(
         &mut self,
         new: &NewSession,
@@ -66,14 +67,19 @@ impl Operator {
         }
     }
 
-    pub fn fate(&mut self, survey: &Survey, session: SessionId) -> Fate {
+    /// What each host that answered the survey has of the session, if it still answers.
+    pub(super) fn traces(&mut self, survey: &Survey, session: SessionId) -> Vec<(ProcessId, Trace)> {
         let hosts = survey.answering_in(None);
         let replies = self.call_each(&hosts, &Call::Node(Request::Inspect(session)));
         let trace = |(&host, reply)| match reply {
             Ok(Reply::Node(Response::Trace(trace))) => Some((host, trace)),
             _ => None,
         };
-        let traces: Vec<_> = hosts.iter().zip(replies).filter_map(trace).collect();
+        hosts.iter().zip(replies).filter_map(trace).collect()
+    }
+
+    pub fn fate(&mut self, survey: &Survey, session: SessionId) -> Fate {
+        let traces = self.traces(survey, session);
         let tombstones = || {
             traces
                 .iter()
@@ -101,7 +107,7 @@ impl Operator {
         silent.retain(|process| sign.is_none_or(|(knowing, _)| knowing.cell == process.cell));
         silent.retain(|host| traces.iter().all(|(other, _)| other != host));
         let is_known = sighting.is_some() || tombstones().any(|tombstone| tombstone.ending.is_some());
-        if is_known && silent.is_empty() { Fate::Stopped(None) } else { Fate::Unknown { silent } }
+        if is_known && silent.is_empty() { Fate::Stopped(None) } else { Fate::Unknown }
     }
 }
 

@@ -162,7 +162,16 @@ impl Sighting {
     /// Whether it can emit anything new without an operator's word.
     pub fn may_run(&self) -> bool {
         let is_stopped = |state: Option<&State>| {
-            matches!(state, Some(State::Suspended { .. } | State::Disputed(_) | State::Lost | State::Closed))
+            matches!(
+                state,
+                Some(
+                    State::Suspended { .. }
+                        | State::Disputed(_)
+                        | State::Lost
+                        | State::Closed
+                        | State::Restoring
+                )
+            )
         };
         // A crew that old disks brought back has the later term, and the real one may be serving beside it.
         let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
@@ -173,6 +182,11 @@ impl Sighting {
     /// The session in which its state began. Sessions with the same one are copies of one app's run.
     pub fn origin(&self) -> SessionId {
         self.status().restored_from.first().copied().unwrap_or(self.id())
+    }
+
+    /// Its ancestors, and then itself.
+    pub fn lineage(&self) -> Vec<SessionId> {
+        self.status().restored_from.iter().copied().chain([self.id()]).collect()
     }
 
     pub fn is_open(&self) -> bool {

@@ -118,7 +118,7 @@ impl Crew {
     }
 
     /// Whether `holds` is true of a majority of each half.
-    pub(crate) fn majority(&self, holds: impl Fn(MemberId) -> bool) -> bool {
+    pub fn majority(&self, holds: impl Fn(MemberId) -> bool) -> bool {
         let most = |half: &[MemberId]| half.iter().filter(|&&m| holds(m)).count() > half.len() / 2;
         most(&self.voters) && (!self.is_joint() || most(&self.outgoing))
     }

@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, Charter, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, Step, Term};
+use crate::{
+    Bookmark, Charter, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, Step, Tenure, Term,
+};
 
 /// A session whose state another has taken over.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,7 +54,7 @@ impl Charter {
 
 impl Bookmark {
     /// What a restored session keeps: the app's progress and its unanswered effects. Clients' streams
-    /// stay behind, since a client may have seen more of them than was saved.
+    /// stay behind, since a client may have seen more of them than was saved. It waits to be made the owner.
     #[must_use]
     pub fn into_restored(mut self) -> Self {
         let saved = std::mem::take(&mut self.ledger);
@@ -60,6 +62,7 @@ impl Bookmark {
         let unanswered = numbers.map_while(|number| saved.effect(number));
         let steps = unanswered.map(|effect| Step::Effect(effect.into())).collect();
         self.ledger.started = saved.started;
+        self.ledger.ownership.tenure = Tenure::Never;
         self.ledger.effects = saved.effects.emptied_for_restore();
         self.ledger.apply(&Outcome { steps, ..Outcome::default() });
         self.position = Position::RESTORED;

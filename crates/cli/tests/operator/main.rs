@@ -3,6 +3,7 @@
 mod cells;
 mod endings;
 mod fleet;
+mod owners;
 mod probe;
 mod recovery;
 mod restore;

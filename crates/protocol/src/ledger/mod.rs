@@ -21,7 +21,7 @@ pub use self::account::{Account, FailedInput, Holder};
 pub use self::clients::{Clients, Departed, Removal};
 pub use self::outbox::Outputs;
 pub use self::step::{Dispute, Failure, Note, Objection, Outcome, Step};
-use crate::{Backlog, Effect, Event, Position, Seq, Term};
+use crate::{Backlog, Effect, Event, Ownership, Position, Seq, Tenure, Term};
 
 /// Failed inputs count towards a suspension for this long.
 const FAILURE_WINDOW: Duration = Duration::from_secs(60);
@@ -44,6 +44,9 @@ pub struct Ledger {
     /// Who says that it does not. It stays in force when they go away.
     pub dispute: Dispute,
     pub closure: Closure,
+    /// It is closing, and is known to hold every turn that the session ever committed.
+    pub is_final: bool,
+    pub ownership: Ownership,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +81,11 @@ impl Ledger {
 
     pub fn unanswered_effects(&self) -> u64 {
         self.effect_paths.len() as u64
+    }
+
+    /// Whether it has effects to send.
+    pub(crate) fn owes_effects(&self) -> bool {
+        self.unanswered_effects() > 0 && self.ownership.tenure != Tenure::Never
     }
 
     pub(crate) fn recent_failures(&self) -> usize {
@@ -132,6 +140,8 @@ impl Ledger {
             Note::Vouched(term) => (self.vouched, self.dispute) = (*term, Dispute::default()),
             Note::Answered(_) => self.answered(),
             Note::Closure(closure) => self.closure = self.closure.max(*closure),
+            Note::Final => self.is_final = true,
+            Note::Owner { owner, is_own } => self.ownership.record(*owner, *is_own),
         }
     }
 

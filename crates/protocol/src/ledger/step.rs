@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Closure, Holder};
-use crate::{ClientId, Effect, Event, HostId, Position, Seq, Term};
+use crate::{ClientId, Effect, Event, HostId, Owner, Position, Seq, Term};
 
 /// What one entry did to the ledger.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -91,6 +91,13 @@ pub enum Note {
     /// The service answered this effect while the session was closing, so the app is not told.
     Answered(Seq),
     Closure(Closure),
+    /// The close was committed in a confirmed log, so no log can hold a turn that this one lacks.
+    Final,
+    /// The state has a new owner, which `is_own` if it is this session.
+    Owner {
+        owner: Owner,
+        is_own: bool,
+    },
 }
 
 /// A turn that did not finish, with all that is needed to run it again.

@@ -169,7 +169,8 @@ impl Member {
         let ledger = self.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
         // A recovered log that nobody confirmed may show less than was acknowledged.
         let progress = self.is_confirmed().then(|| Progress::totals(ledger));
-        Some(Tombstone { crew: self.consensus.crew().clone(), ending: Some(Ending::Closed), progress })
+        let (crew, owner) = (self.consensus.crew().clone(), ledger.ownership.recorded);
+        Some(Tombstone { crew, ending: Some(Ending::Closed), progress, owner })
     }
 
     /// Has a source's copy run new turns.

@@ -5,6 +5,7 @@ mod admission;
 mod inquest;
 mod offers;
 mod operate;
+mod owner;
 mod remnant;
 mod seat;
 mod state;
@@ -25,7 +26,7 @@ use crate::wire::{
 };
 use crate::{
     Action, ClientId, Crew, HostId, Input, JobReport, MemberId, Needs, Notice, Position, SessionId, Settings,
-    Stored, Time, Write,
+    Stored, Ticket, Time, Write,
 };
 
 pub(crate) struct Node {
@@ -34,6 +35,8 @@ pub(crate) struct Node {
     remnants: BTreeMap<SessionId, Remnant>,
     /// Kept for good: one is all that stops an old disk from resurrecting a session that moved on.
     tombstones: BTreeMap<SessionId, Tombstone>,
+    /// The last write of a tombstone, until it is on disk.
+    unsynced_tombstone: Option<Ticket>,
     offers: Offers,
     operator_draining: bool,
     disk_failing: bool,
@@ -44,8 +47,16 @@ impl Node {
     pub fn new(id: HostId, settings: Settings, seed: u64, stored: Vec<Stored>, now: Time) -> Self {
         let (seats, remnants, tombstones, offers) = Default::default();
         let host = Host::new(id, settings, seed);
-        let mut node =
-            Self { host, seats, remnants, tombstones, offers, operator_draining: false, disk_failing: false };
+        let mut node = Self {
+            host,
+            seats,
+            remnants,
+            tombstones,
+            unsynced_tombstone: None,
+            offers,
+            operator_draining: false,
+            disk_failing: false,
+        };
         // What cannot be read is as good as wiped, and is survived in the same way.
         for stored in stored {
             match stored {
@@ -73,6 +84,7 @@ impl Node {
                 return self.on_client(now, session, client, message);
             }
             Input::Synced(ticket) => {
+                self.unsynced_tombstone.take_if(|written| *written <= ticket);
                 for (&session, seat) in &mut self.seats {
                     if seat.member.consensus.on_synced(&mut self.host.at(now, session), ticket) {
                         seat.wake = now;
@@ -261,6 +273,11 @@ impl Node {
         seated.or(self.remnants.get(&session).map(|remnant| remnant.papers.member))
     }
 
+    fn newest_crew(&self, session: SessionId) -> Option<&Crew> {
+        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.log().newest_crew());
+        seated.or(self.remnants.get(&session).map(|remnant| remnant.inquest.crew()))
+    }
+
     /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that
     /// the remnant's account of it is true; if it is not, the reason to seal will come again.
     fn seal(&mut self, now: Time, session: SessionId) {
@@ -281,7 +298,12 @@ impl Node {
         self.remnants.insert(session, remnant);
     }
 
-    fn retire(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
+    fn retire(&mut self, now: Time, session: SessionId, mut tombstone: Tombstone) {
+        // A closed session's last voters decide who restores it, so nobody may forget a change of crew.
+        let is_newer = |crew: &&Crew| tombstone.ending.is_some() && crew.since > tombstone.crew.since;
+        if let Some(crew) = self.newest_crew(session).filter(is_newer) {
+            tombstone.crew = crew.clone();
+        }
         let ctx = &mut self.host.at(now, session);
         if let Some(mut seat) = self.seats.remove(&session) {
             seat.member.drop_copy(ctx);
@@ -289,7 +311,7 @@ impl Node {
         if self.remnants.remove(&session).is_some_and(|mut remnant| remnant.take_copy().is_some()) {
             ctx.need(Need::DropCopy(session));
         }
-        ctx.write(Write::Retire(wire::encode(&tombstone)));
+        self.unsynced_tombstone = Some(ctx.write(Write::Retire(wire::encode(&tombstone))));
         ctx.need(Need::Forget(session));
         ctx.notice(Notice::Retired);
         self.tombstones.insert(session, tombstone);

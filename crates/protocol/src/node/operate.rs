@@ -43,6 +43,8 @@ impl Node {
                 self.discard(now, session);
                 Ok(())
             }
+            Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
+            Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }
@@ -53,7 +55,7 @@ impl Node {
         self.host.draining = failing || self.operator_draining;
     }
 
-    fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
+    pub(super) fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
         let source = self.seats.get_mut(&session).and_then(|seat| {
             seat.wake = now;
             seat.source.as_mut()
@@ -68,12 +70,14 @@ impl Node {
                 charter,
                 progress: member.ledger().map(Progress::of),
                 confirmed: member.is_confirmed(),
+                owner: self.logged_owner(session),
             }
         } else if let Some(remnant) = self.remnants.get(&session) {
             Trace::Held {
                 charter: Charter::clone(&remnant.papers.charter).into(),
                 progress: None,
                 confirmed: false,
+                owner: None,
             }
         } else {
             self.tombstones.get(&session).map_or(Trace::Nothing, |it| Trace::Retired(it.clone().into()))
@@ -81,9 +85,9 @@ impl Node {
     }
 
     fn discard(&mut self, now: Time, session: SessionId) {
-        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.log().newest_crew());
-        if let Some(crew) = seated.or(self.remnants.get(&session).map(|remnant| remnant.inquest.crew())) {
-            let tombstone = Tombstone { crew: crew.clone(), ending: Some(Ending::Closed), progress: None };
+        if let Some(crew) = self.newest_crew(session).cloned() {
+            let owner = self.logged_owner(session);
+            let tombstone = Tombstone { crew, ending: Some(Ending::Closed), progress: None, owner };
             self.retire(now, session, tombstone);
             self.host.at(now, session).sync_within(Duration::ZERO);
         }

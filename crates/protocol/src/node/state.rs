@@ -1,10 +1,10 @@
 //! A session's state, as an operator is told it.
 
-use crate::Closure;
 use crate::context::Context;
 use crate::member::Member;
 use crate::source::Source;
 use crate::wire::State;
+use crate::{Closure, Tenure};
 
 /// Enough for an operator to know whom to ask.
 const CLIENTS_NAMED: usize = 64;
@@ -31,6 +31,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             event: suspension.failure.event.to_string(),
             why: suspension.failure.why.clone(),
         },
+        (Closure::Open, None) if ledger.ownership.tenure != Tenure::Current => State::Restoring,
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) => State::Serving,
     })

@@ -14,6 +14,7 @@ const OBJECTIONS: Duration = Duration::from_millis(300);
 
 pub(super) struct Confirmation {
     refounded: Term,
+    is_final: bool,
     vouched_at: Option<Time>,
     /// As of the newest entry.
     dispute: Dispute,
@@ -24,12 +25,23 @@ pub(super) struct Confirmation {
 impl Confirmation {
     /// `None` if the log needs none.
     pub fn of(newest: &Ledger, refounded: Term) -> Option<Self> {
-        let dispute = newest.dispute.clone();
-        (newest.vouched < refounded).then_some(Self { refounded, vouched_at: None, dispute, waiver: None })
+        let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
+        (newest.vouched < refounded).then_some(Self {
+            refounded,
+            is_final,
+            vouched_at: None,
+            dispute,
+            waiver: None,
+        })
     }
 
     pub fn awaits_clients(&self) -> bool {
-        self.vouched_at.is_none() && self.waiver.is_none()
+        !self.is_final && self.vouched_at.is_none() && self.waiver.is_none()
+    }
+
+    /// Whether only an operator can let the session carry on, and none has.
+    pub fn is_disputed(&self) -> bool {
+        !self.dispute.is_empty() && self.waiver.is_none()
     }
 
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
@@ -87,6 +99,8 @@ impl Confirmation {
     ) -> Option<Vec<Note>> {
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),
+            // Its clients have been told of the close and have gone, and none can have seen more than it holds.
+            None if self.is_final => self.dispute.is_empty(),
             None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, visitors),
         };
         if !clients_agree || self.dispute.service.is_some() {

@@ -208,7 +208,8 @@ impl Connections {
         if let Some(departed) = clients.departed(client) {
             return Err(Reason::Removed(departed.why));
         }
-        if ledger.closure != Closure::Open && !hello.lacks_outputs(clients, client) {
+        // A client that is told leaves for good, so from then on a recovery must not need its word.
+        if (ledger.is_final || ledger.closure == Closure::Closed) && !hello.lacks_outputs(clients, client) {
             return Err(Reason::Ended(Ending::Closed));
         }
         let account = clients.get(client);

@@ -31,8 +31,8 @@ use crate::context::Context;
 use crate::member::{Consensus, Member, Upkeep, Urgency};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
-    ClientId, Closure, Ending, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer, Shunned, Term,
-    Time, Usage,
+    ClientId, Closure, Ending, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer, SessionId,
+    Shunned, Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -62,6 +62,7 @@ pub(crate) struct Source {
     closure: Closure,
     turns_wait_until: Time,
     ended_at: Option<Time>,
+    lingers: bool,
     brief_at: Time,
     unhurried: Vec<MemberId>,
     /// Something has changed that may call for a fence or a change of crew.
@@ -97,6 +98,7 @@ impl Source {
             closure: Closure::Open,
             turns_wait_until: Time::ZERO,
             ended_at: None,
+            lingers: true,
             brief_at: ctx.now,
             unhurried: Vec::new(),
             review: true,
@@ -193,7 +195,8 @@ impl Source {
             && self.roster.is_self_sufficient(member)
             && !self.placement.may_invite(enquiry.member.host())
         {
-            let tombstone = Box::new(Tombstone { crew: crew.clone(), ending: None, progress: None });
+            let tombstone =
+                Box::new(Tombstone { crew: crew.clone(), ending: None, progress: None, owner: None });
             ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
         }
     }
@@ -211,6 +214,15 @@ impl Source {
             .as_mut()
             .ok_or("the source is still loading the session's state; try again")?
             .resume(resume)
+    }
+
+    /// Does nothing while the service is not open, since the operator asks until the owner is committed.
+    pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
+        // The next owner can be recorded only in tombstones, and the state is not served until it is.
+        if self.ended_at.is_some() {
+            self.lingers = false;
+        }
+        self.service.as_mut().map_or(Ok(()), |service| service.log_owner(owner, owner.session == session))
     }
 
     pub fn awaits_service(&self) -> bool {
@@ -415,6 +427,6 @@ impl Source {
             ctx.notice(Notice::Ended(Ending::Closed));
             ctx.now
         });
-        (ctx.now >= ended_at + LINGER).then(|| member.tombstone())?
+        (!self.lingers || ctx.now >= ended_at + LINGER).then(|| member.tombstone())?
     }
 }

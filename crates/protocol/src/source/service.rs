@@ -12,8 +12,8 @@ use crate::context::Context;
 use crate::member::{Consensus, Member, Projection, Visitors};
 use crate::wire::{HostMessage, Inputs, Reason, Refusal, Resume};
 use crate::{
-    Batch, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Position, Ran,
-    ServiceAnswer, Step, Term, Time,
+    Batch, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Owner, Ownership, Position,
+    Ran, ServiceAnswer, Step, Tenure, Term, Time,
 };
 
 const BATCH_EVENTS: usize = 256;
@@ -35,10 +35,12 @@ pub(super) struct Service {
     pub copy: CopyId,
     connections: Connections,
     effects: Effects,
-    /// These three are as they will be once `notes` and every earlier entry are committed.
+    /// These five are as they will be once `notes` and every earlier entry are committed.
     confirmation: Option<Confirmation>,
     suspended: bool,
     closure: Closure,
+    is_final: bool,
+    ownership: Ownership,
     /// For the next entry, which they do not wait for.
     notes: Vec<Note>,
     /// How many batches the copy has been given and has not reported.
@@ -67,6 +69,8 @@ impl Service {
             confirmation: Confirmation::of(&ledger, consensus.crew().refounded),
             suspended: ledger.suspension.is_some(),
             closure: ledger.closure,
+            is_final: ledger.is_final,
+            ownership: ledger.ownership,
             notes: Vec::new(),
             running: 0,
             left_over: Vec::new(),
@@ -122,6 +126,9 @@ impl Service {
 
     /// Lifts one thing that stops the session: the doubt about a recovery if there is one, or else a failure.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if self.closure == Closure::Open && self.ownership.tenure != Tenure::Current {
+            return Err("another session with this state has taken it over".into());
+        }
         if let Some(confirmation) = &mut self.confirmation {
             return confirmation.waive(resume);
         }
@@ -131,6 +138,24 @@ impl Service {
         if std::mem::take(&mut self.suspended) {
             self.notes.push(Note::Resumed);
         }
+        Ok(())
+    }
+
+    /// This and [`resume`](Self::resume) are decided in the order of the log, so only one of two rivals succeeds.
+    pub fn log_owner(&mut self, owner: Owner, is_own: bool) -> Result<(), String> {
+        // Members copy the owner into their tombstones as soon as they see the close.
+        if self.closure == Closure::Closed || self.ownership.recorded == Some(owner) {
+            return Ok(());
+        }
+        owner.check_follows(self.ownership.recorded)?;
+        let awaits_operator =
+            self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
+        let is_stopped = awaits_operator && self.closure == Closure::Open;
+        if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
+            return Err("the session is neither suspended nor closed, and can still emit".into());
+        }
+        self.ownership.record(owner, is_own);
+        self.notes.push(Note::Owner { owner, is_own });
         Ok(())
     }
 
@@ -180,7 +205,8 @@ impl Service {
     }
 
     fn is_open_for_turns(&self) -> bool {
-        self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
+        let is_owner = self.ownership.tenure == Tenure::Current;
+        is_owner && self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
     }
 
     /// When a batch is due although no event is waiting.
@@ -223,9 +249,13 @@ impl Service {
         }
         let lacks_outputs =
             visitors.iter().any(|(&client, it)| it.hello.lacks_outputs(&committed.clients, client));
-        let is_delivered = committed.unanswered_effects() == 0 && !lacks_outputs;
-        if committed.closure == Closure::Closing && self.confirmation.is_none() && is_delivered {
+        if committed.closure != Closure::Closing || self.confirmation.is_some() {
+            return;
+        }
+        if !committed.owes_effects() && !lacks_outputs {
             self.close(Closure::Closed);
+        } else if !std::mem::replace(&mut self.is_final, true) {
+            self.notes.push(Note::Final);
         }
     }
 
@@ -259,7 +289,7 @@ impl Service {
             return consensus.exceed(seen);
         }
         let since = *self.serving_since.get_or_insert(ctx.now);
-        if ledger.closure != Closure::Closed {
+        if ledger.closure != Closure::Closed && ledger.owes_effects() {
             self.effects.issue(ctx, term, lease, ledger);
         }
         self.connections.serve(ctx, (term, refounded, since), ledger, visitors);

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
 use super::{Duty, Tombstone};
-use crate::{Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Position, Progress, SessionId, Term};
+use crate::{
+    Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId, Term,
+};
 
 /// Every request may be repeated safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,17 @@ pub enum Request {
     /// Close a session that has no source to log it: delete what this host holds, and leave a
     /// tombstone that ends the session on any host that asks after it.
     Discard(SessionId),
+    /// To any member: record in the log who owns the state. The source refuses to give it away while it can run.
+    /// Answered with `Pending` until that is committed. A closed log takes no more, and is deleted at once instead.
+    LogOwner {
+        session: SessionId,
+        owner: Owner,
+    },
+    /// Record that in a closed session's tombstone. Answered with `Pending` until it is on disk.
+    StoreOwner {
+        session: SessionId,
+        owner: Owner,
+    },
 }
 
 /// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.
@@ -62,6 +75,8 @@ pub enum Response {
     Done,
     Refused(String),
     Trace(Trace),
+    /// Neither done nor refused yet. Ask again.
+    Pending,
 }
 
 /// What a host has of one session.
@@ -73,6 +88,8 @@ pub enum Trace {
         progress: Option<Progress>,
         /// If not, the log was recovered from disks and may show less than was acknowledged.
         confirmed: bool,
+        /// The newest owner of its state that is committed, if the host has a live copy.
+        owner: Option<Owner>,
     },
     Retired(Box<Tombstone>),
     Nothing,
@@ -147,10 +164,12 @@ pub enum State {
         unconfirmed: bool,
     },
     Closed,
+    /// It has been founded from a save, and waits to be made the owner of that state.
+    Restoring,
 }
 
 impl State {
-    pub const NAMES: [&str; 9] = [
+    pub const NAMES: [&str; 10] = [
         "serving",
         "out-of-range",
         "suspended",
@@ -160,6 +179,7 @@ impl State {
         "lost",
         "closing",
         "closed",
+        "restoring",
     ];
 
     pub fn name(&self) -> &'static str {
@@ -173,6 +193,7 @@ impl State {
             Self::Lost => "lost",
             Self::Closing { .. } => "closing",
             Self::Closed => "closed",
+            Self::Restoring => "restoring",
         }
     }
 }

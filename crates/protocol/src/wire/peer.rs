@@ -8,7 +8,8 @@ use statite_sky::HostId;
 
 use super::Inputs;
 use crate::{
-    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Position, Progress, SessionId, Term, Time,
+    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
+    Term, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,4 +211,6 @@ pub struct Tombstone {
     pub ending: Option<Ending>,
     /// How far the session had got, if it was closed through a log that is known to be whole.
     pub progress: Option<Progress>,
+    /// The newest owner of its state. Without `progress`, its log may have named a newer one.
+    pub owner: Option<Owner>,
 }

@@ -126,6 +126,57 @@ fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
     }
 }
 
+/// A client that is told of the close leaves for good, whatever is still owed.
+#[test]
+fn a_recovered_session_whose_clients_were_told_of_the_close_delivers_its_effects_without_them() {
+    let (mut stage, pid) = with_twenty_effects_owed();
+    stage.close(false);
+    stage.run_until("the client is told", |stage| stage.processes[pid].refusal().is_some());
+    stage.quit(pid);
+    stage.cut_power();
+    stage.await_state(|state| *state == State::Closing { clients: vec![], unconfirmed: true });
+    stage.sink_away = false;
+    expect_deletion(&mut stage);
+    assert_eq!(stage.applied, stage.processes[pid].inputs);
+}
+
+/// Otherwise a recovery just then would have neither that note nor a client to confirm it.
+#[test]
+fn a_client_is_not_told_of_a_close_until_the_log_notes_that_it_is_committed() {
+    let (mut stage, pid) = with_twenty_effects_owed();
+    stage.run(1000);
+    stage.close(false);
+    stage.await_state(is_closing);
+    stage.stall_followers(true);
+    stage.run(200);
+    assert_eq!(stage.processes[pid].refusal(), None);
+    stage.stall_followers(false);
+    assert_eq!(stage.final_refusal(pid).reason, CLOSED);
+}
+
+/// The close was never committed, so for all that these disks show, the session went on without it.
+#[test]
+fn a_close_that_old_disks_hold_proves_nothing_by_itself() {
+    let (mut stage, pid) = with_twenty_effects_owed();
+    stage.run(1000);
+    stage.stall_followers(true);
+    stage.close(false);
+    stage.run(50);
+    let old = stage.disks();
+    stage.quit(pid);
+    stage.restart_with_disks(old);
+    stage.stall_followers(false);
+    stage.sink_away = false;
+    let applied = stage.applied.len();
+    stage.run(12_000);
+    assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+    assert_eq!(stage.applied.len(), applied);
+
+    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    expect_deletion(&mut stage);
+    assert_eq!(stage.applied.len(), 20);
+}
+
 /// The refusal would otherwise call the input saved, with no word that it changed nothing.
 #[test]
 fn a_client_hears_of_its_failed_input_before_it_hears_of_the_close() {

@@ -16,6 +16,7 @@ mod fence;
 mod late_reports;
 mod lease;
 mod machine;
+mod owners;
 mod recovery;
 mod slow_hosts;
 mod stage;

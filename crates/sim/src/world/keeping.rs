@@ -101,13 +101,13 @@ impl World {
         Some(waits && self.plan.incidents.operator == Operator::Absent)
     }
 
-    /// Whether every client that could confirm a recovery may have been removed, displaced or told of a close.
+    /// Whether every client that could confirm a recovery may have been removed or displaced.
     pub(crate) fn may_lack_witnesses(&self, number: usize) -> bool {
         let (session, now) = (&self.sessions[number], self.agenda.now());
         let first = self.terminals[session.first_terminal].id;
         let is_barred = session.oracle.orders.barred.contains(&first);
         let is_removed = is_barred || session.has_burst || session.may_have_expired(first, &self.plan, now);
-        is_removed || session.oracle.orders.closed || session.shared_tokens.contains(&first)
+        is_removed || session.shared_tokens.contains(&first)
     }
 
     /// What a suspended or closing session has yet to do, though nothing is in its way.

@@ -49,6 +49,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         None => format!("{name} is closed"),
         Some(session) => {
             let next = match session.state() {
+                Some(State::Closing { unconfirmed: true, .. }) => {
+                    "If nobody is left to confirm it, `session resume --accept-loss` lets it deliver what it owes"
+                }
                 Some(State::Closing { .. }) => "It will close by itself then",
                 Some(State::Disputed(_)) => {
                     "It can deliver what it owes once `session resume` has settled that"

@@ -41,12 +41,16 @@ pub fn waits_for(session: &Sighting) -> Option<String> {
         Some(State::Closing { clients, unconfirmed }) => {
             let effects = session.status().unanswered_effects;
             let owed = [
-                unconfirmed.then(|| "its recovered log to be confirmed".into()),
+                unconfirmed
+                    .then(|| "its recovered log to be confirmed, or `session resume --accept-loss`".into()),
                 (effects > 0).then(|| format!("the outside service to answer {}", count(effects, "effect"))),
                 (!clients.is_empty()).then(|| format!("{} to take the last outputs", numbers(clients))),
             ];
             let owed: Vec<String> = owed.into_iter().flatten().collect();
             if owed.is_empty() { "its last entry to be committed".into() } else { owed.join(", and ") }
+        }
+        Some(State::Restoring) => {
+            "`session restore` to make it the one copy of its state that may run".into()
         }
         None if session.source().is_some() => "its source to load its state".into(),
         None => "a majority of its crew to elect a source".into(),
@@ -68,6 +72,12 @@ pub fn advice(session: &Sighting) -> Option<&'static str> {
         State::Recovering { .. } => {
             "if a host is gone for good, start one in its place with an empty disk; or `session save`, \
              `session close --force` and `session restore` start anew"
+        }
+        State::Closing { unconfirmed: true, .. } => {
+            "`session resume --accept-loss` lets it deliver what it owes, and `session close --force` discards that"
+        }
+        State::Restoring => {
+            "if that command has ended, `session resume` starts it and `session close` deletes it"
         }
         State::Closing { .. } => "`session close --force` discards what is owed",
     })

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use miette::{IntoDiagnostic, Result, bail, ensure};
+use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{Fate, Operator, Sighting, Survey};
+use statite_admin::{Call, Fate, Operator, OwnerError, Search, Sighting, Survey};
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
-use statite_protocol::{Charter, ClientId, MemberId, Position, Progress, Seq, SessionId};
+use statite_protocol::wire::Request;
+use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 
 use super::create::ensure_name_is_free;
 use super::save::UNCONFIRMED;
@@ -22,6 +23,7 @@ use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
 
 const HOSTS_NAMED: usize = 8;
+const FLAG: &str = "--original-will-never-run";
 
 /// Start a new session with the state of a saved one
 #[derive(clap::Args)]
@@ -42,7 +44,7 @@ pub struct Args {
     /// One of the cluster file's sites [default: the original's]
     #[arg(long)]
     site: Option<String>,
-    /// Restore although the original cannot be reached. If it ever runs again, both sessions will
+    /// Restore although the original, or a session restored from it, cannot be reached. If it ever runs again, both sessions will
     /// serve clients and call the outside service, so first make sure that its hosts' disks never return
     #[arg(long)]
     original_will_never_run: bool,
@@ -60,9 +62,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (original, sky) = (&state.saved.charter, operator.cluster().sky.clone());
     let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     let survey = operator.survey().into_diagnostic()?;
-    let reached = ensure_original_is_stopped(operator, &survey, original, args.original_will_never_run)?;
-    let origin = original.ancestors.first().map_or(original.id(), |first| first.session);
-    ensure_no_other_copy_runs(&survey, original.id(), origin)?;
+    let reached = match operator.fate(&survey, original.id()) {
+        Fate::Alive(session) => bail!("the original, {}", still_runs(&session)),
+        Fate::Stopped(progress) => progress,
+        Fate::Unknown => None,
+    };
+    let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
+    ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
+    let search = Search { survey: &survey, lineage, has_operators_word: args.original_will_never_run };
+    operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
     ensure_name_is_free(&survey, &args.name)?;
 
     let charter = state.restore(operator, &args.name, site).into_diagnostic()?;
@@ -70,14 +78,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // Only a founder that has the base on disk takes part in a commit.
     let has_committed =
         || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);
-    let durable = within(args.wait, has_committed).is_some();
+    // An owner that never came to exist could not give the state up again, so it is founded first.
+    let durable = within(args.wait, has_committed).is_some() && take_over(operator, &search, id)?;
 
     let saved = Progress::of(&state.ledger);
     let missing = reached.map(|reached| Missing::between(&saved, &reached));
     let mut text = match durable {
         true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
-            "{} ({id}) has not started yet; keep the save, and see `statite session show`\n",
+            "{} ({id}) has not started yet; keep the save, and start it with `statite session resume`\n",
             args.name
         ),
     };
@@ -92,33 +101,40 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-/// Returns how far the original got, if that is known.
-fn ensure_original_is_stopped(
-    operator: &mut Operator,
-    survey: &Survey,
-    original: &Charter,
-    on_the_operators_word: bool,
-) -> Result<Option<Progress>> {
-    let id = original.id();
-    let doubt = match operator.fate(survey, id) {
-        Fate::Stopped(progress) => return Ok(progress),
-        Fate::Alive(session) => bail!("the original, {}", still_runs(&session)),
-        Fate::Unknown { .. } if on_the_operators_word => return Ok(None),
-        Fate::Unknown { silent } if silent.is_empty() => {
-            "no host here has it or saw it closed, so it may be in another cluster, or on disks that are not attached".into()
+/// Returns whether it is the owner and has started. A session that a rival has beaten is deleted.
+fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<bool> {
+    match operator.take_ownership(search, id) {
+        Ok(()) => Ok(true),
+        Err(OwnerError::Undecided(_)) => Ok(false),
+        Err(error) => {
+            // It has run nothing, and if this fails it is left `restoring`, which is as safe.
+            if let Ok((source, _)) = operator.source_of(id) {
+                let _ = operator.call(source, &Call::Node(Request::Close { session: id, force: true }));
+            }
+            Err(explain_refusal(error, FLAG))
         }
-        Fate::Unknown { silent } => {
-            let more = if silent.len() > HOSTS_NAMED { " and more" } else { "" };
-            format!("it may be on hosts that do not answer ({}{more})", list(silent.iter().take(HOSTS_NAMED)))
-        }
+    }
+}
+
+/// `flag` is the one that gives the operator's word.
+pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
+    let OwnerError::CouldRun { session, silent } = error else { return miette!("{error}") };
+    let doubt = if silent.is_empty() {
+        "no host here can serve it or saw it closed, so it may be in another cluster, or on disks that are not attached"
+            .into()
+    } else {
+        let more = if silent.len() > HOSTS_NAMED { " and more" } else { "" };
+        let hosts = list(silent.iter().take(HOSTS_NAMED));
+        format!("it, or a session restored from it, may be on hosts that do not answer ({hosts}{more})")
     };
-    bail!(
-        "the original, {id}, could still run: {doubt}. Two sessions would then act on the same state. Reach it \
-         and close it; or make sure that it can never start again, and give --original-will-never-run"
+    miette!(
+        "a session with this state, {session}, could still run: {doubt}. Two sessions would then act on the same \
+         state. Reach it and close it; or make sure that it can never start again, and give {flag}"
     )
 }
 
-/// Restores can leave several sessions with one `origin`, and only one of them may run.
+/// Restores can leave several sessions with one `origin`, and only one of them may run. Their hosts see to that,
+/// but cannot after old disks or an operator's word have misled them.
 pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: SessionId) -> Result<()> {
     for other in survey.sessions().iter().filter(|it| it.origin() == origin && it.id() != session) {
         ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));

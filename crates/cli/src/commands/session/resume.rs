@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Call, Operator, OperatorError, Sighting};
+use statite_admin::{Call, Operator, OperatorError, Search, Sighting, Survey};
 use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute};
 
 use super::condition::{advice, numbers, objections, waits_for};
-use super::restore::ensure_no_other_copy_runs;
+use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use super::within;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -38,6 +38,10 @@ pub struct Args {
     /// Do not ask the outside service how far it has got. New effects may then reuse keys that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
+    /// Resume although a session that was restored from this state cannot be reached. If that ever runs again, both
+    /// will serve clients and call the outside service
+    #[arg(long)]
+    copy_will_never_run: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -59,23 +63,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 
     let (mut risks, mut needs) = (Vec::new(), None);
     if awaits_confirmation(&session) {
-        ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
         risks = risks_of(operator, &session, &resume);
         out.say(&format!(
             "{name} was recovered from disks. Carrying on risks this:\n  {}",
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
-    } else if let Some(State::Suspended { .. }) = session.state() {
+    } else if let Some(State::Suspended { .. } | State::Restoring) = session.state() {
         ensure!(
             resume.bar.is_empty(),
             "clients can be barred only after a recovery, and {name} is not in one"
         );
-        ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
     }
     if needs.is_none() {
+        if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
+            take_over(operator, &survey, &session, args.copy_will_never_run)?;
+        }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
     }
 
@@ -97,6 +102,19 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     });
     out.print(json, &text);
     Ok(exit::verdict(is_running))
+}
+
+fn take_over(
+    operator: &mut Operator,
+    survey: &Survey,
+    session: &Sighting,
+    has_operators_word: bool,
+) -> Result<()> {
+    ensure_no_other_copy_runs(survey, session.id(), session.origin())?;
+    let search = Search { survey, lineage: session.lineage(), has_operators_word };
+    operator
+        .take_ownership(&search, session.id())
+        .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
 }
 
 fn awaits_confirmation(session: &Sighting) -> bool {
@@ -172,7 +190,7 @@ fn ask_until_changed(
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
     let is_same_halt = |now: &Sighting| match was_unconfirmed {
         true => awaits_confirmation(now),
-        false => now.state() == first.as_ref() && first != Some(State::Serving),
+        false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
     let (mut agreed_in, mut refusal) = (None, None);
     let changed = within(wait, || {

@@ -14,7 +14,12 @@ use crate::{Action, Charter, ClientId, Ending, Input, MemberId, Position, Stored
 fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
     PeerBody::Release {
         member,
-        tombstone: Box::new(Tombstone { crew: crew(at(2, 30), &[1, 2, 3]), ending, progress: None }),
+        tombstone: Box::new(Tombstone {
+            crew: crew(at(2, 30), &[1, 2, 3]),
+            ending,
+            progress: None,
+            owner: None,
+        }),
     }
 }
 

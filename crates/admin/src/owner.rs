@@ -1,0 +1,251 @@
+//! Making one session the [`Owner`] of a state, in place of whichever session owns it now.
+//!
+//! The present owner's hosts decide. Only they, and those of the sessions that lead to it, have to answer,
+//! unless what they hold may be old.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use statite_protocol::wire::{Request, Response, Tombstone, Trace};
+use statite_protocol::{Crew, MemberId, Owner, SessionId};
+use statite_sky::ProcessId;
+
+use super::{Call, Operator, OperatorError, Reply, Survey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Long enough for an election, and for the new source to load the session.
+const DECISION_TIME: Duration = Duration::from_secs(20);
+
+/// Where the search for a state's owner starts.
+pub struct Search<'a> {
+    pub survey: &'a Survey,
+    /// A session that has had the state, after its ancestors.
+    pub lineage: Vec<SessionId>,
+    /// The operator promises that an owner which cannot be asked will never run.
+    pub has_operators_word: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OwnerError {
+    /// No host can be relied on to say that it has stopped. Without `silent` hosts, none has a record of it.
+    #[error("session {session} could still run")]
+    CouldRun { session: SessionId, silent: Vec<ProcessId> },
+    #[error("session {session} does not give up the state: {cause}")]
+    Kept { session: SessionId, cause: OperatorError },
+    #[error(
+        "the hosts of session {0} have not recorded who owns its state; see `statite session show`, and try again"
+    )]
+    Undecided(SessionId),
+}
+
+/// What the hosts that answer have of one session.
+struct Record {
+    session: SessionId,
+    owner: Option<Owner>,
+    /// A log has committed `owner`, or a majority of the last voters have it.
+    is_settled: bool,
+    arbiter: Arbiter,
+    /// Hosts that have to answer before the arbiter can be trusted, and do not.
+    silent: Vec<ProcessId>,
+}
+
+/// Who records a session's next owner.
+enum Arbiter {
+    /// Its members, of which the source decides.
+    Log(Vec<ProcessId>),
+    /// Those of its last voters that have its tombstone, in a fixed order.
+    Tombstones(Vec<ProcessId>),
+    Nobody,
+}
+
+impl Operator {
+    /// Fails as [`take_ownership`](Self::take_ownership) would for want of hosts, before any work is spent.
+    pub fn check_owner(&mut self, search: &Search) -> Result<(), OwnerError> {
+        self.find_owner(search, None).map(drop)
+    }
+
+    /// Once this succeeds, no other session with the state runs a turn until `heir` has given it up in turn.
+    /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
+    pub fn take_ownership(&mut self, search: &Search, heir: SessionId) -> Result<(), OwnerError> {
+        let give_up = Instant::now() + DECISION_TIME;
+        loop {
+            let (owner, record) = self.find_owner(search, Some(heir))?;
+            let is_heirs = owner.session == heir;
+            let next = if is_heirs { owner } else { Owner { epoch: owner.epoch + 1, session: heir } };
+            if is_heirs && owner.epoch == 0 {
+                return Ok(());
+            }
+            // If nobody can record it, the search has got this far on the operator's word.
+            let is_recorded =
+                matches!(record.arbiter, Arbiter::Nobody) || self.record_owner(&record, next)?;
+            if is_recorded {
+                return self.tell_owner(search.survey, next, give_up);
+            }
+            wait_until(give_up, record.session)?;
+        }
+    }
+
+    fn tell_owner(&mut self, survey: &Survey, owner: Owner, give_up: Instant) -> Result<(), OwnerError> {
+        loop {
+            let record = self.read_record(survey, owner.session);
+            if self.record_owner(&record, owner)? {
+                return Ok(());
+            }
+            wait_until(give_up, owner.session)?;
+        }
+    }
+
+    /// Follows the records from one owner to the next, until one names no later owner.
+    fn find_owner(
+        &mut self,
+        search: &Search,
+        heir: Option<SessionId>,
+    ) -> Result<(Owner, Record), OwnerError> {
+        let (mut owner, give_up) = (self.first_owner(search, heir), Instant::now() + DECISION_TIME);
+        loop {
+            let record = self.read_record(search.survey, owner.session);
+            let later = record.owner.filter(|later| later.epoch > owner.epoch);
+            let is_in_doubt = record.is_in_doubt();
+            match later {
+                Some(later) if record.is_settled || (is_in_doubt && search.has_operators_word) => {
+                    owner = later
+                }
+                // Whether its own recovered log is whole is a question for `Resume`.
+                None if heir == Some(owner.session) => return Ok((owner, record)),
+                _ if is_in_doubt && !search.has_operators_word => {
+                    return Err(OwnerError::CouldRun { session: record.session, silent: record.silent });
+                }
+                // Its writer may have crashed. It is finished first, or a rival could still take the same epoch.
+                Some(later) if self.record_owner(&record, later)? => owner = later,
+                Some(_) => wait_until(give_up, record.session)?,
+                None => return Ok((owner, record)),
+            }
+        }
+    }
+
+    /// The newest owner that any copy in sight has committed, which spares asking the hosts of earlier ones.
+    fn first_owner(&mut self, Search { survey, lineage, .. }: &Search, heir: Option<SessionId>) -> Owner {
+        let copies = survey.sessions().into_iter().filter(|copy| copy.origin() == lineage[0]);
+        let inspections = copies.flat_map(|copy| {
+            let call = Call::Node(Request::Inspect(copy.id()));
+            copy.processes().into_iter().map(move |process| (process, call.clone()))
+        });
+        let in_sight = self.call_all(inspections).into_iter().filter_map(|reply| match reply {
+            Ok(Reply::Node(Response::Trace(Trace::Held { owner, .. }))) => owner,
+            _ => None,
+        });
+        let newest_in_sight = in_sight.max_by_key(|owner| owner.epoch);
+        // A restored session that never became the owner knows of none, so its ancestors are asked.
+        let mut newest_first = lineage.iter().rev().map(|&session| self.read_record(survey, session));
+        let of_lineage = newest_first
+            .find(|record| record.owner.is_some() || (record.is_in_doubt() && heir != Some(record.session)));
+        let start = match of_lineage {
+            Some(Record { owner: Some(owner), is_settled: true, .. }) => owner,
+            Some(Record { session, owner, .. }) => {
+                Owner { epoch: owner.map_or(0, |unsettled| unsettled.epoch.saturating_sub(1)), session }
+            }
+            None => Owner { epoch: 0, session: lineage[0] },
+        };
+        newest_in_sight.filter(|owner| owner.epoch > start.epoch).unwrap_or(start)
+    }
+
+    fn read_record(&mut self, survey: &Survey, session: SessionId) -> Record {
+        Record::of(session, &self.traces(survey, session), &self.cluster.file.book.processes())
+    }
+
+    /// Returns whether it is durable. If not, the record must be read again, since the session may have moved.
+    fn record_owner(&mut self, record: &Record, owner: Owner) -> Result<bool, OwnerError> {
+        let session = record.session;
+        let is_done = |reply| match reply {
+            Err(cause @ OperatorError::Refused { .. }) => Err(OwnerError::Kept { session, cause }),
+            reply => Ok(matches!(reply, Ok(Reply::Node(Response::Done)))),
+        };
+        match &record.arbiter {
+            Arbiter::Log(members) => {
+                let replies = self.call_each(members, &Call::Node(Request::LogOwner { session, owner }));
+                replies.into_iter().try_fold(false, |any, reply| Ok(is_done(reply)? || any))
+            }
+            // One at a time, so that rivals meet at the first and cannot split the votes.
+            Arbiter::Tombstones(voters) => {
+                let call = Call::Node(Request::StoreOwner { session, owner });
+                voters.iter().try_fold(true, |all, &voter| Ok(all && is_done(self.call(voter, &call))?))
+            }
+            Arbiter::Nobody => Ok(false),
+        }
+    }
+}
+
+fn wait_until(give_up: Instant, session: SessionId) -> Result<(), OwnerError> {
+    thread::sleep(POLL_INTERVAL);
+    if Instant::now() < give_up { Ok(()) } else { Err(OwnerError::Undecided(session)) }
+}
+
+impl Record {
+    fn of(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
+        let tombstones = || traces.iter().filter_map(|(process, trace)| Some((*process, ending(trace)?)));
+        let Some((process, _)) = tombstones().next() else { return Self::open(session, traces, everyone) };
+        let crews = traces
+            .iter()
+            .filter_map(|(_, it)| if let Trace::Retired(it) = it { Some(&it.crew) } else { None });
+        let crew: &Crew = crews.max_by_key(|crew| crew.since).expect("there is a tombstone");
+        let host = |voter: MemberId| voter.host().in_cell(process.cell);
+        let trace = |process| traces.iter().find(|(it, _)| *it == process).map(|(_, trace)| trace);
+        let tombstone = |process| trace(process).and_then(ending);
+        let mut voters: Vec<_> = crew.electors().map(host).collect();
+        voters.sort();
+        voters.dedup();
+        if voters.iter().any(|&voter| matches!(trace(voter), Some(Trace::Held { .. }))) {
+            // It has yet to hear of the close, and until then its log could still name an owner.
+            let members = voters.into_iter().filter(|&it| matches!(trace(it), Some(Trace::Held { .. })));
+            return Self {
+                arbiter: Arbiter::Log(members.collect()),
+                ..Self::open(session, traces, everyone)
+            };
+        }
+
+        let owner = tombstones().filter_map(|(_, it)| it.owner).max_by_key(|owner| owner.epoch);
+        let is_settled = crew.majority(|voter| tombstone(host(voter)).is_some_and(|it| it.owner == owner));
+        // As in a recovery, every voter must answer, since any one disk may be old. If the log's last word
+        // or most of the disks are lost, a later owner could be anywhere, and every host must.
+        let is_whole = tombstones().any(|(_, it)| it.progress.is_some())
+            && crew.majority(|voter| tombstone(host(voter)).is_some());
+        let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
+        voters.retain(|&voter| tombstone(voter).is_some());
+        let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
+        Self { session, owner, is_settled, arbiter, silent }
+    }
+
+    fn open(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
+        let holders = traces.iter().filter_map(|(process, trace)| match trace {
+            Trace::Held { progress, confirmed, owner, .. } => {
+                Some((*process, progress.is_some(), *confirmed, *owner))
+            }
+            _ => None,
+        });
+        let owner = holders.clone().filter_map(|(.., owner)| owner).max_by_key(|owner| owner.epoch);
+        // A recovered log may be old, and must not decide beside one that is known to be whole.
+        let is_whole = holders.clone().any(|(_, _, confirmed, _)| confirmed);
+        let members =
+            holders.filter(|&(_, has_copy, confirmed, _)| if is_whole { confirmed } else { has_copy });
+        let members: Vec<_> = members.map(|(process, ..)| process).collect();
+        let arbiter = if members.is_empty() { Arbiter::Nobody } else { Arbiter::Log(members) };
+        let silent = if is_whole { Vec::new() } else { silent_among(everyone, traces) };
+        Self { session, owner, is_settled: true, arbiter, silent }
+    }
+
+    /// Whether the hosts that answer are too few to say what became of it.
+    fn is_in_doubt(&self) -> bool {
+        matches!(self.arbiter, Arbiter::Nobody) || !self.silent.is_empty()
+    }
+}
+
+fn ending(trace: &Trace) -> Option<&Tombstone> {
+    match trace {
+        Trace::Retired(tombstone) if tombstone.ending.is_some() => Some(tombstone),
+        _ => None,
+    }
+}
+
+fn silent_among(processes: &[ProcessId], traces: &[(ProcessId, Trace)]) -> Vec<ProcessId> {
+    processes.iter().copied().filter(|process| traces.iter().all(|(other, _)| other != process)).collect()
+}

@@ -1,0 +1,129 @@
+//! Of a session and its restored copies, only one ever serves.
+
+use std::fs;
+use std::process::Stdio;
+
+use serde_json::Value;
+use statite_admin::{Call, Operator};
+use statite_cluster::Cluster;
+use statite_host::archive::Archive;
+use statite_protocol::wire::Request;
+use statite_protocol::{HostId, Owner, SiteId};
+
+use crate::fleet::{Fleet, HOSTS, eventually};
+use crate::service::Service;
+
+/// Starts the commands together, and returns how many succeeded.
+fn race(fleet: &Fleet, lines: &[String]) -> usize {
+    let start = |line: &String| fleet.command(line).stdout(Stdio::null()).spawn().unwrap();
+    let rivals: Vec<_> = lines.iter().map(start).collect();
+    rivals.into_iter().filter_map(|mut rival| rival.wait().unwrap().success().then_some(())).count()
+}
+
+fn names_in_state(fleet: &Fleet, state: &str) -> Vec<String> {
+    let Value::Array(all) = fleet.json("session list") else { panic!("a list") };
+    all.iter().filter(|it| it["state"] == state).map(|it| it["name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    // The first round is decided by a log, and the others by tombstones.
+    for round in 0..3 {
+        let restores = ["a", "b", "c"].map(|name| format!("session restore {name}{round} --from saved"));
+        assert_eq!(race(&fleet, &restores), 1);
+        let [winner] = &names_in_state(&fleet, "serving")[..] else {
+            panic!("{}", fleet.text("session list"))
+        };
+        eventually("the others are deleted", || names_in_state(&fleet, "restoring").is_empty());
+        fleet.json(&format!("session close {winner}"));
+    }
+    assert_eq!(fleet.json("session resume job")["state"], "serving");
+}
+
+/// With two cells, the copy's crew can be out of reach while all of the original's answers.
+#[test]
+fn a_copy_that_is_out_of_reach_stops_a_resumption_and_another_restore() {
+    let (mut fleet, service) = (Fleet::with_cells(2), Service::start());
+    fleet.json("host drain 0.1");
+    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    let crew = fleet.crew("job");
+    let outsider = (0..HOSTS).find(|host| !crew.contains(host)).unwrap();
+    fleet.json("host drain 0.1 --undo");
+    // Nor does a restore need any host but the original's.
+    fleet.kill(outsider);
+    let copy = fleet.json("session restore copy --from saved");
+    assert_eq!((&fleet.show("job")["cell"], &copy["cell"]), (&0.into(), &1.into()));
+
+    (HOSTS..2 * HOSTS).for_each(|process| fleet.kill(process));
+    let doubt = format!("{}, could still run", copy["id"].as_str().unwrap());
+    for line in ["session resume job", "session restore twin --from saved"] {
+        let refusal = fleet.failure(2, line);
+        assert!(refusal.contains(&doubt), "{refusal}");
+    }
+    assert_eq!(fleet.json("session resume job --copy-will-never-run")["state"], "serving");
+}
+
+#[test]
+fn a_closed_original_remembers_its_copy_through_a_power_cut_and_a_wiped_disk() {
+    let (mut fleet, service) = (Fleet::with_cells(2), Service::start());
+    fleet.json("host drain 0.1");
+    fleet.client(&fleet.create_probe("job", &service), 0).ask("..");
+    fleet.json("session save job --out saved");
+    let crew = fleet.crew("job");
+    fleet.json("session close job");
+    fleet.json("host drain 0.1 --undo");
+    fleet.kill((0..HOSTS).find(|host| !crew.contains(host)).unwrap());
+    let copy = fleet.json("session restore copy --from saved");
+    assert_eq!(copy["cell"], 1);
+
+    (HOSTS..2 * HOSTS).for_each(|process| fleet.kill(process));
+    fleet.wipe(crew.into_iter().min().unwrap());
+    fleet.cut_power();
+    eventually("the first cell is up", || fleet.output("status").1.contains("4 of 8 processes answer"));
+    let refusal = fleet.failure(2, "session restore twin --from saved");
+    assert!(refusal.contains(&format!("{}, could still run", copy["id"].as_str().unwrap())), "{refusal}");
+}
+
+#[test]
+fn a_restore_that_was_cut_short_runs_nothing_and_can_be_repeated_or_finished() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let original = fleet.create_probe("job", &service);
+    service.fail_with(Some(503));
+    fleet.client(&original, 0).ask("EE");
+    fleet.json("session save job --out saved");
+    let crew = fleet.crew("job");
+    fleet.json("session close job --force");
+    let delivered = service.applied(&original);
+    service.fail_with(None);
+
+    // Each is founded, and its command gets no further. The first has been named in one tombstone.
+    let credential = fs::read_to_string(fleet.path("operator.credential")).unwrap().parse().unwrap();
+    let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
+    let mut operator = Operator::new(&cluster, credential, None).unwrap();
+    let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
+    let [named, ..] = ["named", "abandoned", "finished"].map(|name| {
+        let charter = state.restore(&mut operator, name, SiteId(0)).unwrap();
+        fleet.await_state(name, "restoring");
+        charter.id()
+    });
+    let (session, owner) = (state.saved.charter.id(), Owner { epoch: 1, session: named });
+    let first_voter = HostId(crew.into_iter().min().unwrap());
+    eventually("the tombstone takes it", || {
+        operator.call(first_voter, &Call::Node(Request::StoreOwner { session, owner })).is_ok()
+    });
+    fleet.json("session close abandoned");
+    assert_eq!(service.applied(&original), delivered);
+
+    fleet.json("session restore again --from saved");
+    eventually("it sends what it inherited", || service.applied(&original) == [1, 2]);
+    assert!(fleet.failure(2, "session resume named").contains("another session with this state"));
+    fleet.json("session close again");
+    assert_eq!(fleet.json("session resume finished")["state"], "serving");
+    assert_eq!(names_in_state(&fleet, "restoring"), ["named"]);
+}

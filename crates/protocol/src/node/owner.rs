@@ -1,0 +1,37 @@
+//! Recording who owns a session's state. Neither request is answered with `Done` before it is durable.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::wire::{self, Response};
+use crate::{Owner, SessionId, Time, Write};
+
+impl Node {
+    pub(super) fn logged_owner(&self, session: SessionId) -> Option<Owner> {
+        self.seats.get(&session)?.member.ledger()?.ownership.recorded
+    }
+
+    pub(super) fn log_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {
+        if self.logged_owner(session) == Some(owner) {
+            return Response::Done;
+        }
+        let taken = self.source(now, session).map_or(Ok(()), |source| source.log_owner(session, owner));
+        taken.map_or_else(Response::Refused, |()| Response::Pending)
+    }
+
+    pub(super) fn store_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {
+        // A host without the tombstone may have lost it, together with an owner that it recorded.
+        let Some(tombstone) = self.tombstones.get_mut(&session).filter(|it| it.ending.is_some()) else {
+            return Response::Refused(format!("this host has not seen session {session} closed"));
+        };
+        if let Err(why) = owner.check_follows(tombstone.owner) {
+            return Response::Refused(why);
+        }
+        if tombstone.owner.replace(owner) != Some(owner) {
+            let ctx = &mut self.host.at(now, session);
+            self.unsynced_tombstone = Some(ctx.write(Write::Retire(wire::encode(tombstone))));
+            ctx.sync_within(Duration::ZERO);
+        }
+        if self.unsynced_tombstone.is_some() { Response::Pending } else { Response::Done }
+    }
+}

@@ -1,0 +1,135 @@
+//! Of a session and its restored copies only one may run, and the hosts of the one that may decide who is next.
+
+use statite_protocol::wire::{Request, Response, Resume, State, Trace};
+use statite_protocol::{Owner, SessionId};
+
+use crate::stage::{Pid, Stage};
+
+fn copy(epoch: u64, number: u8) -> Owner {
+    Owner { epoch, session: SessionId([number; 16]) }
+}
+
+fn suspended() -> (Stage, Pid) {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.send_many(pid, "trap", 3);
+    stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    stage.run(1000);
+    (stage, pid)
+}
+
+fn ask_source(stage: &mut Stage, owner: Owner) -> Response {
+    let session = stage.charter.id();
+    stage
+        .source()
+        .map_or(Response::Pending, |source| stage.operate(source, Request::LogOwner { session, owner }))
+}
+
+fn resume_at_once(stage: &mut Stage) -> Response {
+    let (source, session) = (stage.source().unwrap(), stage.charter.id());
+    stage.operate(source, Request::Resume { session, resume: Resume::default() })
+}
+
+#[track_caller]
+fn log(stage: &mut Stage, owner: Owner) {
+    stage.run_until("the owner is committed", |stage| ask_source(stage, owner) == Response::Done);
+}
+
+fn store(stage: &mut Stage, host: usize, owner: Owner) -> Response {
+    stage.operate(host, Request::StoreOwner { session: stage.charter.id(), owner })
+}
+
+fn is_refused(response: Response) -> bool {
+    matches!(response, Response::Refused(_))
+}
+
+fn close_and_delete(stage: &mut Stage) {
+    stage.close(true);
+    stage.run_until("every host has deleted the session", |stage| stage.is_deleted());
+}
+
+#[test]
+fn of_a_resumption_and_two_restores_that_reach_the_source_at_once_only_the_first_succeeds() {
+    let (mut stage, _) = suspended();
+    assert_eq!(ask_source(&mut stage, copy(1, 1)), Response::Pending);
+    assert!(is_refused(ask_source(&mut stage, copy(1, 2))));
+    assert!(is_refused(resume_at_once(&mut stage)));
+
+    let (mut stage, _) = suspended();
+    assert_eq!(resume_at_once(&mut stage), Response::Done);
+    assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
+    stage.await_state(|state| *state == State::Serving);
+    assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
+}
+
+#[test]
+fn the_state_is_given_away_only_by_a_commit_and_stays_so_until_it_is_given_back() {
+    let (mut stage, pid) = suspended();
+    stage.move_to(0);
+    stage.stall_followers(true);
+    for _ in 0..10 {
+        assert_eq!(ask_source(&mut stage, copy(1, 1)), Response::Pending);
+        stage.run(10);
+    }
+    stage.stall_followers(false);
+    log(&mut stage, copy(1, 1));
+    stage.restart_source();
+    assert!(is_refused(stage.resume(Resume::default())));
+    assert!(is_refused(ask_source(&mut stage, copy(1, 2))));
+
+    let own = Owner { epoch: 2, session: stage.charter.id() };
+    log(&mut stage, own);
+    // A slow operator's request does not take it away again.
+    assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
+    assert_eq!(stage.resume(Resume::default()), Response::Done);
+    stage.await_state(|state| *state == State::Serving);
+    assert!(stage.processes[pid].refusal().is_none_or(|refusal| refusal.can_reopen()));
+}
+
+#[test]
+fn an_owner_in_the_log_is_carried_into_every_tombstone() {
+    let (mut stage, _) = suspended();
+    log(&mut stage, copy(1, 1));
+    close_and_delete(&mut stage);
+    stage.cut_power();
+    for host in 0..3 {
+        let trace = stage.operate(host, Request::Inspect(stage.charter.id()));
+        assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.owner == Some(copy(1, 1))));
+        assert!(is_refused(store(&mut stage, host, copy(1, 2))));
+    }
+}
+
+#[test]
+fn a_closed_log_takes_no_owner_and_makes_way_for_its_tombstones() {
+    let mut stage = Stage::without_clients();
+    stage.join(1);
+    stage.close(true);
+    stage.await_state(|state| *state == State::Closed);
+    stage.run(10);
+    assert!(is_refused(store(&mut stage, 0, copy(1, 1))));
+    assert_eq!(ask_source(&mut stage, copy(1, 1)), Response::Pending);
+    stage.run(200);
+    assert!(stage.is_deleted());
+    assert_eq!(store(&mut stage, 0, copy(1, 2)), Response::Pending);
+}
+
+#[test]
+fn a_tombstone_takes_one_owner_and_says_so_only_once_that_is_on_disk() {
+    let mut stage = Stage::without_clients();
+    stage.join(1);
+    close_and_delete(&mut stage);
+    stage.hosts[0].disk_stalled = true;
+    for _ in 0..10 {
+        assert_eq!(store(&mut stage, 0, copy(1, 1)), Response::Pending);
+        stage.run(10);
+    }
+    assert!(is_refused(store(&mut stage, 0, copy(1, 2))));
+    stage.hosts[0].disk_stalled = false;
+    stage.run_until("it is on disk", |stage| store(stage, 0, copy(1, 1)) == Response::Done);
+    stage.cut_power();
+    assert!(is_refused(store(&mut stage, 0, copy(1, 2))));
+
+    // An empty disk has no vote.
+    stage.restart_with(0, Default::default());
+    assert!(is_refused(store(&mut stage, 0, copy(1, 2))));
+}
