@@ -41,6 +41,8 @@ pub struct Ledger {
     pub suspension: Option<Suspension>,
     /// The latest recovery that has been confirmed to hold all that the outside world saw.
     pub vouched: Term,
+    /// The latest for which an operator has accepted that it may not.
+    pub loss_accepted: Term,
     /// Who says that it does not. It stays in force when they go away.
     pub dispute: Dispute,
     pub closure: Closure,
@@ -138,6 +140,7 @@ impl Ledger {
             Note::Resumed => (self.suspension, self.failed_at) = Default::default(),
             Note::Disputed(dispute) => self.dispute = Dispute::clone(dispute),
             Note::Vouched(term) => (self.vouched, self.dispute) = (*term, Dispute::default()),
+            Note::LossAccepted(term) => self.loss_accepted = *term,
             Note::Answered(_) => self.answered(),
             Note::Closure(closure) => self.closure = self.closure.max(*closure),
             Note::Final => self.is_final = true,

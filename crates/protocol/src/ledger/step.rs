@@ -88,6 +88,8 @@ pub enum Note {
     /// The log that was recovered in this term holds all that the outside world saw, or an operator has
     /// accepted that it may not.
     Vouched(Term),
+    /// It was an operator, so hosts that hold more than that log may be emptied.
+    LossAccepted(Term),
     /// The service answered this effect while the session was closing, so the app is not told.
     Answered(Seq),
     Closure(Closure),

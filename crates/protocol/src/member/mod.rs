@@ -159,6 +159,12 @@ impl Member {
         self.ledger().map_or(Term(0), |ledger| ledger.vouched) >= self.consensus.crew().refounded
     }
 
+    /// Whether this crew may empty a host that holds entries which its recovery lacked. Clients' word is not enough,
+    /// since those that saw the entries may be away.
+    pub fn may_overwrite(&self) -> bool {
+        self.ledger().map_or(Term(0), |ledger| ledger.loss_accepted) >= self.consensus.crew().refounded
+    }
+
     /// The committed ledger, if there is a copy to read it from.
     pub fn ledger(&self) -> Option<&Ledger> {
         Some(self.copy.as_ref()?.committed_ledger(&self.consensus)?.0)

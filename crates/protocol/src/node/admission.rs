@@ -86,7 +86,7 @@ impl Node {
         from: HostId,
         session: SessionId,
         needs: Needs,
-        (crew, confirmed): (&Crew, bool),
+        (crew, may_overwrite): (&Crew, bool),
     ) {
         let seated = self.seats.get(&session).map(|seat| &seat.member.consensus);
         let stored = self.remnants.get(&session).map(|it| (it.papers.committed_crew, &it.papers.newest_crew));
@@ -94,7 +94,7 @@ impl Node {
         let is_missing = |(committed, own): (_, &Crew)| {
             crew.was_recovered_without(committed, own.recovery_before(committed))
         };
-        if !confirmed && held.is_some_and(is_missing) {
+        if !may_overwrite && held.is_some_and(is_missing) {
             return self.host.at(now, session).send(from, PeerBody::Decline);
         }
         if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {

@@ -233,8 +233,8 @@ impl Node {
                     inquest.on_standing(now, sender, *standing);
                 }
             }
-            PeerBody::Invite { needs, crew, confirmed } => {
-                self.on_invite(now, sender, session, needs, (&crew, confirmed))
+            PeerBody::Invite { needs, crew, may_overwrite } => {
+                self.on_invite(now, sender, session, needs, (&crew, may_overwrite))
             }
             PeerBody::Welcome(welcome) => self.on_welcome(now, sender, session, *welcome),
             PeerBody::Enquire(enquiry) => self.on_enquiry(now, sender, session, &enquiry),

@@ -113,7 +113,8 @@ impl Confirmation {
             return None;
         }
         let barred = self.waiver.iter().flat_map(|resume| &resume.bar).copied().map(Note::Barred);
-        Some(barred.chain([Note::Vouched(self.refounded)]).collect())
+        let accepted = self.waiver.as_ref().map(|_| Note::LossAccepted(self.refounded));
+        Some(barred.chain(accepted).chain([Note::Vouched(self.refounded)]).collect())
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, visitors: &Visitors) -> bool {

@@ -140,8 +140,8 @@ impl Reshaper {
         // A silent member is asked too: if its host is back with an empty disk, this is how we learn.
         let silent = roster.iter().filter(|(_, follower)| follower.is_missing(now));
         for host in unanswered.map(|(&host, _)| host).chain(silent.map(|(member, _)| member.host())) {
-            let (needs, confirmed) = (member.needs(), member.is_confirmed());
-            ctx.send(host, PeerBody::Invite { needs, crew: Box::new(crew.clone()), confirmed });
+            let (needs, may_overwrite) = (member.needs(), member.may_overwrite());
+            ctx.send(host, PeerBody::Invite { needs, crew: Box::new(crew.clone()), may_overwrite });
         }
     }
 

@@ -30,8 +30,8 @@ pub enum PeerBody {
     Invite {
         needs: Needs,
         crew: Box<Crew>,
-        /// The source knows that its log is not a stale one, which old disks have brought back.
-        confirmed: bool,
+        /// The log was never recovered, or an operator has accepted the loss of whatever its recovery lacked.
+        may_overwrite: bool,
     },
     Accept(MemberId),
     Decline,

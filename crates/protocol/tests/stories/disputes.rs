@@ -274,6 +274,37 @@ fn a_crew_that_old_disks_revived_neither_overwrites_nor_releases_the_real_member
     }
 }
 
+/// Only the real client could contradict the old crew, and it is away when a newcomer confirms the empty log.
+#[test]
+fn a_revived_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alone() {
+    let mut stage = Stage::without_clients();
+    stage.run(600);
+    let old = stage.disks();
+    let pid = stage.join(1);
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    stage.send_many(pid, "input", 5);
+    stage.expect_exact_service(pid);
+    stage.processes[pid].cut_off = true;
+    (3..6).for_each(|host| stage.kill(host));
+
+    stage.wanted = vec![0, 1, 2];
+    stage.restart_with_disks(old);
+    let newcomer = stage.open(2, Start::default());
+    stage.await_state(|state| *state == State::Serving);
+    stage.quit(newcomer);
+    stage.wanted = vec![3, 4, 5];
+    (3..5).for_each(|host| stage.start(host));
+    stage.run(3000);
+
+    (0..3).for_each(|host| stage.kill(host));
+    stage.start(5);
+    stage.processes[pid].cut_off = false;
+    stage.send(pid, "after");
+    stage.expect_exact_service(pid);
+}
+
 /// One real member's host is among those with old disks, so the others hear of the revived crew from it.
 #[test]
 fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {

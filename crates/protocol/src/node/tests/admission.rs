@@ -108,10 +108,10 @@ fn a_member_gives_up_its_identity_only_for_a_newer_crew_without_it_and_with_its_
 
 /// Joining would overwrite what may be the only copy of acknowledged inputs.
 #[test]
-fn a_host_that_holds_more_than_was_recovered_declines_until_the_recovery_is_confirmed() {
-    let declines = |recovered_end, confirmed| {
+fn a_host_that_holds_more_than_was_recovered_declines_until_an_operator_accepts_the_loss() {
+    let declines = |recovered_end, may_overwrite| {
         let crew = Box::new(Crew { gaps: vec![(recovered_end, Term(9))], ..crew(at(9, 2), &[1, 2, 3]) });
-        let invite = PeerBody::Invite { needs: Needs::default(), crew, confirmed };
+        let invite = PeerBody::Invite { needs: Needs::default(), crew, may_overwrite };
         Alone::restarted(at(1, 9), &[]).hear(1, invite) == [PeerBody::Decline]
     };
     assert!(declines(at(1, 1), false) && !declines(at(1, 1), true) && !declines(at(1, 2), false));

@@ -35,7 +35,7 @@ fn welcome(member: MemberId) -> Welcome {
 }
 
 fn invite(crew: Crew) -> PeerBody {
-    PeerBody::Invite { needs: Needs::default(), crew: Box::new(crew), confirmed: true }
+    PeerBody::Invite { needs: Needs::default(), crew: Box::new(crew), may_overwrite: true }
 }
 
 struct Alone {
