@@ -74,7 +74,7 @@ pub struct Bookmark {
     turns: u64,
     digest: Digest,
     /// Events that one host could not finish and that are still to be run, oldest first.
-    attempts: Vec<(Subject, HostId)>,
+    attempts: Vec<(Subject, Digest, HostId)>,
 }
 
 /// Tells apart the events that can be waiting at one time.
@@ -99,9 +99,19 @@ impl Subject {
     }
 }
 
+/// An event that was never logged may be followed by another in its place: the input of a process that has taken over
+/// the token, or the answer to a repeated call.
+fn contents(event: &Event) -> Digest {
+    match event {
+        Event::Input { payload, .. } => Digest::default().chain(payload),
+        Event::Answer { status, body, .. } => Digest((*status).into()).chain(body),
+        Event::Start { .. } | Event::Joined { .. } | Event::Timer { .. } => Digest::default(),
+    }
+}
+
 impl Bookmark {
     fn forget_attempt(&mut self, event: &Event) {
-        self.attempts.retain(|&(subject, _)| subject != Subject::of(event));
+        self.attempts.retain(|&(subject, ..)| subject != Subject::of(event));
     }
 
     fn mark(&self) -> [u8; 2] {
@@ -181,7 +191,9 @@ impl<A: App> Machine<A> {
     /// without an input, whose client can be told, but not without any other event.
     fn judge(&self, host: HostId, event: Event, tape: Vec<u8>, trap: Trap) -> Note {
         let Bookmark { attempts, ledger, .. } = &self.bookmark;
-        let failed_elsewhere = attempts.iter().any(|&(it, by)| it == Subject::of(&event) && by != host);
+        let this = (Subject::of(&event), contents(&event));
+        let failed_elsewhere =
+            attempts.iter().any(|&(subject, digest, by)| (subject, digest) == this && by != host);
         let is_one_too_many =
             ledger.recent_failures() + 1 >= self.app.policy().suspend_after_failures as usize;
         let suspends = is_one_too_many || !matches!(event, Event::Input { .. });
@@ -286,7 +298,7 @@ impl<A: App> Machine<A> {
                     self.bookmark.forget_attempt(&failure.event);
                     let attempts = &mut self.bookmark.attempts;
                     attempts.drain(..attempts.len().saturating_sub(ATTEMPTS_REMEMBERED - 1));
-                    attempts.push((Subject::of(&failure.event), *host));
+                    attempts.push((Subject::of(&failure.event), contents(&failure.event), *host));
                 }
                 _ => {}
             }

@@ -191,6 +191,26 @@ fn a_turn_that_two_hosts_cannot_finish_has_failed() {
     }
 }
 
+/// Simulator seed 20002833.
+#[test]
+fn an_attempt_at_one_input_does_not_count_against_another_that_takes_its_number() {
+    let mut stage = Stage::without_clients();
+    let first = stage.join(1);
+    stage.run(600);
+    let on = |event: &Event| matches!(event, Event::Input { .. });
+    stage.hosts.iter_mut().for_each(|host| host.defect = Some(Defect { on, depends_on_host: true }));
+    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = true);
+    stage.send(first, "one");
+    stage.run_until("one host has tried it", |stage| !attempts(stage).is_empty());
+    stage.quit(first);
+    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = false);
+    stage.run_until("the session has moved", |stage| stage.source().is_some_and(|host| host != 0));
+    let second = stage.reopen(first, 0, 0);
+    stage.send(second, "another");
+    stage.run_until("another host has tried that", |stage| attempts(stage).len() > 1);
+    assert!(matches!(attempts(&stage)[..2], [(0, false), (1 | 2, false)]), "{:?}", attempts(&stage));
+}
+
 #[test]
 fn one_host_failing_again_and_again_never_blames_the_app() {
     let mut stage = Stage::without_clients();
