@@ -33,6 +33,8 @@ print("resume", report["resume_s"]["count"], show(report["resume_s"], "p50 max")
 print("lab late", show(report["lab"]["load_lateness_ms"], "p99 p999 max"),
       "emu", show(report["lab"]["emulator_lateness_ms"], "p99 p999 max"),
       "drops", {why: n for why, n in report["link"].get("drops", {}).items() if n})
+print("switch", show(report.get("switch_ms")), "lab us/disk mib", show(report, "lab_us_per_input disk_mib_per_copy"),
+      "lab cores", show(report["lab"], "cores"))
 if "--brief" in sys.argv:
     sys.exit()
 
