@@ -6,7 +6,7 @@ use statite_sky::{HostId, SiteName};
 
 use crate::{Ancestor, MemberId, Position, SessionId, Term, wire};
 
-const MOST_GAPS: usize = 4;
+const MOST_GAPS: usize = 16;
 
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +110,8 @@ impl Crew {
     /// The oldest are merged, which can only make a host hold on to data that it need not.
     pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
         let mut gaps = self.gaps.clone();
+        // A recovery that began after this log's end has left nothing in it, so this one takes its place.
+        gaps.pop_if(|&mut (earlier_end, _)| earlier_end == end);
         gaps.push((end, term));
         if gaps.len() > MOST_GAPS {
             gaps[0].1 = gaps.remove(1).1;
@@ -178,11 +180,22 @@ mod tests {
     #[test]
     fn the_oldest_gaps_are_merged_and_none_is_forgotten() {
         let mut crew = crew(at(1, 1), &[0, 1, 2]);
-        for term in [10, 20, 30, 40, 50] {
+        for term in (10..).step_by(10).take(MOST_GAPS + 1) {
             crew.gaps = crew.gaps_after_recovery(at(term - 5, 1), Term(term));
         }
         let gaps: Vec<_> = crew.gaps.iter().map(|(end, term)| (end.term.0, term.0)).collect();
-        assert_eq!(gaps, [(5, 20), (25, 30), (35, 40), (45, 50)]);
+        assert_eq!((gaps.len(), &gaps[..3]), (MOST_GAPS, &[(5, 20), (25, 30), (35, 40)][..]));
+    }
+
+    /// Simulator seed 21015796, in which they pushed an earlier recovery out, and its members were never released.
+    #[test]
+    fn recoveries_that_add_nothing_to_the_log_count_as_one() {
+        let mut crew = Crew { gaps: vec![(at(1, 1), Term(9))], ..crew(at(9, 2), &[0, 1, 2]) };
+        (10..99).for_each(|term| crew.gaps = crew.gaps_after_recovery(at(9, 7), Term(term)));
+        assert_eq!(crew.gaps, [(at(1, 1), Term(9)), (at(9, 7), Term(98))]);
+        assert!(
+            !crew.was_recovered_without(at(9, 7), Term(9)) && crew.was_recovered_without(at(12, 8), Term(12))
+        );
     }
 
     #[test]
