@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use nix::sys::statvfs::statvfs;
+use statite_protocol::Settings;
 
 use crate::error::{Doing, Error};
 use crate::fleet::Layout;
@@ -26,14 +27,17 @@ impl Needs {
     /// Hosts are spread to even out their load, so a machine's part of it follows their number.
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
         let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
-        for SessionPlan { load, .. } in sessions {
+        for SessionPlan { load, site, .. } in sessions {
             let state = load.state_bytes();
             // Beside each member's copy there is a base being cut.
             needs.memory += (MEMBERS + 1) * state;
             needs.bases += (MEMBERS + 1) * (state as f64 * load.incompressible) as u64;
-            // A log is trimmed at the latest when it has outgrown the state.
+            // A process holds its cell's share of a site's sessions, and the more it holds, the shorter their logs.
+            let neighbours = sessions.iter().filter(|other| other.site == *site).count();
+            let longest =
+                Settings::default().longest_log_bytes(state, neighbours / usize::from(scenario.hosts.cells));
             let offered = (load.bytes_per_second() * scenario.duration.as_secs_f64()) as u64;
-            needs.logs += MEMBERS * offered.min(state.max(16 * MIB));
+            needs.logs += MEMBERS * offered.min(longest);
         }
         let part =
             |all: u64| all / layout.processes.len() as u64 * layout.processes_on(machine).count() as u64;
