@@ -7,7 +7,7 @@ use statite_membrane::{
     Assets, Bundle, Engine, Image, ImageError, Manifest, Program, SystemBindings, Wasm, check,
 };
 use statite_protocol::{
-    App, Batch, Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Term, wire,
+    App, Batch, Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Ran, Term, wire,
 };
 
 use crate::{SEPARATOR, pieces};
@@ -40,7 +40,7 @@ fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
 }
 
 /// Runs one turn of each kind, as the next entry.
-fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
+fn exercise(machine: &mut Machine<Wasm>) -> Ran {
     let client = ClientId(0);
     // A second start would suspend the session before anything else had run.
     let start = (!machine.bookmark.ledger.started).then(|| Event::Start { args: Bytes::new() });
@@ -52,9 +52,14 @@ fn exercise(machine: &mut Machine<Wasm>) -> Bytes {
     ];
     let events = start.into_iter().chain(others).collect();
     let (position, host) = (after(&machine.bookmark), statite_protocol::HostId(0));
-    machine
-        .run(Batch { position, host, events, notes: Vec::new(), most_bytes: usize::MAX, sent_ahead: false })
-        .data
+    machine.run(Batch {
+        position,
+        host,
+        events,
+        notes: Vec::new(),
+        most_bytes: usize::MAX,
+        sent_ahead: false,
+    })
 }
 
 fn after(bookmark: &Bookmark) -> Position {
@@ -75,7 +80,7 @@ pub fn recording(data: &[u8]) {
 
 pub fn recordings() -> Vec<Vec<u8>> {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
-    let entries = [exercise(&mut machine), exercise(&mut machine)];
+    let entries = [exercise(&mut machine).data, exercise(&mut machine).data];
     let ledger = &machine.bookmark.ledger;
     let survived = ledger.suspension.is_none() && ledger.clients.iter().all(|(_, it)| it.failed.is_empty());
     assert!(survived, "the app must survive, or nothing is exercised");
@@ -93,10 +98,13 @@ pub fn image(data: &[u8]) {
         return;
     };
     let mut machine = Machine::new(wasm, bookmark);
-    exercise(&mut machine);
+    let ran = exercise(&mut machine);
     machine.app.digest_slice(1);
-    let image = machine.app.into_image();
-    assert!(matches!(image, Ok(_) | Err(ImageError::TurnFailed)), "there is memory for one page");
+    // A header can make a turn fail. Then, and only then, there is no image.
+    match (ran.outcome.unfinished_turn(), machine.app.into_image().err()) {
+        (None, None) | (Some(_), Some(ImageError::TurnFailed)) => {}
+        (turn, error) => panic!("the unfinished turn is {turn:?}, but the image's error is {error:?}"),
+    }
 }
 
 pub fn images() -> Vec<Vec<u8>> {
