@@ -1,4 +1,4 @@
-use raft::eraftpb::MessageType::{MsgAppend, MsgRequestVote};
+use raft::eraftpb::MessageType::{MsgAppend, MsgAppendResponse};
 
 use super::{EVERYONE, Group};
 use crate::fixtures::{at, crew, joint_crew, member, members, ms};
@@ -58,8 +58,11 @@ fn a_fence_is_a_vote_and_brings_the_entries_that_the_successor_lacks() {
     group.on(1, |it, ctx| it.take_fence(ctx, member(0), &fence));
     assert_eq!((group.of(1).committed(), group.lease(1, 1000)), (Index(3), Some(ms(1350))));
     assert!(!group.of(1).has_committed_own_term());
-    let kinds: Vec<_> = group.sent.iter().map(|(.., it)| it.kind).collect();
-    assert!(kinds.contains(&(MsgAppend as u8)) && !kinds.contains(&(MsgRequestVote as u8)));
+    // It has acknowledged the tail as a follower. As leader it sends one append to each, and asks for no vote.
+    let mut sent: Vec<_> = group.sent.iter().map(|(from, to, it)| (*from, *to, it.term, it.kind)).collect();
+    sent.sort();
+    let append = |to| (1, to, Term(2), MsgAppend as u8);
+    assert_eq!(sent, [(1, 0, Term(1), MsgAppendResponse as u8), append(0), append(2), append(3)]);
     assert!(
         [0, 2].into_iter().all(|host| group.of(1).progress(member(host)).1),
         "it streams without probing"
