@@ -95,6 +95,8 @@ pub struct Client {
     settings: ClientSettings,
     fresh: bool,
     holder: Holder,
+    /// The term of the source from which it learned what generation to claim.
+    claimed_in: Option<Term>,
     term: Term,
     /// See [`Emit::since`].
     since: Time,
@@ -155,6 +157,7 @@ impl Client {
             settings,
             fresh: start == Start::Fresh,
             holder: Holder { nonce, generation: 1 },
+            claimed_in: None,
             since: Time::ZERO,
             halted: false,
             term: Term(0),
@@ -262,11 +265,12 @@ impl Client {
                 self.heard_of = self.heard_of.max(term);
                 self.hear(now, Reason::Unreachable);
             }
-            // A process takes a token over only before it has been served, so two cannot go on displacing each other.
             HostMessage::Refused {
+                term,
                 refusal: Refusal { reason: Reason::Displaced { generation }, .. },
                 ..
-            } if self.source.is_none() => {
+            } if self.may_claim(term, generation) => {
+                self.claimed_in = Some(term);
                 (self.holder.generation, self.hello_at) = (generation.saturating_add(1), now);
             }
             // Nothing is emitted in a term until its dispute is over, so this one was overtaken.
@@ -464,6 +468,14 @@ impl Client {
         if !self.rumour.as_ref().is_some_and(outranked) {
             self.rumour = Some((reason, now));
         }
+    }
+
+    /// Whether to take the token from its holder. So that two processes cannot go on displacing each other,
+    /// one gives way once it has been served, or once a source has let another outbid it. A tie is not enough:
+    /// the other claim may be from a process that had ended before this one began.
+    fn may_claim(&self, term: Term, held_by: u32) -> bool {
+        let is_outbid = self.claimed_in == Some(term) && held_by > self.holder.generation;
+        self.source.is_none() && !is_outbid
     }
 
     /// Reports the first refusal of an outage, any that makes it final, and any that needs an operator.

@@ -52,6 +52,28 @@ fn of_two_fresh_processes_exactly_one_is_served_however_they_race() {
     }
 }
 
+/// Each is displaced before it has heard that its claim won, so neither has been served.
+#[test]
+fn of_two_processes_that_take_over_at_once_one_gives_way() {
+    let (mut stage, first) = first_process(4);
+    stage.quit(first);
+    let [second, third] = [(); 2].map(|()| stage.reopen(first, 4, 4));
+    stage.processes[third].cut_off = true;
+    for claimant in [second, third, second] {
+        stage.stall_followers(true);
+        stage.processes[claimant].cut_off = false;
+        stage.run(150);
+        stage.processes[claimant].cut_off = true;
+        stage.stall_followers(false);
+        stage.run(50);
+    }
+    assert_eq!(stage.processes[second].reason(), Some(&Reason::Displaced { generation: 3 }));
+    stage.processes[third].cut_off = false;
+    stage.send(third, "new");
+    stage.expect_exact_service(third);
+    expect_honest_acknowledgements(&mut stage);
+}
+
 #[test]
 fn a_fresh_process_is_refused_a_token_that_has_been_used_and_disturbs_nobody() {
     for is_committed in [true, false] {
