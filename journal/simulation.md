@@ -32,6 +32,9 @@ released entries on a copy that never moves, and compares every output and effec
 | Disaster | 20% | Any number of damaged disks | Service as in a storm, or a refusal. Never older state for a client or sink that saw newer |
 
 In all four, a waiting client hears an acknowledgement or a refusal every two seconds.
+An incident lifts the limit on service only [for the clients that it concerns, while it lasts](../docs/promises.md#service).
+At first a shared token lifted it for good. That hid two processes that outbid each other for ever, neither being served
+(seed 9151922, `of_two_processes_that_take_over_at_once_one_gives_way`).
 
 **Each seed uses only a few kinds of fault, and odd settings.** A kind that is one in twenty in every
 run rarely meets itself. And with a 300-byte log cache, or a base after every kilobyte, paths that a real

@@ -103,6 +103,7 @@ impl World {
         let until = self.agenda.now() + fault.lasts;
         self.faults.pending -= 1;
         self.faults.over_at = self.faults.over_at.max(until);
+        self.sessions.iter_mut().for_each(|session| session.note_injected_fault(self.agenda.now()));
         self.tally.count(fault.harm.name());
         if matches!(fault.harm, Harm::ClientAway | Harm::ClientFrozen | Harm::ClientRestart) {
             return self.strike_client(fault, until);

@@ -13,8 +13,10 @@ use super::courier::Errand;
 use super::disk::Base;
 use crate::app::{Mixer, State, Surroundings};
 use crate::dice::{ms, us};
-use crate::plan::Weather;
 use crate::world::World;
+
+/// How long a source waits for another host to try a turn that ran out of time, before it tries again itself.
+const SECOND_HOST_WITHIN: Duration = ms(3_000);
 
 pub struct LiveCopy {
     pub(super) id: CopyId,
@@ -156,17 +158,20 @@ impl World {
     }
 
     fn on_unfinished_turn(&mut self, session: SessionId, note: &Note) {
-        let is_calm = self.plan.weather == Weather::Calm;
+        let (now, injected_until) = (self.agenda.now(), self.faults.over_at);
         let Ok(session) = self.session(session) else { return };
-        let (what, is_minor) = match note {
-            Note::Failed { suspends: false, .. } => ("failed inputs", true),
-            Note::Failed { .. } => ("suspensions", false),
-            _ => ("turns left to another host", false),
+        let what = match note {
+            Note::Failed { suspends: false, .. } => "failed inputs",
+            Note::Failed { .. } => {
+                session.suspended_at = Some(now);
+                "suspensions"
+            }
+            _ => {
+                session.awaits_second_host_until = now + SECOND_HOST_WITHIN;
+                "turns left to another host"
+            }
         };
-        session.was_suspended |= matches!(note, Note::Failed { suspends: true, .. });
-        // A failed turn costs the source its copy, so beside any fault or another failure it is a second fault.
-        let is_first = !std::mem::replace(&mut session.has_failed, true);
-        session.is_upset |= !(is_minor && is_calm && is_first);
+        session.note_own_fault(now, injected_until);
         session.armed.iter_mut().for_each(|armed| armed.turns = armed.turns.saturating_sub(1));
         self.tally.count(what);
     }

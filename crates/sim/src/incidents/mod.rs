@@ -193,6 +193,10 @@ impl World {
     /// A process may close its connections, or just vanish.
     fn maybe_say_goodbye(&mut self, index: usize) {
         if self.dice.percent(50) {
+            // A known miss: a goodbye names only the token, so it gives up the place of whichever process holds that.
+            let Terminal { session, id, .. } = self.terminals[index];
+            let holders = self.terminals.iter_mut().filter(|it| (it.session, it.id) == (session, id));
+            holders.for_each(|it| it.has_place = false);
             let hosts: Vec<HostId> = self.network.in_range().to_vec();
             hosts.into_iter().for_each(|host| self.tell_host(index, host, ClientMessage::Goodbye));
         }
@@ -222,7 +226,8 @@ impl World {
 
     fn burst(&mut self, index: usize, broadcast: bool, until: Duration) -> Checked {
         let session = &mut self.sessions[self.terminals[index].session];
-        (session.is_upset, session.has_burst) = (true, true);
+        session.has_burst = true;
+        session.note_own_fault(self.agenda.now(), self.faults.over_at);
         let id = session.id;
         if let Some(&(source, _)) = self.survey(id).source() {
             let (from, to) = (Ends::HOSTS, Ends::of([End::Host(source)]));

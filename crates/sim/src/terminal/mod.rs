@@ -1,6 +1,7 @@
 //! A client on the ground: the real [`Client`], an application that offers inputs on a schedule, and
 //! the checks of what that application is told and when.
 
+mod excuses;
 mod impostors;
 mod refusals;
 
@@ -19,13 +20,13 @@ use crate::app;
 use crate::dice::{ms, us};
 use crate::host::{Clock, HostEvent};
 use crate::network::{End, Topic};
-use crate::plan::{Plan, Weather};
+use crate::plan::Plan;
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
 use crate::world::{Event, World};
 
 const MOST_CONNECTED: usize = 16;
-const RESUMPTION: Duration = ms(2_000);
+pub const RESUMPTION: Duration = ms(2_000);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
 const NEARLY_A_BRAKE: usize = 4032 << 10;
 
@@ -98,6 +99,10 @@ pub struct Terminal {
     pub excused_until: Duration,
     /// How long the inputs that it collected meanwhile may take to run.
     backlog_work: Duration,
+    /// No wait before this counts towards the limit on service, though the client must still be told of it.
+    limit_from: Duration,
+    /// A source has taken this process as one of its connected clients.
+    pub has_place: bool,
     pub asleep_until: Duration,
     pub poisons: bool,
 }
@@ -137,6 +142,8 @@ impl Terminal {
             withheld: Vec::new(),
             excused_until: Duration::ZERO,
             backlog_work: Duration::ZERO,
+            limit_from: Duration::ZERO,
+            has_place: false,
             asleep_until: joins,
             poisons: false,
         }
@@ -190,7 +197,7 @@ impl Terminal {
         self.client = Client::new(start, settings, nonce, self.clock.read(when));
         self.offer_again();
         (self.refusal, self.term, self.asleep_until) = (None, Term(0), when);
-        (self.unsaved_bytes, self.congested) = (0, false);
+        (self.unsaved_bytes, self.congested, self.has_place) = (0, false, false);
     }
 
     fn offer_again(&mut self) {
@@ -227,21 +234,6 @@ impl Terminal {
 }
 
 impl World {
-    /// Whether every input must be acknowledged within two seconds, with no refusal.
-    fn is_gentle(&self, terminal: usize) -> bool {
-        let terminal = &self.terminals[terminal];
-        let session = &self.sessions[terminal.session];
-        let is_crowded = self.terminals.len() > MOST_CONNECTED;
-        let is_troubled = session.finale.is_some() || session.is_upset || is_crowded;
-        let has_its_token =
-            terminal.conduct != Conduct::Liar && !session.shared_tokens.contains(&terminal.id);
-        self.plan.weather <= Weather::Single
-            && self.plan.always_standby
-            && !is_troubled
-            && has_its_token
-            && !terminal.is_removed
-    }
-
     pub(crate) fn is_liar(&self, holder: Holder) -> bool {
         self.terminals.get((holder.nonce % NONCE_STEP) as usize).is_some_and(|it| it.conduct == Conduct::Liar)
     }
@@ -335,9 +327,11 @@ impl World {
     }
 
     fn check_wait(&mut self, index: usize) -> Checked {
+        self.note_excuse(index);
         let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
         let (waited, input) = (terminal.waited(now, terminal.backlog_work), terminal.acknowledged.next());
-        if self.is_gentle(index) {
+        if self.is_gentle(terminal) {
+            let waited = waited.min(now.saturating_sub(terminal.limit_from));
             let waited = waited - terminal.withheld_since(now - waited, now);
             ensure!(
                 waited <= RESUMPTION,
@@ -384,7 +378,7 @@ impl World {
                     HonestRefusal,
                     "client {index} is served after its removal"
                 );
-                terminal.term = term;
+                (terminal.term, terminal.has_place) = (term, true);
             }
             ClientEvent::Acknowledged(through) => {
                 let fits = through > terminal.acknowledged && through <= terminal.offered();
@@ -427,7 +421,9 @@ impl World {
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
             ClientEvent::Failed(failed) => _ = terminal.failed.insert(failed.number),
-            ClientEvent::Reopened => (terminal.refusal, terminal.answered_at) = (None, now),
+            ClientEvent::Reopened => {
+                (terminal.refusal, terminal.answered_at, terminal.has_place) = (None, now, true)
+            }
             ClientEvent::Congested(congested) => terminal.congested = congested,
         }
         Ok(())

@@ -14,15 +14,18 @@ impl World {
         let (terminal, reason) = (&self.terminals[index], &refusal.reason);
         let (truthful, kind) = self.judge_reason(terminal, reason);
         ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
-        let excused =
-            self.agenda.now() < terminal.excused_until + ms(500) || matches!(reason, Reason::Removed(_));
-        ensure!(excused || !self.is_gentle(index), RefusalIsRare, "client {index} was told that {reason}");
+        // These end one process's service, and have been found true.
+        let is_own =
+            matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
+        let excused = self.agenda.now() < terminal.excused_until.max(terminal.limit_from) + ms(500) || is_own;
+        ensure!(excused || !self.is_gentle(terminal), RefusalIsRare, "client {index} was told that {reason}");
         if terminal.conduct != Conduct::Liar {
             self.check_what_is_saved(terminal, &refusal)?;
         }
         self.tally.count(kind);
         let terminal = &mut self.terminals[index];
         terminal.is_removed |= matches!(reason, Reason::Removed(_));
+        terminal.has_place &= *reason != Reason::TooManyClients;
         terminal.refusal = Some(refusal);
         Ok(())
     }
@@ -36,7 +39,7 @@ impl World {
         match reason {
             Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
             Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
-            Reason::Suspended(_) => (session.was_suspended, "refusals: suspended"),
+            Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.conduct == Conduct::Liar), "refusals: disputed")
             }

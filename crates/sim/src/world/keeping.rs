@@ -92,7 +92,7 @@ impl World {
         let has_liar = self.terminals.iter().any(|it| it.session == number && it.conduct == Conduct::Liar);
         let is_doubtful = has_liar || self.sessions[number].oracle.may_lose;
         let waits = match self.state(number)?.1 {
-            State::Suspended { .. } => self.sessions[number].was_suspended,
+            State::Suspended { .. } => self.sessions[number].suspended_at.is_some(),
             State::Disputed(_) => is_doubtful,
             State::Unconfirmed { awaits_service: false, .. } => self.may_lack_witnesses(number),
             State::Closing { unconfirmed: true, .. } => is_doubtful || self.may_lack_witnesses(number),

@@ -10,6 +10,7 @@ use crate::incidents::Armed;
 use crate::oracle::Oracle;
 use crate::plan::{Finale, Plan};
 use crate::sink::Sink;
+use crate::terminal::RESUMPTION;
 
 /// Uptime is logged in steps of up to a second, by a clock that may be fast.
 const EXPIRY_SLACK: Duration = ms(1_200);
@@ -28,11 +29,16 @@ pub(crate) struct Session {
     pub unconfirmed_since: Option<Duration>,
     pub armed: Option<Armed>,
     pub shared_tokens: BTreeSet<ClientId>,
-    /// An incident has excused it from serving every input within two seconds.
-    pub is_upset: bool,
+    /// When it last had a failed turn or a burst. Each counts as a fault: a failed turn costs the source
+    /// its copy, and a burst comes while the source is cut off from its followers.
+    own_fault_at: Option<Duration>,
+    /// Until when a turn that ran out of time may wait for a second host to try it.
+    pub awaits_second_host_until: Duration,
+    /// Until when it is excused for a fault that began before it had had two seconds to get over another.
+    pub two_faults_until: Duration,
     pub has_burst: bool,
-    pub has_failed: bool,
-    pub was_suspended: bool,
+    /// When a turn last failed in a way that suspends it.
+    pub suspended_at: Option<Duration>,
     /// When a source last sent each client anything, and the longest that it had gone without before.
     served: BTreeMap<ClientId, (Duration, Duration)>,
 }
@@ -50,11 +56,28 @@ impl Session {
             unconfirmed_since: None,
             armed: None,
             shared_tokens: BTreeSet::new(),
-            is_upset: false,
+            own_fault_at: None,
+            awaits_second_host_until: Duration::ZERO,
+            two_faults_until: Duration::ZERO,
             has_burst: false,
-            has_failed: false,
-            was_suspended: false,
+            suspended_at: None,
             served: BTreeMap::new(),
+        }
+    }
+
+    /// `injected_until` is when the last injected fault is over, or zero if there has been none.
+    pub fn note_own_fault(&mut self, now: Duration, injected_until: Duration) {
+        self.note_fault_after(Some(injected_until).filter(|it| !it.is_zero()).max(self.own_fault_at), now);
+        self.own_fault_at = Some(now);
+    }
+
+    pub fn note_injected_fault(&mut self, now: Duration) {
+        self.note_fault_after(self.own_fault_at, now);
+    }
+
+    fn note_fault_after(&mut self, earlier: Option<Duration>, now: Duration) {
+        if earlier.is_some_and(|earlier| now < earlier + RESUMPTION) {
+            self.two_faults_until = self.awaits_second_host_until.max(now + RESUMPTION);
         }
     }
 
