@@ -21,6 +21,9 @@ const ORDERS_IN_FLIGHT: usize = 2;
 const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1500);
 /// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
 const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
+/// How long a copy that clients are waiting for is watched, before it is judged. The log stands still meanwhile, so
+/// its backlog looks endless.
+const URGENT_TRIAL: Duration = Duration::from_millis(300);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 /// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
@@ -282,9 +285,9 @@ impl Projection {
         let at_load = forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load);
         let at_load = Duration::try_from_secs_f32(at_load).unwrap_or(Duration::MAX);
         // The longer the backlog, the more a needless leap would take of the link.
-        let is_measured = self
-            .cold_since
-            .is_none_or(|since| ctx.now.since(since) > (forecast.behind / 20).min(LONGEST_REPLAY));
+        let is_awaited = upkeep.urgency.vital && upkeep.urgency.within.is_zero();
+        let trial = (forecast.behind / 20).min(if is_awaited { URGENT_TRIAL } else { LONGEST_REPLAY });
+        let is_measured = self.cold_since.is_none_or(|since| ctx.now.since(since) > trial);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
