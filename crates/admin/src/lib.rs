@@ -106,12 +106,15 @@ impl Operator {
         processes.sort_by_cached_key(unlikeliness);
         for group in processes.chunk_by(|a, b| unlikeliness(a) == unlikeliness(b)) {
             let statuses = group.iter().zip(self.status_of(group));
-            let source = statuses
+            let sources: Vec<_> = statuses
                 .flat_map(|(&process, status)| {
                     status.into_iter().flat_map(|it| it.sessions).map(move |held| (process, held))
                 })
                 .filter(|(_, held)| held.session == session && matches!(held.role, Role::Source { .. }))
-                .max_by_key(|(_, held)| held.term);
+                .collect();
+            let all = sources.iter().map(|(_, held)| held);
+            let source =
+                sources.iter().max_by_key(|(_, held)| (!held.is_revived(all.clone()), held.term)).cloned();
             if let Some((process, held)) = source {
                 self.cell = process.cell;
                 return Ok((process.host, held));

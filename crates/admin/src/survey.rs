@@ -121,7 +121,10 @@ impl Survey {
 
 impl Sighting {
     fn new(cell: CellId, mut holders: Vec<(HostId, SessionStatus)>) -> Self {
-        holders.sort_by_key(|(_, held)| std::cmp::Reverse((held.term, leads(held), held.log_end)));
+        let all: Vec<_> = holders.iter().map(|(_, held)| held.clone()).collect();
+        holders.sort_by_cached_key(|(_, held)| {
+            (held.is_revived(all.iter()), std::cmp::Reverse((held.term, leads(held), held.log_end)))
+        });
         Self { cell, holders }
     }
 

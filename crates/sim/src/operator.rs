@@ -22,7 +22,8 @@ pub struct Survey(pub Vec<(HostId, SessionStatus)>);
 impl Survey {
     pub fn source(&self) -> Option<&(HostId, SessionStatus)> {
         let leads = |(_, status): &&(HostId, SessionStatus)| matches!(status.role, Role::Source { .. });
-        self.0.iter().filter(leads).max_by_key(|(_, status)| status.term)
+        let all = self.0.iter().map(|(_, status)| status);
+        self.0.iter().filter(leads).max_by_key(|(_, status)| (!status.is_revived(all.clone()), status.term))
     }
 
     pub fn voters(&self) -> Vec<HostId> {

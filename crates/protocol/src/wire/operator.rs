@@ -130,6 +130,19 @@ impl SessionStatus {
     pub fn is_closed(&self) -> bool {
         self.state == Some(State::Closed)
     }
+
+    /// Whether this host's crew waits for its recovered log to be confirmed, while another crew of the session needs no
+    /// such thing. Then old disks have brought this one back, however high its term.
+    pub fn is_revived<'a>(&self, all: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let has_source = |of_own_crew: bool, unconfirmed: bool| {
+            all.clone().any(|it| {
+                matches!(it.role, Role::Source { .. })
+                    && (it.crew.refounded == self.crew.refounded) == of_own_crew
+                    && it.state.as_ref().map(State::is_unconfirmed) == Some(unconfirmed)
+            })
+        };
+        has_source(true, true) && has_source(false, false)
+    }
 }
 
 /// Whether a session runs turns, and if not, what it waits for.
@@ -169,6 +182,10 @@ pub enum State {
 }
 
 impl State {
+    fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Disputed(_) | Self::Unconfirmed { .. } | Self::Closing { unconfirmed: true, .. })
+    }
+
     pub const NAMES: [&str; 10] = [
         "serving",
         "out-of-range",

@@ -1,6 +1,6 @@
 //! A recovered log that a client contradicts, or that nobody is left to confirm.
 
-use statite_protocol::wire::{Reason, Refusal, Response, Resume, State};
+use statite_protocol::wire::{Reason, Refusal, Response, Resume, SessionStatus, State};
 use statite_protocol::{ClientId, Digest, Dispute, Ending, Notice, Objection, Removal, Seq, Start, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
@@ -272,6 +272,16 @@ fn a_crew_that_old_disks_revived_neither_overwrites_nor_releases_the_real_member
         stage.send(pid, "after");
         stage.expect_exact_service(pid);
     }
+}
+
+/// Simulator seed 22022877, in which the operator kept closing the revived crew, because its term was higher.
+#[test]
+fn an_operator_can_tell_a_revived_crew_from_the_real_one() {
+    let (mut stage, _) = with_an_old_crew_revived(1);
+    let revived = |all: &[SessionStatus]| Vec::from_iter(all.iter().map(|it| it.is_revived(all.iter())));
+    let all: Vec<_> = (0..6).filter_map(|host| stage.status(host)).collect();
+    assert_eq!(revived(&all), [true, true, true, false, false, false]);
+    assert_eq!(revived(&all[..3]), [false; 3], "alone, it may be the real one");
 }
 
 /// Only the real client could contradict the old crew, and it is away when a newcomer confirms the empty log.
