@@ -16,7 +16,15 @@ mod pump;
 mod schedule;
 mod shipments;
 mod throttle;
+mod transport;
 mod wire;
+
+/// A donor's decisions and the messages that feed them, for running without sockets or threads.
+pub mod donating {
+    pub use crate::pipe::Packed;
+    pub use crate::shipments::{Shipments, Transport, Worker};
+    pub use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, Want};
+}
 
 use std::io;
 use std::net::SocketAddr;
@@ -141,7 +149,7 @@ impl Courier {
         let (commands, inbox) = crossbeam_channel::unbounded();
         let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
         let stock = cargo::Stock { donor, bundles: bundles.clone(), scrap: Arc::default() };
-        let body = Pump::new(endpoint, inbox, shipments::Shipments::new(stock, settings, link_rate));
+        let body = Pump::new(endpoint, inbox, stock, shipments::Shipments::new(settings, link_rate));
         let thread = Some(spawn("courier", || body.run())?);
         let _running = Arc::new(Running { pump: pump.clone(), thread });
         Ok(Self { pump, _running, address, bases, bundles })

@@ -20,7 +20,7 @@ const READY_PIECES: usize = 16;
 pub(crate) const CREDIT_STEP: u64 = 2 << 20;
 
 /// What a donor's worker hands to the pump.
-pub(crate) enum Packed {
+pub enum Packed {
     /// An encoded message that carries the stream up to `end`.
     Piece {
         message: Bytes,

@@ -8,8 +8,10 @@ use statite_net::{Endpoint, Event, Peer};
 use statite_protocol::HostId;
 
 use crate::Error;
+use crate::cargo::Stock;
 use crate::fetches::{Fetch, Fetches};
 use crate::shipments::Shipments;
+use crate::transport::{Packer, Socket};
 use crate::wire::{Message, ToDonor, TransferId};
 
 pub(crate) enum Command {
@@ -24,12 +26,18 @@ pub(crate) struct Pump {
     endpoint: Endpoint,
     commands: Receiver<Command>,
     fetches: Fetches,
-    shipments: Shipments,
+    stock: Stock,
+    shipments: Shipments<Packer>,
 }
 
 impl Pump {
-    pub fn new(endpoint: Endpoint, commands: Receiver<Command>, shipments: Shipments) -> Self {
-        Self { endpoint, commands, fetches: Fetches::default(), shipments }
+    pub fn new(
+        endpoint: Endpoint,
+        commands: Receiver<Command>,
+        stock: Stock,
+        shipments: Shipments<Packer>,
+    ) -> Self {
+        Self { endpoint, commands, fetches: Fetches::default(), stock, shipments }
     }
 
     pub fn run(mut self) {
@@ -48,8 +56,11 @@ impl Pump {
                     Command::Stop => return,
                 }
             }
-            let next =
-                [self.fetches.tend(&mut self.endpoint, now), self.shipments.tend(&mut self.endpoint, now)];
+            let next = [
+                self.fetches.tend(&mut self.endpoint, now),
+                self.shipments.tend(&mut Socket { endpoint: &mut self.endpoint, stock: &self.stock }, now),
+                self.stock.expire_scrap(now),
+            ];
             self.endpoint.flush();
             statite_sys::give_way();
             self.endpoint.wait(next.into_iter().flatten().min());
@@ -75,9 +86,13 @@ impl Pump {
     fn receive(&mut self, from: HostId, bytes: &Bytes, now: Instant) {
         let endpoint = &mut self.endpoint;
         match Message::decode(bytes) {
-            Some((Message::Donor(message), payload)) => {
-                self.shipments.handle(from, message, payload, endpoint, now)
-            }
+            Some((Message::Donor(message), payload)) => self.shipments.handle(
+                from,
+                message,
+                payload,
+                &mut Socket { endpoint, stock: &self.stock },
+                now,
+            ),
             Some((Message::Receiver(id, message), payload)) => {
                 self.fetches.handle((from, id), message, payload, endpoint, now);
             }

@@ -1,22 +1,21 @@
 //! The pump's half of donating: decides when each request gets its cut, and when its pieces leave.
+//!
+//! It does no I/O and reads no clock. All that it touches is behind a [`Transport`], so it also runs in virtual time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
-use statite_net::Endpoint;
-use statite_protocol::HostId;
+use statite_protocol::{HostId, SessionId};
+use statite_sky::Route;
 
-use crate::cargo::Stock;
+use crate::Settings;
 use crate::path::Path;
-use crate::pipe::{Outlet, Packed, Progress};
+use crate::pipe::Packed;
 use crate::schedule::{self, Demand};
-use crate::wire::{DATA, Message, PIECE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
-use crate::{Settings, deadline, spawn};
+use crate::wire::{Message, PIECE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
 const MAX_SHIPMENTS: usize = 4096;
 const MAX_WORKERS: usize = 32;
@@ -31,7 +30,36 @@ const CUT_AHEAD: Duration = Duration::from_millis(250);
 /// How much lateness of the pump a shipment may make up for.
 const CATCH_UP: Duration = Duration::from_millis(2);
 
-struct Shipment {
+/// A donor's copies and its socket.
+pub trait Transport {
+    type Worker: Worker;
+
+    /// The instant that is this long from now.
+    fn deadline(&self, within: Duration) -> Instant;
+    /// As [`Donor::size`](crate::Donor::size).
+    fn size(&self, session: SessionId) -> u64;
+    fn route(&self, to: HostId) -> Option<Route>;
+    /// Begins to cut and pack. A leap's worker gets the receiver's page hashes from `hashes`.
+    fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
+    fn send(&mut self, to: HostId, message: Message);
+    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
+    /// The bytes of pieces that have yet to leave.
+    fn queued(&mut self, to: HostId) -> usize;
+    /// The bytes per second at which each piece is spread out.
+    fn set_rate(&mut self, to: HostId, rate: u64);
+}
+
+/// Cuts and packs one shipment, until it is dropped. Shipments must be tended whenever it gets further.
+pub trait Worker {
+    fn has_cut(&self) -> bool;
+    /// What its cut takes in memory.
+    fn held(&self) -> u64;
+    /// The part of that which is not packed yet.
+    fn remaining(&self) -> u64;
+    fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
+}
+
+struct Shipment<W> {
     to: HostId,
     id: TransferId,
     want: Want,
@@ -45,7 +73,7 @@ struct Shipment {
     heard: Instant,
     hashes: (Sender<Bytes>, Receiver<Bytes>),
     /// None while it waits for its turn to be cut. Dropping it stops the worker.
-    worker: Option<(Receiver<Packed>, Arc<Progress>)>,
+    worker: Option<W>,
     cut_at: Option<Instant>,
     sent: u64,
     consumed: u64,
@@ -54,7 +82,7 @@ struct Shipment {
     paced: Option<Instant>,
 }
 
-impl Shipment {
+impl<W: Worker> Shipment<W> {
     fn new(to: HostId, id: TransferId, want: Want, size: u64, time: Range<Instant>) -> Self {
         Self {
             to,
@@ -75,27 +103,22 @@ impl Shipment {
         }
     }
 
-    fn progress(&self) -> Option<&Progress> {
-        self.worker.as_ref().map(|(_, progress)| &**progress)
-    }
-
     fn is_cutting(&self) -> bool {
-        self.progress().is_some_and(|progress| !progress.has_cut.load(Relaxed))
+        self.worker.as_ref().is_some_and(|worker| !worker.has_cut())
     }
 
     /// What its cut takes in memory.
     fn held(&self) -> u64 {
-        self.progress().map_or(0, |progress| progress.held.load(Relaxed))
+        self.worker.as_ref().map_or(0, W::held)
     }
 
     fn remaining(&self) -> u64 {
-        let cut = self.progress().filter(|_| !self.is_cutting());
-        cut.map_or(self.size, |progress| progress.remaining.load(Relaxed))
+        self.worker.as_ref().filter(|worker| worker.has_cut()).map_or(self.size, W::remaining)
     }
 
     /// Lower goes first. A leap grows for as long as it waits, and a bundle is small. A base that
     /// has been cut grows old, so only one that is late overtakes it.
-    fn rank(&self, now: Instant) -> impl Ord + use<> {
+    fn rank(&self, now: Instant) -> impl Ord + use<W> {
         let is_late = self.is_late(now);
         let turn = (!is_late).then_some((self.cut_at.is_none(), self.cut_at));
         (self.is_base(), !(self.vital && is_late), turn, self.deadline)
@@ -121,52 +144,51 @@ impl Shipment {
         self.paced.map_or(Some(self.began), |paced| paced.checked_add(gap))
     }
 
-    fn refuse(&self, why: String, endpoint: &mut Endpoint) {
-        Message::Receiver(self.id, ToReceiver::Refused(why)).send(endpoint, self.to);
+    fn refuse(&self, why: String, transport: &mut impl Transport) {
+        transport.send(self.to, Message::Receiver(self.id, ToReceiver::Refused(why)));
     }
 
     /// Sends the pieces that are due. Returns false once there will be no more.
-    fn send(&mut self, path: &mut Path, endpoint: &mut Endpoint, now: Instant) -> bool {
+    fn send(&mut self, path: &mut Path, transport: &mut impl Transport, now: Instant) -> bool {
         while let Some(due) = self.next_piece().filter(|&due| due <= now)
-            && endpoint.queued(self.to, DATA) < MAX_QUEUED
-            && let Some((packed, _)) = &self.worker
+            && transport.queued(self.to) < MAX_QUEUED
+            && let Some(worker) = &mut self.worker
         {
-            let why = match packed.try_recv() {
+            let why = match worker.next_piece() {
                 Ok(Packed::Piece { message, end, last }) => {
                     if let Some(probe) = path.sent(message.len(), now) {
-                        Message::Probe(probe).send(endpoint, self.to);
+                        transport.send(self.to, Message::Probe(probe));
                     }
                     (self.sent, self.paced) = (end, Some(due.max(now - CATCH_UP)));
-                    match endpoint.send(self.to, DATA, message) {
+                    match transport.send_piece(self.to, self.id, message, last) {
                         Ok(()) if last => return false,
                         Ok(()) => continue,
-                        Err(error) => error.to_string(),
+                        Err(why) => why,
                     }
                 }
                 Ok(Packed::Failed(why)) => why,
                 Err(TryRecvError::Disconnected) => "its worker has died".into(),
                 Err(TryRecvError::Empty) => break,
             };
-            self.refuse(why, endpoint);
+            self.refuse(why, transport);
             return false;
         }
         true
     }
 }
 
-pub(crate) struct Shipments {
-    stock: Stock,
+pub struct Shipments<W> {
     settings: Settings,
     /// The bytes per second of a link that the sky does not describe.
     unknown_rate: u64,
     /// In order of [`Shipment::rank`].
-    queue: Vec<Shipment>,
+    queue: Vec<Shipment<W>>,
     paths: BTreeMap<HostId, Path>,
 }
 
-impl Shipments {
-    pub fn new(stock: Stock, settings: Settings, unknown_rate: u64) -> Self {
-        Self { stock, settings, unknown_rate, queue: Vec::new(), paths: BTreeMap::new() }
+impl<W: Worker> Shipments<W> {
+    pub fn new(settings: Settings, unknown_rate: u64) -> Self {
+        Self { settings, unknown_rate, queue: Vec::new(), paths: BTreeMap::new() }
     }
 
     pub fn handle(
@@ -174,17 +196,17 @@ impl Shipments {
         to: HostId,
         message: ToDonor,
         payload: Bytes,
-        endpoint: &mut Endpoint,
+        transport: &mut impl Transport<Worker = W>,
         now: Instant,
     ) {
-        let find = |queue: &[Shipment], id| queue.iter().position(|s| (s.to, s.id) == (to, id));
+        let find = |queue: &[Shipment<W>], id| queue.iter().position(|s| (s.to, s.id) == (to, id));
         match message {
             ToDonor::Ask { id, .. } if find(&self.queue, id).is_some() => {}
             ToDonor::Ask { id, want, within } => {
-                let size = if let Want::Base(session) = want { self.stock.donor.size(session) } else { 0 };
-                let new = Shipment::new(to, id, want, size, now..deadline(within));
+                let size = if let Want::Base(session) = want { transport.size(session) } else { 0 };
+                let new = Shipment::new(to, id, want, size, now..transport.deadline(within));
                 if self.queue.len() == MAX_SHIPMENTS {
-                    return new.refuse("it has too many requests waiting".into(), endpoint);
+                    return new.refuse("it has too many requests waiting".into(), transport);
                 }
                 self.queue.push(new);
             }
@@ -200,10 +222,10 @@ impl Shipments {
                 shipment.vital |= vital;
                 shipment.consumed = shipment.consumed.max(consumed.min(shipment.sent));
                 // Every pulse restates the deadline, blurred by its own time on the way.
-                if deadline(within) + Duration::from_millis(100) < shipment.deadline {
-                    (shipment.began, shipment.deadline) = (now, deadline(within));
+                if transport.deadline(within) + Duration::from_millis(100) < shipment.deadline {
+                    (shipment.began, shipment.deadline) = (now, transport.deadline(within));
                 }
-                Message::Receiver(id, ToReceiver::Working).send(endpoint, to);
+                transport.send(to, Message::Receiver(id, ToReceiver::Working));
             }
             ToDonor::Cancel(id) => self.queue.retain(|s| (s.to, s.id) != (to, id)),
             ToDonor::Echo(probe) => self.paths.get_mut(&to).map_or((), |path| path.echoed(probe, now)),
@@ -211,38 +233,37 @@ impl Shipments {
     }
 
     /// Does all that is due, and says when to come back.
-    pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
+    pub fn tend(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) -> Option<Instant> {
         self.queue.retain(|shipment| now < shipment.heard + SILENCE);
         self.queue.sort_by_key(|shipment| shipment.rank(now));
         loop {
-            self.survey(now);
-            self.admit(endpoint, now);
-            self.plan(endpoint);
+            self.survey(transport, now);
+            self.admit(transport, now);
+            self.plan(transport);
             let before = self.queue.len();
             self.queue.retain_mut(|shipment| {
                 let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
-                shipment.send(path, endpoint, now)
+                shipment.send(path, transport, now)
             });
             // A shipment that ends leaves memory and bandwidth to the others.
             if self.queue.len() == before {
                 break;
             }
         }
-        let scrap_expires = self.stock.expire_scrap(now);
         let pieces = self.queue.iter().filter_map(|shipment| match shipment.next_piece()? {
             due if due > now => Some(due),
-            _ if endpoint.queued(shipment.to, DATA) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
+            _ if transport.queued(shipment.to) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
             // It waits for its worker, which will wake us.
             _ => None,
         });
-        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).chain(scrap_expires).min()
+        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
     }
 
     /// Brings the path to each receiver up to date, with the rate that its shipments need.
-    fn survey(&mut self, now: Instant) {
+    fn survey(&mut self, transport: &impl Transport, now: Instant) {
         self.paths.retain(|_, path| !path.is_stale(now));
         for &Shipment { to, .. } in &self.queue {
-            let route = || self.stock.donor.route(to).unwrap_or_default();
+            let route = || transport.route(to).unwrap_or_default();
             let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
             path.refresh(route, self.settings.link_share, self.unknown_rate, now);
         }
@@ -266,7 +287,7 @@ impl Shipments {
     }
 
     /// Starts workers in order, for as long as there is room for their cuts.
-    fn admit(&mut self, endpoint: &mut Endpoint, now: Instant) {
+    fn admit(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) {
         while let Some(at) = self.next_to_cut() {
             let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
             let workers = self.queue.iter().filter(|shipment| shipment.worker.is_some()).count();
@@ -279,24 +300,18 @@ impl Shipments {
                 return;
             }
             let shipment = &mut self.queue[at];
-            let (mut outlet, packed) = Outlet::new(shipment.id, endpoint.waker());
-            (shipment.worker, shipment.cut_at) = (Some((packed, outlet.progress.clone())), Some(now));
-            let (stock, want, hashes) = (self.stock.clone(), shipment.want, shipment.hashes.1.clone());
-            let work = move || {
-                let outcome = stock.send(want, &hashes, &mut outlet);
-                outlet.close(outcome);
-            };
-            if let Err(error) = spawn("courier-ship", work) {
-                self.queue.remove(at).refuse(format!("it cannot start a thread: {error}"), endpoint);
+            match transport.start(shipment.id, shipment.want, shipment.hashes.1.clone()) {
+                Ok(worker) => (shipment.worker, shipment.cut_at) = (Some(worker), Some(now)),
+                Err(why) => self.queue.remove(at).refuse(why, transport),
             }
         }
     }
 
     /// Gives every shipment its rate.
-    fn plan(&mut self, endpoint: &mut Endpoint) {
+    fn plan(&mut self, transport: &mut impl Transport<Worker = W>) {
         // While a request waits for room, trickling would spend its time too.
         let crowded = self.next_to_cut().is_some() && !self.queue.iter().any(Shipment::is_cutting);
-        let demand = |shipment: &Shipment| {
+        let demand = |shipment: &Shipment<W>| {
             let rate = if shipment.worker.is_some() { f64::INFINITY } else { 0.0 };
             let stalled = shipment.is_stalled() || shipment.is_cutting();
             Demand { rate, uses: self.paths[&shipment.to].resources(crowded), stalled }
@@ -308,16 +323,15 @@ impl Shipments {
         for (shipment, rate) in self.queue.iter_mut().zip(rates) {
             shipment.rate = unscheduled.unwrap_or(rate);
             let path = &self.paths[&shipment.to];
-            endpoint.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);
+            transport.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use statite_protocol::SessionId;
-
     use super::*;
+    use crate::transport::Packer;
 
     /// The next base is cut just before the last has gone. One was once overtaken at that point by
     /// each of four in turn, and arrived 27 s old.
@@ -325,7 +339,7 @@ mod tests {
     fn a_base_that_has_been_cut_is_overtaken_only_by_one_that_is_late() {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs(seconds);
-        let base = |due, cut: Option<u64>| Shipment {
+        let base = |due, cut: Option<u64>| Shipment::<Packer> {
             cut_at: cut.map(at),
             ..Shipment::new(HostId(0), TransferId(0), Want::Base(SessionId([0; 16])), 1, start..at(due))
         };

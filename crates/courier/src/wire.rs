@@ -12,27 +12,27 @@ const CONTROL: Lane = Lane(0);
 pub(crate) const DATA: Lane = Lane(1);
 
 /// The size of a piece, which leaves in one burst: 0.4 ms of a 2.5 Gbit/s link.
-pub(crate) const PIECE: usize = 128 << 10;
+pub const PIECE: usize = 128 << 10;
 /// How far a donor may be ahead of what the receiver has consumed.
 pub(crate) const WINDOW: u64 = 24 << 20;
 /// How often a receiver says that it still wants a transfer.
-pub(crate) const PULSE: Duration = Duration::from_millis(150);
+pub const PULSE: Duration = Duration::from_millis(150);
 /// Either end gives a transfer up after hearing nothing of it for this long.
-pub(crate) const SILENCE: Duration = Duration::from_secs(1);
+pub const SILENCE: Duration = Duration::from_secs(1);
 
 /// Drawn at random by the receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct TransferId(pub u64);
+pub struct TransferId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Want {
+pub enum Want {
     Bundle([u8; 32]),
     Base(SessionId),
     Leap(SessionId),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Message {
+pub enum Message {
     Donor(ToDonor),
     Receiver(TransferId, ToReceiver),
     /// Answered at once with an echo of the same number.
@@ -40,7 +40,7 @@ pub(crate) enum Message {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum ToDonor {
+pub enum ToDonor {
     Ask {
         id: TransferId,
         want: Want,
@@ -60,7 +60,7 @@ pub(crate) enum ToDonor {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum ToReceiver {
+pub enum ToReceiver {
     /// The payload is the stream from `offset` on.
     Piece {
         offset: u64,
@@ -72,17 +72,17 @@ pub(crate) enum ToReceiver {
 }
 
 impl Message {
-    pub fn decode(bytes: &Bytes) -> Option<(Self, Bytes)> {
+    pub(crate) fn decode(bytes: &Bytes) -> Option<(Self, Bytes)> {
         let (message, payload) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
         Some((message, bytes.slice_ref(payload)))
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![VERSION]).expect("writing to memory cannot fail")
     }
 
     /// A message that cannot be sent is dropped: the other end's timeout covers for it.
-    pub fn send(&self, endpoint: &mut Endpoint, to: HostId) {
+    pub(crate) fn send(&self, endpoint: &mut Endpoint, to: HostId) {
         let _: Result<(), SendError> = match self {
             Self::Probe(_)
             | Self::Donor(ToDonor::Waiting { .. } | ToDonor::Echo(_))
@@ -92,7 +92,7 @@ impl Message {
     }
 
     /// Sends a message with a payload, in order behind whatever [`send`](Self::send) has queued.
-    pub fn send_with(&self, payload: &[u8], endpoint: &mut Endpoint, to: HostId) {
+    pub(crate) fn send_with(&self, payload: &[u8], endpoint: &mut Endpoint, to: HostId) {
         endpoint.send(to, CONTROL, [&self.encode(), payload].concat()).ok();
     }
 }

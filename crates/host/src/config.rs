@@ -193,7 +193,12 @@ impl HostConfig {
     }
 
     pub fn settings(&self) -> Settings {
-        let (limits, tuning) = (&self.limits, &self.protocol);
+        self.protocol.settings(&self.limits)
+    }
+}
+
+impl Tuning {
+    pub fn settings(&self, limits: &Limits) -> Settings {
         let bytes = |mib: Option<u64>| mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
         Settings {
             limits: protocol::Limits {
@@ -203,18 +208,18 @@ impl HostConfig {
                 log_disk_bytes: bytes(limits.log_disk_mib),
                 base_disk_bytes: bytes(limits.base_disk_mib),
             },
-            datagram_bytes: tuning.datagram_bytes,
-            gather_interval: tuning.gather_interval,
-            replay_interval: tuning.replay_interval,
-            sync_patience: tuning.sync_patience,
-            catch_up: match tuning.catch_up {
+            datagram_bytes: self.datagram_bytes,
+            gather_interval: self.gather_interval,
+            replay_interval: self.replay_interval,
+            sync_patience: self.sync_patience,
+            catch_up: match self.catch_up {
                 CatchUp::Replay => protocol::CatchUp::Replay,
                 CatchUp::Pages => protocol::CatchUp::Pages,
                 CatchUp::Either => protocol::CatchUp::Either,
             },
-            log_cache_bytes: tuning.log_cache_kib.saturating_mul(1 << 10),
-            least_log_bytes: bytes(Some(tuning.least_log_mib)),
-            log_budget_bytes: bytes(Some(tuning.log_budget_mib)),
+            log_cache_bytes: self.log_cache_kib.saturating_mul(1 << 10),
+            least_log_bytes: bytes(Some(self.least_log_mib)),
+            log_budget_bytes: bytes(Some(self.log_budget_mib)),
             ..Settings::default()
         }
     }

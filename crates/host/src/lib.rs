@@ -38,4 +38,5 @@ mod usher;
 pub use config::HostConfig;
 pub use environment::{Environment, RealEnvironment};
 pub use host::{Host, HostError, Stopper};
+pub use siblings::Siblings;
 pub use usher::keep_off_live_cores;

@@ -12,9 +12,9 @@ const LEAST_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const LIFETIME: Duration = Duration::from_secs(5);
 
 /// By successor, the bytes of state that one process will send there.
-pub(crate) type Convoys = BTreeMap<HostId, u64>;
+pub type Convoys = BTreeMap<HostId, u64>;
 
-pub(crate) struct Siblings {
+pub struct Siblings {
     pub processes: Vec<ProcessId>,
     /// What each session last said of this process's convoy to its successor.
     own: BTreeMap<SessionId, (HostId, u64, Instant)>,

@@ -13,6 +13,12 @@ pub struct Agenda<E> {
     added: u64,
 }
 
+impl<E> Default for Agenda<E> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<E> Agenda<E> {
     pub fn new() -> Self {
         Self { now: Duration::ZERO, due: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), added: 0 }

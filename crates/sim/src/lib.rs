@@ -25,6 +25,7 @@ mod terminal;
 mod trace;
 mod world;
 
+pub use agenda::{Agenda, Alarm};
 pub use forger::Channel;
 pub use incidents::Incidents;
 pub use plan::{Plan, Weather};
