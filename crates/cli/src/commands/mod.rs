@@ -5,6 +5,7 @@ mod completions;
 mod demo;
 mod deploy;
 mod dev;
+mod dry_run;
 mod host;
 mod keys;
 mod logs;
@@ -26,6 +27,7 @@ use std::process::ExitCode;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Plan(plan::Args),
+    DryRun(dry_run::Args),
     Demo(demo::Args),
     Run(run::Args),
     Report(report::Args),
@@ -51,6 +53,7 @@ impl Command {
     pub fn run(self) -> miette::Result<ExitCode> {
         match self {
             Self::Plan(args) => plan::run(args),
+            Self::DryRun(args) => dry_run::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),

@@ -1,0 +1,98 @@
+//! Each session's one client: the production state machine, offering an input at every step.
+
+use std::time::Duration;
+
+use statite_protocol::wire::{ClientMessage, HostMessage};
+use statite_protocol::{
+    Client, ClientEvent, ClientId, ClientSettings, HostId, Input, SessionId, Start, Time,
+};
+use statite_sim::Alarm;
+
+use crate::costs::zeros;
+use crate::host::HostEvent;
+use crate::world::{Event, Outside, World};
+
+pub(crate) struct Terminal {
+    number: usize,
+    pub session: SessionId,
+    client: Client,
+    pub alarm: Alarm,
+    /// How many inputs have fallen due, and how many of those the client's buffer has had no room for yet.
+    due: u64,
+    owed: u64,
+    outgoing: Vec<(HostId, ClientMessage)>,
+}
+
+impl Terminal {
+    pub fn new(outside: &mut Outside, number: usize, session: SessionId) -> Self {
+        let setup = outside.setup;
+        let settings =
+            ClientSettings { buffer_bytes: setup.scenario.clients.buffer_kib << 10, ..<_>::default() };
+        let client = Client::new(Start::Fresh, settings, outside.random.u64(..), outside.time());
+        let phase = setup.sessions[number].costs.step.mul_f64(outside.random.f64());
+        outside.agenda.at(setup.start + phase, Event::Offer(number));
+        let mut terminal =
+            Self { number, session, client, alarm: Alarm::default(), owed: 0, due: 0, outgoing: Vec::new() };
+        terminal.look(outside);
+        terminal.wake_at_deadline(outside);
+        terminal
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.client.refusal().is_some()
+    }
+
+    pub fn look(&mut self, outside: &Outside) {
+        let overhead = &outside.overhead[outside.setup.sessions[self.number].site.0 as usize];
+        self.client.set_hosts_in_range(&overhead.iter().map(|&(host, _)| host).collect::<Vec<_>>());
+    }
+
+    pub fn offer(&mut self, outside: &mut Outside) {
+        let costs = &outside.setup.sessions[self.number].costs;
+        if outside.now() < outside.setup.end() {
+            let waiting = self.due - self.client.acknowledged().0;
+            outside.watch.on_wait(self.number, costs.step.mul_f64(waiting as f64));
+            (self.due, self.owed) = (self.due + 1, self.owed + 1);
+        }
+        while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {
+            self.owed -= 1;
+        }
+        outside.agenda.after(costs.step, Event::Offer(self.number));
+    }
+
+    pub fn receive(&mut self, outside: &Outside, from: HostId, message: HostMessage) {
+        self.client.handle(outside.time(), from, message);
+    }
+
+    fn poll(&mut self, outside: &mut Outside) {
+        let session = &outside.setup.sessions[self.number];
+        self.client.poll(outside.time(), &mut self.outgoing);
+        for (host, message) in self.outgoing.drain(..) {
+            let Some(delay) = outside.ground_delay(session.site, host) else { continue };
+            let event =
+                HostEvent::Input(Input::Client { session: self.session, client: ClientId(1), message });
+            outside.agenda.after(delay, Event::Host { to: host.in_cell(session.cell), life: None, event });
+        }
+        self.wake_at_deadline(outside);
+    }
+
+    fn wake_at_deadline(&mut self, outside: &mut Outside) {
+        let at = self.client.deadline().since(Time::ZERO).max(outside.now() + Duration::from_micros(1));
+        if self.client.deadline() != Time::NEVER && self.alarm.set(at) {
+            outside.agenda.at(at, Event::WakeClient(self.number));
+        }
+    }
+}
+
+impl World<'_> {
+    pub(crate) fn poll_client(&mut self, session: usize) {
+        self.terminals[session].poll(&mut self.outside);
+        while let Some(event) = self.terminals[session].client.next_event() {
+            match event {
+                ClientEvent::Refused(_) => self.note_refusal(session),
+                ClientEvent::Reopened => self.outside.watch.on_reopened(self.outside.now(), session),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Live copies: the production [`Runner`] around an app that only counts its turns. Each has a core to itself.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use statite_protocol::{
+    App, Blueprint, Bookmark, CopyId, CopyReport, Emission, Entry, Event, Input, Job, JobReport, Machine,
+    Order, Origin, Runner, SessionId, Trap, Usage,
+};
+
+use super::{HostEvent, Process};
+use crate::costs::zeros;
+use crate::world::Outside;
+
+/// What any job takes, however few turns it has.
+const LEAST_JOB: Duration = Duration::from_micros(5);
+
+struct Counter(u64);
+
+impl App for Counter {
+    fn record(&mut self, event: &Event, _: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.replay(event, &[], emitted)
+    }
+
+    fn replay(&mut self, _: &Event, _: &[u8], _: &mut Vec<Emission>) -> Result<(), Trap> {
+        self.0 += 1;
+        Ok(())
+    }
+
+    fn next_timer(&self) -> Option<(u64, Duration)> {
+        None
+    }
+
+    fn digest_slice(&self, _: u64) -> u64 {
+        self.0
+    }
+}
+
+/// All that is in a base.
+#[derive(Clone, Default)]
+pub(crate) struct Snapshot {
+    pub bookmark: Bookmark,
+    pub turns: u64,
+}
+
+pub(super) struct LiveCopy {
+    pub id: CopyId,
+    runner: Runner<Counter>,
+    /// The job that waits for state from a disk or a donor, and holds up the others.
+    waits_in: Option<u64>,
+    pub awaits_fetch: bool,
+    jobs: VecDeque<Job>,
+    busy_until: Duration,
+}
+
+impl LiveCopy {
+    pub fn cut(&self) -> Option<Snapshot> {
+        self.state().filter(|_| self.waits_in.is_none())
+    }
+
+    pub fn state(&self) -> Option<Snapshot> {
+        self.runner
+            .machine()
+            .map(|machine| Snapshot { bookmark: machine.bookmark.clone(), turns: machine.app.0 })
+    }
+}
+
+impl Process {
+    pub fn has_copy(&self, session: SessionId) -> bool {
+        self.copies.get(&session).is_some_and(|copy| copy.runner.machine().is_some())
+    }
+
+    pub(super) fn build(&mut self, outside: &mut Outside, Blueprint { session, copy, from, .. }: Blueprint) {
+        let live = LiveCopy {
+            id: copy,
+            runner: Runner::new(session, copy),
+            waits_in: Some(0),
+            awaits_fetch: from == Origin::Fetch && self.is_fetching(session),
+            jobs: VecDeque::new(),
+            busy_until: Duration::ZERO,
+        };
+        let awaits_fetch = live.awaits_fetch;
+        self.copies.insert(session, live);
+        let (from, takes) = match from {
+            Origin::Fetch if awaits_fetch => return,
+            Origin::Fetch => (None, Duration::ZERO),
+            Origin::Genesis => (Some(Snapshot::default()), Duration::ZERO),
+            Origin::Base(position) => {
+                let costs = &outside.setup.sessions[outside.numbers[&session]].costs;
+                (self.disk.bases.get(&(session, position)).cloned(), costs.copy_time())
+            }
+        };
+        self.later(outside, takes, HostEvent::Built { session, copy, from: from.map(Box::new) });
+    }
+
+    /// Ends a build or a leap.
+    pub(super) fn on_built(
+        &mut self,
+        outside: &mut Outside,
+        session: SessionId,
+        id: CopyId,
+        from: Option<Snapshot>,
+    ) {
+        let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.id == id) else { return };
+        let Some(job) = copy.waits_in.take() else { return };
+        copy.awaits_fetch = false;
+        let machine = from.map(|from| Machine::new(Counter(from.turns), from.bookmark));
+        let report = copy.runner.install(job, machine.ok_or_else(|| "its state did not arrive".into()));
+        self.report(outside, report);
+        self.work(outside, session);
+    }
+
+    pub(super) fn drop_copy(&mut self, outside: &mut Outside, session: SessionId) {
+        self.copies.remove(&session);
+        outside.watch.on_copy_dropped(outside.numbers[&session], self.id.host);
+    }
+
+    pub(super) fn order(&mut self, outside: &mut Outside, session: SessionId, job: Job) {
+        self.copies.get_mut(&session).expect("only a live copy is given jobs").jobs.push_back(job);
+        self.work(outside, session);
+    }
+
+    /// Jobs are done at once, and reported when the copy's thread would have finished them.
+    fn work(&mut self, outside: &mut Outside, session: SessionId) {
+        let (setup, number) = (outside.setup, outside.numbers[&session]);
+        let costs = &setup.sessions[number].costs;
+        let turn = costs.step.mul_f64(setup.busy_share(&setup.sessions[number], self.id.host, outside.now()));
+        // The turns that start a session and admit its client stand for no inputs.
+        let usage = |app: &Counter, turns: u32| {
+            let turns = if app.0 <= 2 { 0 } else { turns };
+            Usage { busy: turn * turns + LEAST_JOB, state_bytes: costs.state_bytes() }
+        };
+        while let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.waits_in.is_none())
+            && let Some(Job { number: job, order }) = copy.jobs.pop_front()
+        {
+            let recordings = &mut outside.recordings[number];
+            let report = match order {
+                Order::Run(mut batch) => {
+                    set_payloads(&mut batch.events, Bytes::new());
+                    let position = batch.position;
+                    let mut report = copy.runner.run(job, batch, usage);
+                    if let Some(JobReport { report: CopyReport::Ran { ran, .. }, .. }) = &mut report {
+                        set_payloads(&mut ran.left_over, zeros(costs.input_bytes()));
+                        let length =
+                            ran.data.len() + ran.outcome.turns as usize * costs.log_bytes_per_input();
+                        recordings.insert(position, std::mem::replace(&mut ran.data, zeros(length)));
+                    }
+                    report
+                }
+                Order::Replay { mut entries, .. } => {
+                    for Entry { position, data, .. } in &mut entries {
+                        recordings.get(position).into_iter().for_each(|recording| data.clone_from(recording));
+                    }
+                    copy.runner.replay(job, entries.iter(), usage)
+                }
+                Order::Leap { donor } => {
+                    let Some(turns) = copy.runner.machine().map(|machine| machine.app.0) else { continue };
+                    copy.waits_in = Some(job);
+                    let copy = copy.id;
+                    return self.fetch_pages(outside, session, donor, copy, turns);
+                }
+            };
+            report.into_iter().for_each(|report| self.report(outside, report));
+        }
+    }
+
+    fn report(&mut self, outside: &mut Outside, report: JobReport) {
+        let busy = match &report.report {
+            CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => usage.busy,
+            CopyReport::Ready { .. } | CopyReport::Failed(_) => LEAST_JOB,
+            CopyReport::Diverged(divergence) => panic!("a copy that only counts its turns {divergence}"),
+        };
+        let Some(copy) = self.copies.get_mut(&report.session) else { return };
+        copy.busy_until = copy.busy_until.max(outside.now()) + busy;
+        let wait = copy.busy_until - outside.now();
+        self.answer(outside, wait, Input::Copy(report));
+    }
+}
+
+/// A copy is given its inputs without their bytes, which it would only hash and copy.
+fn set_payloads(events: &mut [Event], to: Bytes) {
+    for event in events {
+        if let Event::Input { payload, .. } = event {
+            payload.clone_from(&to);
+        }
+    }
+}

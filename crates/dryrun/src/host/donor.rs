@@ -1,0 +1,193 @@
+//! Sending bases and changed pages: the courier's own [`Shipments`], over the virtual network.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, TryRecvError};
+use statite_courier::Settings;
+use statite_courier::donating::{
+    Message, PIECE, Packed, Shipments, ToDonor, TransferId, Transport, Want, Worker,
+};
+use statite_lab::scenario::Scenario;
+use statite_protocol::SessionId;
+use statite_sim::Alarm;
+use statite_sky::{HostId, ProcessId, Route};
+
+use super::copy::{LiveCopy, Snapshot};
+use super::{HostEvent, Process};
+use crate::costs::{BULK_OVERHEAD, HEADERS, zeros};
+use crate::network::StreamId;
+use crate::world::{Event, Outside};
+
+/// What a transfer's bytes would have said. It exists while the receiver waits.
+#[derive(Default)]
+pub(crate) struct Cargo {
+    /// For a leap, the turns that the receiver has run.
+    pub receiver_turns: Option<u64>,
+    /// What the donor cut, and how many bytes that takes.
+    pub cut: Option<(Snapshot, u64)>,
+}
+
+pub(super) struct Donor {
+    shipments: Shipments<Packer>,
+    pub alarm: Alarm,
+    pacers: BTreeMap<HostId, Pacer>,
+}
+
+impl Donor {
+    pub fn new(scenario: &Scenario) -> Self {
+        let settings = Settings { scheduled: scenario.hosts.protocol.paced_seeding, ..Settings::default() };
+        let shipments = Shipments::new(settings, (scenario.sky.link_mbit * 1e6 / 8.0) as u64);
+        Self { shipments, alarm: Alarm::default(), pacers: BTreeMap::new() }
+    }
+}
+
+/// Spreads out the pieces for one receiver.
+#[derive(Default)]
+struct Pacer {
+    rate: f64,
+    busy_until: Duration,
+}
+
+impl Process {
+    pub(super) fn on_request(&mut self, outside: &mut Outside, from: HostId, request: ToDonor) {
+        let now = outside.instant();
+        let (shipments, mut socket) = self.socket(outside);
+        shipments.handle(from, request, Bytes::new(), &mut socket, now);
+        self.tend(outside);
+    }
+
+    pub(super) fn tend(&mut self, outside: &mut Outside) {
+        let now = outside.instant();
+        let (shipments, mut socket) = self.socket(outside);
+        let Some(next) = shipments.tend(&mut socket, now) else { return };
+        let wait = next.saturating_duration_since(now).max(Duration::from_micros(1));
+        if self.donor.alarm.set(outside.now() + wait) {
+            self.later(outside, wait, HostEvent::Tend);
+        }
+    }
+
+    fn socket<'a, 'w>(
+        &'a mut self,
+        outside: &'a mut Outside<'w>,
+    ) -> (&'a mut Shipments<Packer>, Socket<'a, 'w>) {
+        let Donor { shipments, pacers, .. } = &mut self.donor;
+        (shipments, Socket { id: self.id, life: self.life, copies: &self.copies, pacers, outside })
+    }
+}
+
+pub(super) fn send(outside: &mut Outside, from: ProcessId, to: HostId, message: Message) {
+    let event =
+        Event::Host { to: to.in_cell(from.cell), life: None, event: HostEvent::Courier(from.host, message) };
+    outside.network.send_alone(&mut outside.agenda, from, to, HEADERS, event);
+}
+
+struct Socket<'a, 'w> {
+    id: ProcessId,
+    life: u64,
+    copies: &'a BTreeMap<SessionId, LiveCopy>,
+    pacers: &'a mut BTreeMap<HostId, Pacer>,
+    outside: &'a mut Outside<'w>,
+}
+
+impl Transport for Socket<'_, '_> {
+    type Worker = Packer;
+
+    fn deadline(&self, within: Duration) -> Instant {
+        self.outside.instant() + within
+    }
+
+    fn size(&self, session: SessionId) -> u64 {
+        self.outside.setup.sessions[self.outside.numbers[&session]].costs.state_bytes()
+    }
+
+    fn route(&self, to: HostId) -> Option<Route> {
+        self.outside.setup.sky.route(self.id.host, to, self.outside.now())
+    }
+
+    fn start(&mut self, id: TransferId, want: Want, _: Receiver<Bytes>) -> Result<Packer, String> {
+        let (Want::Base(session) | Want::Leap(session)) = want else {
+            return Err("it has no bundles".into());
+        };
+        let cut = self.copies.get(&session).and_then(LiveCopy::cut).ok_or("it has no live copy")?;
+        let costs = &self.outside.setup.sessions[self.outside.numbers[&session]].costs;
+        let cargo = self.outside.cargo.get_mut(&id).ok_or("the receiver has given up")?;
+        let changed = cargo.receiver_turns.map(|theirs| costs.changed_bytes(cut.turns.abs_diff(theirs)));
+        let bytes = changed.unwrap_or(costs.base_bytes).max(1);
+        cargo.cut = Some((cut, bytes));
+
+        let has_cut = Rc::<Cell<bool>>::default();
+        let event =
+            Event::Host { to: self.id, life: Some(self.life), event: HostEvent::Cut(has_cut.clone()) };
+        self.outside.agenda.after(costs.copy_time(), event);
+        Ok(Packer { has_cut, state_bytes: costs.state_bytes(), bytes, packed: 0 })
+    }
+
+    fn send(&mut self, to: HostId, message: Message) {
+        send(self.outside, self.id, to, message);
+    }
+
+    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String> {
+        let (pacer, now, bytes) =
+            (self.pacers.entry(to).or_default(), self.outside.now(), piece.len() as u64);
+        pacer.busy_until =
+            pacer.busy_until.max(now) + Duration::from_secs_f64(bytes as f64 / pacer.rate.max(1.0));
+        let event = Event::Host {
+            to: to.in_cell(self.id.cell),
+            life: None,
+            event: HostEvent::Piece { id, bytes, last },
+        };
+        let (stream, bytes) =
+            (StreamId { from: self.id, to, lane: None }, (bytes as f64 * BULK_OVERHEAD) as u64);
+        self.outside.network.send(&mut self.outside.agenda, stream, bytes, pacer.busy_until - now, event);
+        Ok(())
+    }
+
+    fn queued(&mut self, to: HostId) -> usize {
+        let pacer = self.pacers.entry(to).or_default();
+        let unsent = pacer.busy_until.saturating_sub(self.outside.now()).as_secs_f64() * pacer.rate;
+        unsent as usize + self.outside.network.held_bytes(StreamId { from: self.id, to, lane: None }) as usize
+    }
+
+    fn set_rate(&mut self, to: HostId, rate: u64) {
+        self.pacers.entry(to).or_default().rate = rate as f64;
+    }
+}
+
+/// Once it has its cut, it packs as fast as it is asked to.
+struct Packer {
+    has_cut: Rc<Cell<bool>>,
+    state_bytes: u64,
+    bytes: u64,
+    packed: u64,
+}
+
+impl Worker for Packer {
+    fn has_cut(&self) -> bool {
+        self.has_cut.get()
+    }
+
+    fn held(&self) -> u64 {
+        if self.has_cut() { self.state_bytes } else { 0 }
+    }
+
+    fn remaining(&self) -> u64 {
+        (self.state_bytes as f64 * (1.0 - self.packed as f64 / self.bytes as f64)) as u64
+    }
+
+    fn next_piece(&mut self) -> Result<Packed, TryRecvError> {
+        if !self.has_cut() {
+            return Err(TryRecvError::Empty);
+        }
+        let length = (self.bytes - self.packed).min(PIECE as u64);
+        self.packed += length;
+        Ok(Packed::Piece {
+            message: zeros(length as usize),
+            end: self.packed,
+            last: self.packed == self.bytes,
+        })
+    }
+}

@@ -1,0 +1,168 @@
+//! Receiving bases and changed pages. A receiver decides nothing: it asks, says that it still waits, and gives up on silence.
+
+use std::time::Duration;
+
+use statite_courier::donating::{Message, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, Want};
+use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
+
+use super::Process;
+use super::copy::{LiveCopy, Snapshot};
+use super::donor::{Cargo, send};
+use crate::host::HostEvent;
+use crate::world::Outside;
+
+/// Besides its pulses, the donor is told each time that this much more has arrived.
+const CREDIT_STEP: u64 = 2 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Base(statite_protocol::TransferId),
+    Leap(CopyId),
+}
+
+pub(super) struct Incoming {
+    session: SessionId,
+    donor: HostId,
+    purpose: Purpose,
+    due: Duration,
+    vital: bool,
+    received: u64,
+    heard: Duration,
+}
+
+impl Process {
+    pub fn is_fetching(&self, session: SessionId) -> bool {
+        self.base_fetch(session).is_some()
+    }
+
+    fn base_fetch(&self, session: SessionId) -> Option<TransferId> {
+        let is_it = |fetch: &Incoming| fetch.session == session && matches!(fetch.purpose, Purpose::Base(_));
+        self.fetches.iter().find(|(_, fetch)| is_it(fetch)).map(|(&id, _)| id)
+    }
+
+    pub(super) fn fetch_base(
+        &mut self,
+        outside: &mut Outside,
+        transfer: statite_protocol::TransferId,
+        fetch: Fetch,
+    ) {
+        self.ask(outside, fetch, Purpose::Base(transfer), Cargo::default());
+    }
+
+    pub(super) fn fetch_pages(
+        &mut self,
+        outside: &mut Outside,
+        session: SessionId,
+        donor: HostId,
+        copy: CopyId,
+        turns: u64,
+    ) {
+        let fetch = Fetch { session, donor, within: Duration::ZERO, vital: false };
+        self.ask(outside, fetch, Purpose::Leap(copy), Cargo { receiver_turns: Some(turns), cut: None });
+    }
+
+    fn ask(&mut self, outside: &mut Outside, fetch: Fetch, purpose: Purpose, cargo: Cargo) {
+        let (Fetch { session, donor, within, vital }, now) = (fetch, outside.now());
+        let id = TransferId(outside.random.u64(..));
+        outside.cargo.insert(id, cargo);
+        self.fetches.insert(
+            id,
+            Incoming { session, donor, purpose, due: now + within, vital, received: 0, heard: now },
+        );
+        let want = if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::Leap(session) };
+        send(outside, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
+        self.later(outside, PULSE, HostEvent::Pulse(id));
+    }
+
+    pub(super) fn hurry(&mut self, outside: &mut Outside, Fetch { session, within, vital, .. }: Fetch) {
+        let Some(id) = self.base_fetch(session) else { return };
+        self.fetches
+            .entry(id)
+            .and_modify(|it| (it.due, it.vital) = (it.due.min(outside.now() + within), it.vital || vital));
+        self.say_waiting(outside, id);
+    }
+
+    pub(super) fn end_fetch(&mut self, outside: &mut Outside, session: SessionId) {
+        self.base_fetch(session).into_iter().for_each(|id| self.finish(outside, id, false));
+    }
+
+    pub(super) fn pulse(&mut self, outside: &mut Outside, id: TransferId) {
+        match self.fetches.get(&id) {
+            Some(fetch) if outside.now() >= fetch.heard + SILENCE => self.finish(outside, id, false),
+            Some(_) => {
+                self.say_waiting(outside, id);
+                self.later(outside, PULSE, HostEvent::Pulse(id));
+            }
+            None => {}
+        }
+    }
+
+    fn say_waiting(&self, outside: &mut Outside, id: TransferId) {
+        let Incoming { donor, due, vital, received, .. } = self.fetches[&id];
+        let waiting =
+            ToDonor::Waiting { id, consumed: received, within: due.saturating_sub(outside.now()), vital };
+        send(outside, self.id, donor, Message::Donor(waiting));
+    }
+
+    pub(super) fn on_courier(&mut self, outside: &mut Outside, from: HostId, message: Message) {
+        match message {
+            Message::Donor(request) => self.on_request(outside, from, request),
+            Message::Probe(number) => send(outside, self.id, from, Message::Donor(ToDonor::Echo(number))),
+            Message::Receiver(id, ToReceiver::Refused(_)) => self.finish(outside, id, false),
+            Message::Receiver(id, _) => {
+                _ = self.fetches.entry(id).and_modify(|fetch| fetch.heard = outside.now())
+            }
+        }
+    }
+
+    pub(super) fn on_piece(&mut self, outside: &mut Outside, id: TransferId, bytes: u64, last: bool) {
+        let Some(fetch) = self.fetches.get_mut(&id) else { return };
+        (fetch.received, fetch.heard) = (fetch.received + bytes, outside.now());
+        if last {
+            self.finish(outside, id, true);
+        } else if fetch.received % CREDIT_STEP == 0 {
+            self.say_waiting(outside, id);
+        }
+    }
+
+    fn finish(&mut self, outside: &mut Outside, id: TransferId, has_last_piece: bool) {
+        let Some(Incoming { session, donor, purpose, received, .. }) = self.fetches.remove(&id) else {
+            return;
+        };
+        send(outside, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
+        let cut = outside.cargo.remove(&id).and_then(|cargo| cargo.cut);
+        let arrived = cut.filter(|&(_, bytes)| has_last_piece && bytes == received).map(|(state, _)| state);
+        let copy = self.copies.get(&session);
+        match purpose {
+            Purpose::Base(transfer) => {
+                let waiting = copy.filter(|copy| copy.awaits_fetch).map(|copy| copy.id);
+                outside.watch.on_fetch_ended(
+                    outside.now(),
+                    outside.numbers[&session],
+                    self.id.host,
+                    received,
+                    arrived.is_some(),
+                );
+                self.store(outside, session, transfer, arrived.clone());
+                waiting.into_iter().for_each(|copy| self.on_built(outside, session, copy, arrived.clone()));
+            }
+            // A leap that fails part of the way leaves the copy half patched.
+            Purpose::Leap(id) => {
+                let state = arrived.or_else(|| copy.filter(|_| received == 0).and_then(LiveCopy::state));
+                self.on_built(outside, session, id, state);
+            }
+        }
+    }
+
+    pub(super) fn store(
+        &mut self,
+        outside: &mut Outside,
+        session: SessionId,
+        transfer: statite_protocol::TransferId,
+        base: Option<Snapshot>,
+    ) {
+        let position = base.as_ref().map(|base| base.bookmark.position);
+        self.disk.bases.extend(base.map(|base| ((session, base.bookmark.position), base)));
+        self.answer(outside, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
+    }
+}

@@ -1,0 +1,243 @@
+//! One process of a host: the production driver, and what carries out its actions.
+
+mod copy;
+mod disk;
+mod donor;
+mod fetch;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use statite_courier::donating::{Message, TransferId};
+use statite_host::Siblings;
+use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
+use statite_protocol::{Action, Call, CopyId, Driver, Input, ServiceAnswer, SessionId, Time};
+use statite_sim::Alarm;
+use statite_sky::{CellId, HostId, ProcessId, Situation};
+
+use self::copy::{LiveCopy, Snapshot};
+use self::disk::Disk;
+pub(crate) use self::donor::Cargo;
+use self::donor::Donor;
+use self::fetch::Incoming;
+use crate::costs::{HEADERS, STEP, SYNC};
+use crate::network::StreamId;
+use crate::world::{Event, Outside};
+
+/// As on a real host, sessions share this many streams to each peer.
+const LANES: u8 = 16;
+/// The driver is polled no more often than this, as on a busy host. Each poll looks at all of its sessions.
+const ROUND: Duration = Duration::from_millis(1);
+/// A message with more entries than this is catching up, and leaves in one burst.
+const STEADY_ENTRIES: usize = 2;
+
+pub(crate) enum HostEvent {
+    Wake,
+    Input(Input),
+    Convoys(CellId, BTreeMap<HostId, u64>),
+    Built {
+        session: SessionId,
+        copy: CopyId,
+        from: Option<Box<Snapshot>>,
+    },
+    Saved {
+        session: SessionId,
+        transfer: statite_protocol::TransferId,
+        base: Option<Box<Snapshot>>,
+    },
+    /// The rest are the courier's.
+    Courier(HostId, Message),
+    Piece {
+        id: TransferId,
+        bytes: u64,
+        last: bool,
+    },
+    Pulse(TransferId),
+    Cut(Rc<Cell<bool>>),
+    Tend,
+}
+
+pub(crate) struct Process {
+    id: ProcessId,
+    /// Tells this process from one that the host had before it was killed.
+    pub life: u64,
+    driver: Driver,
+    alarm: Alarm,
+    next_round: Duration,
+    actions: Vec<Action>,
+    siblings: Siblings,
+    disk: Disk,
+    copies: BTreeMap<SessionId, LiveCopy>,
+    donor: Donor,
+    fetches: BTreeMap<TransferId, Incoming>,
+}
+
+impl Process {
+    pub fn new(id: ProcessId, outside: &mut Outside) -> Self {
+        let (hosts, life) = (&outside.setup.scenario.hosts, outside.random.u64(..));
+        Self {
+            id,
+            life,
+            driver: Driver::new(
+                id.host,
+                hosts.protocol.settings(&hosts.limits),
+                life,
+                Vec::new(),
+                outside.time(),
+            ),
+            alarm: Alarm::default(),
+            next_round: Duration::ZERO,
+            actions: Vec::new(),
+            siblings: Siblings::new(id, hosts.cells),
+            disk: Disk::default(),
+            copies: BTreeMap::new(),
+            donor: Donor::new(&outside.setup.scenario),
+            fetches: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle(&mut self, outside: &mut Outside, event: HostEvent) {
+        match event {
+            HostEvent::Wake if self.alarm.rings(outside.now()) => self.poll(outside),
+            HostEvent::Wake => {}
+            HostEvent::Input(input) => {
+                self.driver.handle(outside.time(), input);
+                if outside.now() >= self.next_round {
+                    self.poll(outside)
+                } else {
+                    self.wake_at(outside, self.next_round)
+                }
+            }
+            HostEvent::Convoys(cell, convoys) => self.siblings.hear(outside.instant(), cell, convoys),
+            HostEvent::Built { session, copy, from } => {
+                self.on_built(outside, session, copy, from.map(|it| *it))
+            }
+            HostEvent::Saved { session, transfer, base } => {
+                self.store(outside, session, transfer, base.map(|it| *it))
+            }
+            HostEvent::Courier(from, message) => self.on_courier(outside, from, message),
+            HostEvent::Piece { id, bytes, last } => self.on_piece(outside, id, bytes, last),
+            HostEvent::Pulse(id) => self.pulse(outside, id),
+            HostEvent::Cut(is_done) => {
+                is_done.set(true);
+                self.tend(outside);
+            }
+            HostEvent::Tend if self.donor.alarm.rings(outside.now()) => self.tend(outside),
+            HostEvent::Tend => {}
+        }
+    }
+
+    pub fn operate(&mut self, outside: &mut Outside, request: Request) -> Response {
+        let response = self.driver.operate(outside.time(), request);
+        self.poll(outside);
+        response
+    }
+
+    fn later(&self, outside: &mut Outside, delay: Duration, event: HostEvent) {
+        outside.agenda.after(delay, Event::Host { to: self.id, life: Some(self.life), event });
+    }
+
+    fn answer(&self, outside: &mut Outside, delay: Duration, input: Input) {
+        self.later(outside, delay, HostEvent::Input(input));
+    }
+
+    fn poll(&mut self, outside: &mut Outside) {
+        let mut actions = std::mem::take(&mut self.actions);
+        self.driver.poll(outside.time(), &mut actions);
+        actions.drain(..).for_each(|action| self.act(outside, action));
+        self.actions = actions;
+
+        self.next_round = outside.now() + ROUND;
+        let deadline = self.driver.deadline();
+        if deadline != Time::NEVER {
+            self.wake_at(outside, deadline.since(Time::ZERO).max(self.next_round));
+        }
+    }
+
+    fn wake_at(&mut self, outside: &mut Outside, at: Duration) {
+        if self.alarm.set(at) {
+            self.later(outside, at - outside.now(), HostEvent::Wake);
+        }
+    }
+
+    fn act(&mut self, outside: &mut Outside, action: Action) {
+        match action {
+            Action::Send { to, message } => self.send(outside, to, message),
+            Action::Reply { session, message, .. } => {
+                let (session, from) = (outside.numbers[&session], self.id.host);
+                if let Some(delay) = outside.ground_delay(outside.setup.sessions[session].site, from) {
+                    outside.agenda.after(delay, Event::Reply { session, from, message });
+                }
+            }
+            Action::Write { ticket, writes, .. } => {
+                writes.into_iter().for_each(|(session, write)| self.disk.write(session, write));
+                // Every write is synced at once, as on a host that some client is always waiting for.
+                self.answer(outside, SYNC, Input::Synced(ticket));
+            }
+            Action::ReadLog { session, from, max_bytes } => {
+                let entries = self.disk.read(session, from, max_bytes);
+                self.answer(outside, SYNC, Input::LogRead { session, from, entries });
+            }
+            Action::Build(blueprint) => self.build(outside, blueprint),
+            Action::Order { session, job } => self.order(outside, session, job),
+            Action::DropCopy { session } => self.drop_copy(outside, session),
+            Action::FetchBase(transfer, fetch) => self.fetch_base(outside, transfer, fetch),
+            Action::HurryFetch(fetch) => self.hurry(outside, fetch),
+            Action::EndFetch { session } => self.end_fetch(outside, session),
+            Action::SaveBase { session, transfer } => {
+                let base = self.copies.get(&session).and_then(LiveCopy::cut).map(Box::new);
+                let takes = outside.setup.sessions[outside.numbers[&session]].costs.copy_time();
+                self.later(outside, takes, HostEvent::Saved { session, transfer, base });
+            }
+            Action::DropBase { session, base } => _ = self.disk.bases.remove(&(session, base)),
+            Action::Forget { .. } => {}
+            Action::Greet(_) => self.tell_siblings(outside),
+            Action::Call { session, term, call, .. } => {
+                assert!(call == Call::Position, "the app has no effects");
+                self.answer(
+                    outside,
+                    SYNC,
+                    Input::Service { session, term, answer: ServiceAnswer::Position(None) },
+                );
+            }
+            Action::Plan { session, situation } => self.plan(outside, session, situation),
+            Action::Notice { session, notice } => {
+                outside.watch.on_notice(outside.now(), outside.numbers[&session], self.id.host, &notice)
+            }
+        }
+    }
+
+    fn send(&self, outside: &mut Outside, to: HostId, message: PeerMessage) {
+        let bytes =
+            postcard::experimental::serialized_size(&message).expect("every message can be encoded") as u64;
+        let spread = match &message.body {
+            PeerBody::Member { message: MemberMessage::Raft(raft), .. }
+                if (1..=STEADY_ENTRIES).contains(&raft.entries.len()) =>
+            {
+                outside.setup.sessions[outside.numbers[&message.session]].costs.step.min(STEP)
+            }
+            _ => Duration::ZERO,
+        };
+        let stream = StreamId { from: self.id, to, lane: Some(message.session.0[0] % LANES) };
+        let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
+        let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
+        outside.network.send(&mut outside.agenda, stream, bytes + HEADERS, spread, event);
+    }
+
+    fn plan(&mut self, outside: &mut Outside, session: SessionId, mut situation: Situation) {
+        situation.salt = outside.setup.sessions[outside.numbers[&session]].salt.unwrap_or(situation.salt);
+        self.siblings.widen(outside.instant(), session, &mut situation);
+        let advice = outside.setup.sky.advise(&situation, outside.now());
+        self.answer(outside, Duration::ZERO, Input::Advice { session, advice });
+    }
+
+    fn tell_siblings(&mut self, outside: &mut Outside) {
+        let Some(convoys) = self.siblings.report(outside.instant()) else { return };
+        for &to in &self.siblings.processes {
+            let event = HostEvent::Convoys(self.id.cell, convoys.clone());
+            outside.agenda.after(Duration::ZERO, Event::Host { to, life: None, event });
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Runs a scenario in virtual time, to judge placement, seeding and overload free of any machine's noise.
+//!
+//! Every decision is production code's: the protocol's `Driver` and `Client`, the sky's placement, and the courier's
+//! `Shipments`. What they act on is a model. An app's turns only take time (`costs`), links are queues of so many
+//! bytes (`network`), and every payload is a slice of one buffer of zeros, of the length that the real one would have.
+//!
+//! A [`Setup`] comes from a scenario or is [`draw`]n from a seed. It has a [`Load`], and [`run`] makes a [`Report`] of it.
+//! This crate checks no answers: that is the simulator's job.
+
+mod client;
+mod compare;
+mod costs;
+mod draw;
+mod flow;
+mod host;
+mod load;
+mod network;
+mod operator;
+mod report;
+mod setup;
+mod sweep;
+mod watch;
+mod world;
+
+pub use compare::{Comparison, RealRun};
+pub use draw::draw;
+pub use load::Load;
+pub use report::{Cause, LinkBytes, Report, SessionReport};
+pub use setup::{Change, Error, Setup};
+pub use sweep::{Sweep, sweep};
+
+/// The same setup always gives the same report. `trace` is given a line for each thing that happens to a session.
+pub fn run(setup: &Setup, trace: Option<&dyn Fn(&str)>) -> Result<Report, Error> {
+    world::World::new(setup, trace).run()
+}

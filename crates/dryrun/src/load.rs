@@ -1,0 +1,157 @@
+//! How much a setup asks of its links: the least time in which the logs and one copy of everything could cross to hosts
+//! able to run them, over the time available. It follows from the setup alone, whatever hosts go on to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+use statite_sky::{HostId, SkyTime, Window};
+
+use crate::costs::BULK_OVERHEAD;
+use crate::flow::Graph;
+use crate::setup::{Change, Session, Setup};
+
+/// The time at which hosts come within reach is found to this.
+const PRECISION: Duration = Duration::from_millis(250);
+/// A crossing that needs more seconds than this is taken to be impossible.
+const LONGEST_S: f64 = 1e6;
+
+/// That of the hardest pass. It is infinite if the logs alone fill the links, or a session has no capable host.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Load {
+    pub planned: f64,
+    /// From the instant of a loss, without what was lost, and as if nothing had crossed yet.
+    pub after_loss: Option<f64>,
+}
+
+impl Load {
+    pub fn of(setup: &Setup) -> Self {
+        let kills = setup.changes.iter().filter_map(|&(at, change)| match change {
+            Change::Kill(host) => Some((at, Some(host))),
+            _ => None,
+        });
+        let losses =
+            kills.chain(setup.rerouted.iter().map(|&(at, _)| (at, None))).filter(|&(at, _)| at < setup.end());
+        let after = losses.map(|(at, host)| hardest_pass(setup, Some(Loss { at, host })));
+        Self { planned: hardest_pass(setup, None), after_loss: after.reduce(f64::max) }
+    }
+
+    pub fn highest(self) -> f64 {
+        self.planned.max(self.after_loss.unwrap_or_default())
+    }
+}
+
+impl fmt::Display for Load {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.2}", self.planned)?;
+        self.after_loss.map_or(Ok(()), |load| write!(f, ", and {load:.2} after a loss"))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Loss {
+    at: SkyTime,
+    /// `None` for a link.
+    host: Option<HostId>,
+}
+
+/// A session must get from one of these hosts to one of those, by the time that the last of the first sets.
+struct Crossing<'a> {
+    session: &'a Session,
+    from: Vec<HostId>,
+    to: Vec<HostId>,
+    earliest: SkyTime,
+}
+
+/// Crossings with one deadline make a pass, and share the links.
+fn hardest_pass(setup: &Setup, loss: Option<Loss>) -> f64 {
+    let mut passes = BTreeMap::<SkyTime, Vec<Crossing>>::new();
+    for (deadline, crossing) in setup.sessions.iter().flat_map(|session| crossings(setup, session, loss)) {
+        passes.entry(deadline).or_default().push(crossing);
+    }
+    let lost_at = loss.map_or(Duration::ZERO, |loss| loss.at);
+    let load = |(&deadline, pass): (&SkyTime, &Vec<Crossing>)| {
+        let earliest = pass.iter().map(|crossing| crossing.earliest).min().unwrap_or_default().max(lost_at);
+        let sky = if loss.is_some() { setup.routing(deadline) } else { &setup.sky };
+        least_seconds(sky, pass, deadline - PRECISION.min(deadline)) / (deadline - earliest).as_secs_f64()
+    };
+    passes.iter().filter(|&(&deadline, _)| deadline > lost_at).map(load).fold(0.0, f64::max)
+}
+
+/// The fewest crossings that keep a session in range: each goes from the capable hosts in range to those that are in range
+/// when the last of them sets. It can begin once the one before is due, and one of its receivers is within reach.
+fn crossings<'a>(setup: &Setup, session: &'a Session, loss: Option<Loss>) -> Vec<(SkyTime, Crossing<'a>)> {
+    let capable = |at: SkyTime| -> Vec<Window> {
+        let is_lost = |host| loss.is_some_and(|loss| loss.host == Some(host) && is_down(setup, host, at));
+        let windows = setup.sky.in_range(session.site, at + Duration::from_millis(1)).into_iter();
+        windows.filter(|it| setup.can_run(session, it.host, at) && !is_lost(it.host)).collect()
+    };
+    let hosts = |windows: &[Window]| windows.iter().map(|window| window.host).collect::<Vec<_>>();
+    let (mut crossings, mut since, mut old) = (Vec::new(), Duration::ZERO, capable(Duration::ZERO));
+    while let Some(deadline) = old.iter().map(|window| window.set).max().filter(|&set| set < setup.end()) {
+        let new = capable(deadline);
+        let mut earliest = deadline.saturating_sub(PRECISION);
+        while earliest >= since + PRECISION
+            && new.iter().any(|it| setup.sky.reachable(it.host, earliest - PRECISION))
+        {
+            earliest -= PRECISION;
+        }
+        crossings.push((deadline, Crossing { session, from: hosts(&old), to: hosts(&new), earliest }));
+        (since, old) = (deadline, new);
+    }
+    crossings
+}
+
+fn is_down(setup: &Setup, host: HostId, at: SkyTime) -> bool {
+    let count =
+        |wanted| setup.changes.iter().filter(|&&(when, change)| when <= at && change == wanted).count();
+    count(Change::Kill(host)) > count(Change::Restart(host))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Node {
+    Source,
+    Host(HostId),
+    /// The sessions that can go to the same hosts.
+    Group(usize),
+    Sink,
+}
+
+/// Any of the pass's old hosts may send any session, over any link that routes between old and new hosts use.
+fn least_seconds(sky: &statite_sky::Sky, pass: &[Crossing], at: SkyTime) -> f64 {
+    let old: BTreeSet<_> = pass.iter().flat_map(|crossing| &crossing.from).copied().collect();
+    let new: BTreeSet<_> = pass.iter().flat_map(|crossing| &crossing.to).copied().collect();
+    let routes = old.iter().flat_map(|&from| new.iter().filter_map(move |&to| sky.route(from, to, at)));
+    let links: BTreeSet<_> = routes.flat_map(|route| route.links).collect();
+    let mut groups = BTreeMap::<&[HostId], (f64, f64)>::new();
+    for Crossing { session, to, .. } in pass {
+        let (bytes, log_rate) = groups.entry(to).or_default();
+        *bytes += session.costs.base_bytes as f64 * BULK_OVERHEAD;
+        *log_rate += session.costs.log_rate;
+    }
+
+    let fits = |seconds: f64| {
+        let (mut graph, mut needed) = (Graph::new(), 0);
+        old.iter().for_each(|&host| graph.add(Node::Source, Node::Host(host), u64::MAX));
+        links
+            .iter()
+            .for_each(|link| graph.add(Node::Host(link.from), Node::Host(link.to), link.bits_per_second / 8));
+        for (group, (hosts, (bytes, log_rate))) in groups.iter().enumerate() {
+            hosts.iter().for_each(|&host| graph.add(Node::Host(host), Node::Group(group), u64::MAX));
+            let rate = (bytes / seconds + log_rate) as u64;
+            graph.add(Node::Group(group), Node::Sink, rate);
+            needed += rate;
+        }
+        graph.greatest_flow(Node::Source, Node::Sink) == needed
+    };
+    if !fits(LONGEST_S) {
+        return f64::INFINITY;
+    }
+    let (mut too_few, mut enough) = (1.0 / LONGEST_S.sqrt(), LONGEST_S);
+    while enough > too_few * 1.001 {
+        let middle = (too_few * enough).sqrt();
+        *if fits(middle) { &mut enough } else { &mut too_few } = middle;
+    }
+    enough
+}

@@ -1,0 +1,214 @@
+//! The links between hosts, as first-in, first-out queues of bytes.
+//!
+//! One message here stands for many packets that are sent over some time, so its bytes flow into each link of its route
+//! at an even rate. As one burst they would make a queue that no real link has, and the courier's throttle would back off.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
+use std::time::Duration;
+
+use statite_sim::Agenda;
+use statite_sky::{HostId, ProcessId};
+
+use crate::report::LinkBytes;
+use crate::setup::Setup;
+use crate::world::Event;
+
+/// How long a route is believed.
+const ROUTE_LIFE: Duration = Duration::from_millis(500);
+/// A stream takes no more messages while this many bytes wait in it.
+const MOST_HELD: u64 = 16 << 20;
+
+/// Messages on one stream arrive in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct StreamId {
+    pub from: ProcessId,
+    pub to: HostId,
+    /// `None` for the courier's.
+    pub lane: Option<u8>,
+}
+
+#[derive(Default)]
+struct Stream {
+    last_arrival: Duration,
+    /// What met a full queue. It stands for packets that were dropped, and is tried again each round trip.
+    held: VecDeque<(u64, Event)>,
+    held_bytes: u64,
+}
+
+struct Route {
+    until: Duration,
+    /// The light time and the links, if there is a way.
+    way: Option<(Duration, Vec<usize>)>,
+}
+
+pub(crate) struct Network<'a> {
+    setup: &'a Setup,
+    links: Vec<Link>,
+    numbers: BTreeMap<(HostId, HostId), usize>,
+    routes: HashMap<(HostId, HostId), Route>,
+    streams: HashMap<StreamId, Stream>,
+    /// Live and bulk bytes.
+    pub sent: [u64; 2],
+}
+
+impl<'a> Network<'a> {
+    pub fn new(setup: &'a Setup) -> Self {
+        let (links, numbers, routes, streams) = Default::default();
+        Self { setup, links, numbers, routes, streams, sent: [0; 2] }
+    }
+
+    /// Sends `bytes` evenly over `spread`. They are lost if there is no route.
+    pub fn send(
+        &mut self,
+        agenda: &mut Agenda<Event>,
+        id: StreamId,
+        bytes: u64,
+        spread: Duration,
+        event: Event,
+    ) {
+        let now = agenda.now();
+        let Some((light, wait, is_full)) = self.survey(id.from.host, id.to, now) else { return };
+        let stream = self.streams.entry(id).or_default();
+        if stream.held.is_empty() && !is_full {
+            // A piece of a base is of use only once all of it is there. The inputs in an entry went one by one.
+            let whole = if id.lane.is_none() { spread } else { Duration::ZERO };
+            stream.last_arrival = stream.last_arrival.max(now + light + wait + whole);
+            agenda.at(stream.last_arrival, event);
+            self.carry(id, bytes, now, spread);
+        } else if stream.held_bytes < MOST_HELD {
+            if stream.held.is_empty() {
+                agenda.after(2 * light + wait, Event::Retry(id));
+            }
+            stream.held.push_back((bytes, event));
+            stream.held_bytes += bytes;
+        }
+    }
+
+    /// For the courier's small messages, which wait for no stream.
+    pub fn send_alone(
+        &mut self,
+        agenda: &mut Agenda<Event>,
+        from: ProcessId,
+        to: HostId,
+        bytes: u64,
+        event: Event,
+    ) {
+        if let Some((light, wait, _)) = self.survey(from.host, to, agenda.now()) {
+            self.carry(StreamId { from, to, lane: None }, bytes, agenda.now(), Duration::ZERO);
+            agenda.after(light + wait, event);
+        }
+    }
+
+    pub fn retry(&mut self, agenda: &mut Agenda<Event>, id: StreamId) {
+        let stream = self.streams.entry(id).or_default();
+        stream.held_bytes = 0;
+        for (bytes, event) in std::mem::take(&mut stream.held) {
+            self.send(agenda, id, bytes, Duration::ZERO, event);
+        }
+    }
+
+    pub fn held_bytes(&self, id: StreamId) -> u64 {
+        self.streams.get(&id).map_or(0, |stream| stream.held_bytes)
+    }
+
+    /// Whether a log from this process is waiting for room on a link.
+    pub fn holds_log_from(&self, from: ProcessId) -> bool {
+        self.streams.iter().any(|(id, stream)| id.from == from && id.lane.is_some() && stream.held_bytes > 0)
+    }
+
+    pub fn carried(&self) -> Vec<LinkBytes> {
+        self.numbers.values().map(|&number| self.links[number].carried).collect()
+    }
+
+    /// The light time, the time in queues, and whether one of those is full.
+    fn survey(&mut self, from: HostId, to: HostId, now: Duration) -> Option<(Duration, Duration, bool)> {
+        if self.routes.get(&(from, to)).is_none_or(|route| now >= route.until) {
+            let route = self.setup.routing(now).route(from, to, now);
+            let way =
+                route.map(|route| (route.delay, route.links.iter().map(|it| self.number(it)).collect()));
+            self.routes.insert((from, to), Route { until: now + ROUTE_LIFE, way });
+        }
+        let (light, links) = self.routes[&(from, to)].way.as_ref()?;
+        let waits = links.iter().map(|&number| self.links[number].wait(now));
+        let (total, longest) =
+            waits.fold((0.0, 0.0), |(total, longest), wait| (total + wait, wait.max(longest)));
+        Some((*light, Duration::from_secs_f64(total), longest * 1e3 > self.setup.scenario.links.queue_ms))
+    }
+
+    /// Follows a survey of the same route.
+    fn carry(&mut self, id: StreamId, bytes: u64, now: Duration, spread: Duration) {
+        self.sent[usize::from(id.lane.is_none())] += bytes;
+        for &number in self.routes[&(id.from.host, id.to)].way.iter().flat_map(|(_, links)| links) {
+            let link = &mut self.links[number];
+            *if id.lane.is_some() { &mut link.carried.live } else { &mut link.carried.bulk } += bytes;
+            link.add(bytes, now, spread);
+        }
+    }
+
+    fn number(&mut self, link: &statite_sky::Link) -> usize {
+        *self.numbers.entry((link.from, link.to)).or_insert_with(|| {
+            self.links.push(Link::new(link));
+            self.links.len() - 1
+        })
+    }
+}
+
+/// Rates are in bytes per second.
+struct Link {
+    carried: LinkBytes,
+    /// The bytes in the queue, and when that was so.
+    queued: f64,
+    at: Duration,
+    inflow: u64,
+    /// When each part of the inflow ends.
+    ends: BinaryHeap<Reverse<(Duration, u64)>>,
+}
+
+impl Link {
+    fn new(&statite_sky::Link { from, to, bits_per_second, .. }: &statite_sky::Link) -> Self {
+        let carried = LinkBytes { from, to, bytes_per_second: bits_per_second / 8, live: 0, bulk: 0 };
+        Self { carried, queued: 0.0, at: Duration::ZERO, inflow: 0, ends: BinaryHeap::new() }
+    }
+
+    /// The seconds that a packet would wait now.
+    fn wait(&mut self, now: Duration) -> f64 {
+        while let Some(&Reverse((end, rate))) = self.ends.peek().filter(|Reverse((end, _))| *end <= now) {
+            self.ends.pop();
+            self.flow_until(end);
+            self.inflow -= rate;
+        }
+        self.flow_until(now);
+        self.queued / self.carried.bytes_per_second as f64
+    }
+
+    fn flow_until(&mut self, then: Duration) {
+        let growth = self.inflow as f64 - self.carried.bytes_per_second as f64;
+        (self.queued, self.at) = ((self.queued + growth * (then - self.at).as_secs_f64()).max(0.0), then);
+    }
+
+    fn add(&mut self, bytes: u64, now: Duration, spread: Duration) {
+        if spread.is_zero() {
+            self.queued += bytes as f64;
+        } else {
+            let rate = (bytes as f64 / spread.as_secs_f64()) as u64;
+            self.inflow += rate;
+            self.ends.push(Reverse((now + spread, rate)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_grows_only_while_more_flows_in_than_the_link_carries() {
+        let (from, to, at) = (HostId(0), HostId(1), Duration::from_secs);
+        let mut link = Link::new(&statite_sky::Link { from, to, delay: at(0), bits_per_second: 800 });
+        link.add(600, at(0), at(10));
+        assert_eq!(link.wait(at(2)), 0.0);
+        link.add(360, at(2), at(4));
+        assert_eq!([4, 6, 10, 20].map(|second| link.wait(at(second))), [1.0, 2.0, 0.4, 0.0]);
+    }
+}

@@ -1,0 +1,142 @@
+//! All that decides a run: a scenario, its sky and sessions, and what changes when.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Role, Scenario, Target};
+use statite_lab::sizing::demand;
+use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime, Topology};
+
+use crate::costs::Costs;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the sky is wrong: {0}")]
+    Sky(#[from] ConfigError),
+    #[error("cannot create session {0}: no three hosts in reach of its site would take it")]
+    NoCrew(String),
+    #[error("cannot take down the link between {0} and {1}: the sky must be \"listed\", and list that link")]
+    NoSuchLink(HostId, HostId),
+    #[error("cannot read {0}: {1}. Name the directory that `statite run --out` wrote on one machine")]
+    RealRun(PathBuf, String),
+}
+
+pub struct Setup {
+    pub scenario: Scenario,
+    pub(crate) sky: Sky,
+    pub(crate) sessions: Vec<Session>,
+    /// When the first input is offered.
+    pub start: SkyTime,
+    pub(crate) changes: Vec<(SkyTime, Change)>,
+    /// The sky by which traffic is routed from some instant on, since a link is down. Hosts are not told.
+    pub(crate) rerouted: Option<(SkyTime, Sky)>,
+    /// The scenario's faults that a dry run cannot inject, by their place in its list.
+    pub left_out: Vec<usize>,
+}
+
+pub(crate) struct Session {
+    pub name: String,
+    pub site: SiteId,
+    pub cell: CellId,
+    pub costs: Costs,
+    /// Replaces the one that comes from the session's identity.
+    pub salt: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    Kill(HostId),
+    /// With an empty disk.
+    Restart(HostId),
+    Speed(HostId, f64),
+    Drain(HostId, bool),
+    /// Drains the plane of this session's source for so long.
+    DrainPlane(usize, Option<Duration>),
+}
+
+impl Setup {
+    pub fn new(scenario: Scenario) -> Result<Self, Error> {
+        let sky = scenario.sky.build()?;
+        let plans = scenario.session_plans(&sky).into_iter().zip(demand(&scenario, &sky, 0).sessions);
+        let sessions = plans.map(|(plan, demand)| Session {
+            costs: Costs::new(&plan.load, &demand),
+            name: plan.name,
+            site: plan.site,
+            cell: demand.cell,
+            salt: None,
+        });
+        let (sessions, start) = (sessions.collect(), scenario.warm_up);
+        let (changes, left_out) = Default::default();
+        let mut setup = Self { scenario, sky, sessions, start, changes, rerouted: None, left_out };
+        for (number, fault) in setup.scenario.faults.iter().enumerate() {
+            match setup.changes_of(fault) {
+                Some(changes) => setup.changes.extend(changes),
+                None => setup.left_out.push(number),
+            }
+        }
+        Ok(setup)
+    }
+
+    /// Takes a link down for good. Traffic goes round it at once, as far as it can.
+    pub fn lose_link(&mut self, at: SkyTime, [a, b]: [HostId; 2]) -> Result<(), Error> {
+        let mut sky = self.scenario.sky.clone();
+        sky.links.retain(|link| link.between != [a.0, b.0] && link.between != [b.0, a.0]);
+        if sky.topology != Topology::Listed || sky.links.len() == self.scenario.sky.links.len() {
+            return Err(Error::NoSuchLink(a, b));
+        }
+        self.rerouted = Some((at, sky.build()?));
+        Ok(())
+    }
+
+    pub(crate) fn end(&self) -> SkyTime {
+        self.start + self.scenario.duration
+    }
+
+    pub(crate) fn routing(&self, now: SkyTime) -> &Sky {
+        self.rerouted.as_ref().filter(|(since, _)| now >= *since).map_or(&self.sky, |(_, sky)| sky)
+    }
+
+    /// As it is at `now`, with the changes made until then.
+    pub(crate) fn busy_share(&self, session: &Session, host: HostId, now: SkyTime) -> f64 {
+        let speeds = self.changes.iter().filter_map(|&(at, change)| match change {
+            Change::Speed(changed, speed) if changed == host && at <= now => Some((at, speed)),
+            _ => None,
+        });
+        let speed = speeds.max_by_key(|&(at, _)| at).map_or(self.sky.traits(host).speed, |(_, speed)| speed);
+        session.costs.busy_share(&self.scenario, &self.sky, host, speed)
+    }
+
+    pub(crate) fn can_run(&self, session: &Session, host: HostId, now: SkyTime) -> bool {
+        self.busy_share(session, host, now) < 1.0
+    }
+
+    fn changes_of(&self, fault: &Fault) -> Option<Vec<(SkyTime, Change)>> {
+        let is_plain = fault.phase.is_none() && fault.times == 1 && fault.cell == Cells::All;
+        let at = self.start + fault.at.filter(|_| is_plain)?;
+        let hosts = match fault.target.as_ref()? {
+            Target::Host(host) => std::slice::from_ref(host),
+            Target::Hosts(hosts) => hosts,
+            Target::Role(Role::Plane) if fault.kind == (Kind::Drain {}) => {
+                let session = self.sessions.iter().position(|it| Some(&it.name) == fault.session.as_ref())?;
+                return Some(vec![(at, Change::DrainPlane(session, fault.lasts))]);
+            }
+            Target::Role(_) => return None,
+        };
+        let mut changes = Vec::new();
+        for host in hosts.iter().copied().map(HostId) {
+            let (strike, heal) = match fault.kind {
+                Kind::Kill { disk } if disk == Aftermath::Emptied || fault.lasts.is_none() => {
+                    (Change::Kill(host), Change::Restart(host))
+                }
+                Kind::Speed { speed } => {
+                    (Change::Speed(host, speed), Change::Speed(host, self.sky.traits(host).speed))
+                }
+                Kind::Drain {} => (Change::Drain(host, true), Change::Drain(host, false)),
+                _ => return None,
+            };
+            changes.push((at, strike));
+            changes.extend(fault.lasts.map(|lasts| (at + lasts, heal)));
+        }
+        Some(changes)
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeps the figures of a run, and finds out why a session was refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use statite_protocol::{Crew, Notice, Shunned};
+use statite_sky::{HostId, Window};
+
+use crate::host::Process;
+use crate::report::{Cause, SessionReport};
+use crate::setup::{Change, Setup};
+use crate::world::World;
+
+pub(crate) struct Watch<'a> {
+    setup: &'a Setup,
+    trace: Option<&'a dyn Fn(&str)>,
+    sessions: Vec<Watched>,
+    /// A successor must be hot this long before its source sets.
+    margin: Duration,
+}
+
+#[derive(Default)]
+struct Watched {
+    report: SessionReport,
+    source: Option<HostId>,
+    /// The newest that any member has applied.
+    crew: Option<Crew>,
+    hot: BTreeSet<HostId>,
+    /// The setting of the last source whose successor was looked for.
+    judged: Duration,
+    /// Hosts that have had a base, and have not been found too slow since.
+    seeded: BTreeSet<HostId>,
+    refused_at: Option<Duration>,
+}
+
+impl<'a> Watch<'a> {
+    pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
+        let sessions = setup.sessions.iter().map(|session| {
+            let (name, state_bytes) = (session.name.clone(), session.costs.state_bytes());
+            Watched { report: SessionReport { name, state_bytes, ..<_>::default() }, ..<_>::default() }
+        });
+        let margin = Duration::from_secs_f64(setup.scenario.limits().catch_up_s);
+        Self { setup, trace, sessions: sessions.collect(), margin }
+    }
+
+    pub fn source(&self, session: usize) -> Option<HostId> {
+        self.sessions[session].source
+    }
+
+    fn tell(&self, now: Duration, session: usize, what: fmt::Arguments) {
+        if let Some(trace) = self.trace {
+            trace(&format!("{:8.3} {} {what}", now.as_secs_f64(), self.setup.sessions[session].name));
+        }
+    }
+
+    pub fn on_change(&mut self, now: Duration, change: Change) {
+        self.trace.into_iter().for_each(|trace| trace(&format!("{:8.3} {change:?}", now.as_secs_f64())));
+        if let Change::Kill(host) = change {
+            self.sessions.iter_mut().for_each(|session| _ = session.hot.remove(&host));
+        }
+    }
+
+    pub fn on_notice(&mut self, now: Duration, number: usize, host: HostId, notice: &Notice) {
+        self.tell(now, number, format_args!("{host}: {notice:?}"));
+        let Watched { report, source, crew, hot, seeded, .. } = &mut self.sessions[number];
+        match *notice {
+            Notice::TookOver { fenced_from, .. } => {
+                let is_hopeless = !self.setup.can_run(&self.setup.sessions[number], host, now);
+                report.handovers += u32::from(fenced_from.is_some());
+                report.handed_to_hopeless +=
+                    u32::from(source.replace(host).is_some_and(|old| old != host) && is_hopeless);
+            }
+            Notice::CrewChanged(ref new) if crew.as_ref().is_none_or(|old| old.since < new.since) => {
+                *crew = Some(new.clone())
+            }
+            Notice::Hot { .. } => _ = hot.insert(host),
+            Notice::Leaping { .. } => report.leaps += 1,
+            Notice::PassedOver { host, why } => {
+                *report.passed_over.entry(format!("{why:?}")).or_default() += 1;
+                if why == Shunned::TooSlow {
+                    hot.remove(&host);
+                    report.bases_to_slow_hosts += u32::from(seeded.remove(&host));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_copy_dropped(&mut self, session: usize, host: HostId) {
+        self.sessions[session].hot.remove(&host);
+    }
+
+    pub fn on_fetch_ended(
+        &mut self,
+        now: Duration,
+        session: usize,
+        host: HostId,
+        bytes: u64,
+        is_whole: bool,
+    ) {
+        self.tell(now, session, format_args!("{host}: fetched {bytes} bytes, whole: {is_whole}"));
+        let Watched { report, seeded, .. } = &mut self.sessions[session];
+        if is_whole {
+            report.bases += 1;
+            seeded.insert(host);
+        } else {
+            report.abandoned_bytes += bytes;
+        }
+    }
+
+    pub fn on_wait(&mut self, session: usize, wait: Duration) {
+        let report = &mut self.sessions[session].report;
+        report.longest_wait_s = report.longest_wait_s.max(wait.as_secs_f64());
+    }
+
+    pub fn on_reopened(&mut self, now: Duration, session: usize) {
+        self.tell(now, session, format_args!("reopened"));
+        self.sessions[session].end_refusal(now);
+    }
+
+    /// Counts a late successor for each source that is about to set with no hot copy on a host that stays.
+    pub fn look(&mut self, now: Duration, windows: &[Vec<Window>]) {
+        for (session, watched) in self.setup.sessions.iter().zip(&mut self.sessions) {
+            let own = windows[session.site.0 as usize].iter().find(|it| Some(it.host) == watched.source);
+            let is_due = |set: &Duration| {
+                *set <= now + self.margin && *set != watched.judged && now < self.setup.end()
+            };
+            let Some(set) = own.map(|window| window.set).filter(is_due) else { continue };
+            watched.judged = set;
+            let stay = self.setup.sky.in_range(session.site, set + Duration::from_millis(1));
+            watched.report.late_successors +=
+                u32::from(!stay.iter().any(|it| watched.hot.contains(&it.host)));
+        }
+    }
+
+    pub fn into_reports(self) -> Vec<SessionReport> {
+        self.sessions.into_iter().map(|watched| watched.report).collect()
+    }
+}
+
+impl Watched {
+    fn end_refusal(&mut self, now: Duration) {
+        let lasted = self.refused_at.take().map_or(0.0, |since| (now - since).as_secs_f64());
+        self.report.longest_refusal_s = self.report.longest_refusal_s.max(lasted);
+    }
+}
+
+impl World<'_> {
+    pub(crate) fn note_refusal(&mut self, session: usize) {
+        let (cause, now) = (self.cause(session), self.outside.now());
+        self.outside.watch.tell(now, session, format_args!("refused: {cause}"));
+        let watched = &mut self.outside.watch.sessions[session];
+        watched.refused_at.get_or_insert(now);
+        watched.report.refusals.push((now.as_secs_f64(), cause));
+    }
+
+    pub(crate) fn note_ending(&mut self, number: usize) {
+        let (setup, now) = (self.outside.setup, self.outside.now());
+        let terminal = &self.terminals[number];
+        let has_copy = |host: HostId| {
+            let process = self.process(host.in_cell(setup.sessions[number].cell));
+            setup.sky.reachable(host, now)
+                && process.is_some_and(|process| process.has_copy(terminal.session))
+        };
+        let is_out_of_reach = terminal.is_refused() && !setup.sky.hosts().any(has_copy);
+        let watched = &mut self.outside.watch.sessions[number];
+        (watched.report.never_reopened, watched.report.out_of_reach) =
+            (terminal.is_refused(), is_out_of_reach);
+        watched.end_refusal(now);
+    }
+
+    fn lacks_majority(&self, session: usize) -> bool {
+        let (sky, now) = (&self.outside.setup.sky, self.outside.now());
+        let is_gone = |host: HostId| self.is_down[host.0 as usize] || !sky.reachable(host, now);
+        let halves =
+            self.outside.watch.sessions[session].crew.iter().flat_map(|crew| [&crew.voters, &crew.outgoing]);
+        halves
+            .into_iter()
+            .any(|voters| 2 * voters.iter().filter(|voter| is_gone(voter.host())).count() > voters.len())
+    }
+
+    /// What stands between a session and its service at this instant.
+    fn cause(&self, number: usize) -> Cause {
+        let (setup, now, id) = (self.outside.setup, self.outside.now(), self.terminals[number].session);
+        let session = &setup.sessions[number];
+        let overhead = self.outside.overhead[session.site.0 as usize].iter().map(|&(host, _)| host);
+        let is_capable: BTreeMap<_, _> = overhead
+            .filter(|host| !self.is_down[host.0 as usize])
+            .map(|host| (host, setup.can_run(session, host, now)))
+            .collect();
+        let any = |capable: bool, holds: fn(&Process, _) -> bool| {
+            let hosts = is_capable.iter().filter(|&(_, &is)| is == capable);
+            hosts.filter_map(|(host, _)| self.process(host.in_cell(session.cell))).any(|it| holds(it, id))
+        };
+        let source = self.outside.watch.source(number);
+        let log_is_held =
+            source.is_some_and(|source| self.outside.network.holds_log_from(source.in_cell(session.cell)));
+        match source.and_then(|source| is_capable.get(&source)) {
+            Some(false) => Cause::SlowSource,
+            _ if self.lacks_majority(number) => Cause::VotersOutOfReach,
+            Some(true) if log_is_held => Cause::FullLink,
+            Some(true) => Cause::Other,
+            None if !is_capable.values().any(|&is| is) => Cause::NoCapableHost,
+            None if any(true, |it, id| it.has_copy(id)) => Cause::CopyNotReady,
+            None if any(true, |it, id| it.is_fetching(id)) => Cause::LateBase,
+            None if any(false, |it, id| it.has_copy(id) || it.is_fetching(id)) => Cause::SlowSuccessor,
+            None => Cause::NoSuccessor,
+        }
+    }
+}

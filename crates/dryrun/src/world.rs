@@ -1,0 +1,217 @@
+//! The event loop.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_courier::donating::TransferId;
+use statite_protocol::wire::{HostMessage, Request};
+use statite_protocol::{Position, SessionId, Time};
+use statite_sim::Agenda;
+use statite_sky::{HostId, ProcessId, SiteId};
+
+use crate::client::Terminal;
+use crate::host::{Cargo, HostEvent, Process};
+use crate::load::Load;
+use crate::network::{Network, StreamId};
+use crate::report::Report;
+use crate::setup::{Change, Error, Setup};
+use crate::watch::Watch;
+
+/// How often the hosts in range of each site are looked up.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// After the last input, a refused session has this long to reopen.
+const REOPEN_WITHIN: Duration = Duration::from_secs(60);
+
+pub(crate) enum Event {
+    /// With a `life`, it is only for the process that was started as that one.
+    Host {
+        to: ProcessId,
+        life: Option<u64>,
+        event: HostEvent,
+    },
+    Reply {
+        session: usize,
+        from: HostId,
+        message: HostMessage,
+    },
+    Offer(usize),
+    WakeClient(usize),
+    Retry(StreamId),
+    Change(Change),
+    Look,
+}
+
+/// All that is outside any one process or client.
+pub(crate) struct Outside<'a> {
+    pub setup: &'a Setup,
+    pub agenda: Agenda<Event>,
+    pub network: Network<'a>,
+    pub watch: Watch<'a>,
+    pub random: fastrand::Rng,
+    /// Each session's place in the setup's list.
+    pub numbers: BTreeMap<SessionId, usize>,
+    /// By session, what its entries hold. Those that the protocol sees are zeros, as long as real ones would be.
+    pub recordings: Vec<BTreeMap<Position, Bytes>>,
+    pub cargo: BTreeMap<TransferId, Cargo>,
+    /// By site, the hosts in range and the light time to each.
+    pub overhead: Vec<Vec<(HostId, Duration)>>,
+    /// The courier counts in instants. Only their differences matter.
+    origin: Instant,
+}
+
+impl Outside<'_> {
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn time(&self) -> Time {
+        Time::at(self.now())
+    }
+
+    pub fn instant(&self) -> Instant {
+        self.origin + self.now()
+    }
+
+    pub fn ground_delay(&self, site: SiteId, host: HostId) -> Option<Duration> {
+        self.overhead[site.0 as usize].iter().find(|&&(other, _)| other == host).map(|&(_, delay)| delay)
+    }
+}
+
+pub(crate) struct World<'a> {
+    pub outside: Outside<'a>,
+    /// By [`ProcessId::index`]. A process is started when it is first needed.
+    processes: Vec<Option<Box<Process>>>,
+    pub is_down: Vec<bool>,
+    pub terminals: Vec<Terminal>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
+        let outside = Outside {
+            setup,
+            agenda: Agenda::new(),
+            network: Network::new(setup),
+            watch: Watch::new(setup, trace),
+            random: fastrand::Rng::with_seed(setup.scenario.seed),
+            numbers: BTreeMap::new(),
+            recordings: vec![BTreeMap::new(); setup.sessions.len()],
+            cargo: BTreeMap::new(),
+            overhead: Vec::new(),
+            origin: Instant::now(),
+        };
+        let hosts = setup.sky.host_count() as usize;
+        let processes = (0..hosts * usize::from(setup.scenario.hosts.cells)).map(|_| None).collect();
+        Self { outside, processes, is_down: vec![false; hosts], terminals: Vec::new() }
+    }
+
+    pub fn run(mut self) -> Result<Report, Error> {
+        let setup = self.outside.setup;
+        self.look();
+        self.create_sessions()?;
+        setup.changes.iter().for_each(|&(at, change)| self.outside.agenda.at(at, Event::Change(change)));
+        while self.outside.now() < setup.end() {
+            self.step();
+        }
+        let (links, [live_bytes, bulk_bytes]) = (self.outside.network.carried(), self.outside.network.sent);
+        while self.outside.now() < setup.end() + REOPEN_WITHIN
+            && self.terminals.iter().any(Terminal::is_refused)
+        {
+            self.step();
+        }
+        (0..setup.sessions.len()).for_each(|session| self.note_ending(session));
+        Ok(Report {
+            load: Load::of(setup),
+            sessions: self.outside.watch.into_reports(),
+            links,
+            live_bytes,
+            bulk_bytes,
+        })
+    }
+
+    fn step(&mut self) {
+        match self.outside.agenda.advance().expect("the next look at the sky is always due") {
+            Event::Host { to, life, event } => {
+                if life.is_none() || self.process(to).map(|process| process.life) == life {
+                    self.with_process(to, |process, outside| process.handle(outside, event));
+                }
+            }
+            Event::Reply { session, from, message } => {
+                self.terminals[session].receive(&self.outside, from, message);
+                self.poll_client(session);
+            }
+            Event::Offer(session) => {
+                self.terminals[session].offer(&mut self.outside);
+                self.poll_client(session);
+            }
+            Event::WakeClient(session) => {
+                if self.terminals[session].alarm.rings(self.outside.now()) {
+                    self.poll_client(session);
+                }
+            }
+            Event::Retry(stream) => self.outside.network.retry(&mut self.outside.agenda, stream),
+            Event::Change(change) => self.change(change),
+            Event::Look => self.look(),
+        }
+    }
+
+    pub fn process(&self, id: ProcessId) -> Option<&Process> {
+        self.processes[id.index(self.outside.setup.sky.host_count())].as_deref()
+    }
+
+    /// `None` if the host is down.
+    pub fn with_process<T>(
+        &mut self,
+        id: ProcessId,
+        act: impl FnOnce(&mut Process, &mut Outside) -> T,
+    ) -> Option<T> {
+        let (index, outside) = (id.index(self.outside.setup.sky.host_count()), &mut self.outside);
+        let start = || Box::new(Process::new(id, outside));
+        let process =
+            (!self.is_down[id.host.0 as usize]).then(|| self.processes[index].get_or_insert_with(start))?;
+        Some(act(process, outside))
+    }
+
+    fn look(&mut self) {
+        let (sky, now) = (&self.outside.setup.sky, self.outside.now());
+        let windows: Vec<_> = sky.sites().map(|site| sky.in_range(site, now)).collect();
+        let overhead = sky.sites().zip(&windows).map(|(site, windows)| {
+            windows.iter().filter_map(|it| Some((it.host, sky.ground_delay(it.host, site, now)?))).collect()
+        });
+        self.outside.overhead = overhead.collect();
+        self.terminals.iter_mut().for_each(|terminal| terminal.look(&self.outside));
+        self.outside.watch.look(now, &windows);
+        self.outside.agenda.after(LOOK_EVERY, Event::Look);
+    }
+
+    fn change(&mut self, change: Change) {
+        let (setup, now) = (self.outside.setup, self.outside.now());
+        let cells = setup.scenario.hosts.cells;
+        self.outside.watch.on_change(now, change);
+        match change {
+            Change::Kill(host) => {
+                self.is_down[host.0 as usize] = true;
+                host.processes(cells).for_each(|id| self.processes[id.index(setup.sky.host_count())] = None);
+            }
+            Change::Restart(host) => self.is_down[host.0 as usize] = false,
+            // Each job asks the setup for its host's speed.
+            Change::Speed(..) => {}
+            Change::Drain(host, drains) => {
+                for id in host.processes(cells) {
+                    self.with_process(id, |process, outside| {
+                        process.operate(outside, Request::Drain(drains))
+                    });
+                }
+            }
+            Change::DrainPlane(session, lasts) => {
+                let plane = self.outside.watch.source(session).and_then(|source| setup.sky.plane(source));
+                for host in setup.sky.hosts().filter(|&host| setup.sky.plane(host) == plane) {
+                    self.change(Change::Drain(host, true));
+                    let heal =
+                        |lasts| self.outside.agenda.after(lasts, Event::Change(Change::Drain(host, false)));
+                    lasts.into_iter().for_each(heal);
+                }
+            }
+        }
+    }
+}
