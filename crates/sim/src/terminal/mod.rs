@@ -142,7 +142,7 @@ impl Terminal {
             withheld: Vec::new(),
             excused_until: Duration::ZERO,
             backlog_work: Duration::ZERO,
-            limit_from: Duration::ZERO,
+            limit_from: joins,
             has_place: false,
             asleep_until: joins,
             poisons: false,

@@ -34,8 +34,8 @@ pub(crate) struct Session {
     own_fault_at: Option<Duration>,
     /// Until when a turn that ran out of time may wait for a second host to try it.
     pub awaits_second_host_until: Duration,
-    /// Until when it is excused for a fault that began before it had had two seconds to get over another.
-    pub two_faults_until: Duration,
+    /// Until when it is excused for a fault that began within two seconds of another, or for lack of a second host.
+    pub excused_until: Duration,
     pub has_burst: bool,
     /// When a turn last failed in a way that suspends it.
     pub suspended_at: Option<Duration>,
@@ -58,7 +58,7 @@ impl Session {
             shared_tokens: BTreeSet::new(),
             own_fault_at: None,
             awaits_second_host_until: Duration::ZERO,
-            two_faults_until: Duration::ZERO,
+            excused_until: Duration::ZERO,
             has_burst: false,
             suspended_at: None,
             served: BTreeMap::new(),
@@ -77,7 +77,7 @@ impl Session {
 
     fn note_fault_after(&mut self, earlier: Option<Duration>, now: Duration) {
         if earlier.is_some_and(|earlier| now < earlier + RESUMPTION) {
-            self.two_faults_until = self.awaits_second_host_until.max(now + RESUMPTION);
+            self.excused_until = self.awaits_second_host_until.max(now + RESUMPTION);
         }
     }
 
