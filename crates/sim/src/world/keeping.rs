@@ -56,6 +56,11 @@ impl World {
             "host {} deletes a session that nobody closed",
             host.0
         );
+        // A follower can see the close committed although its source died before saying so.
+        let oracle = &self.session(id)?.oracle;
+        if is_the_end && !oracle.may_lose && oracle.closure() != Closure::Closed {
+            return self.check_close(host, id);
+        }
         Ok(())
     }
 
