@@ -89,7 +89,7 @@ impl Node {
         (crew, may_overwrite): (&Crew, bool),
     ) {
         let seated = self.seats.get(&session).map(|seat| &seat.member.consensus);
-        let stored = self.remnants.get(&session).map(|it| (it.papers.committed_crew, &it.papers.newest_crew));
+        let stored = self.remnants.get(&session).map(|it| (it.inquest.kept(), &it.papers.newest_crew));
         let held = seated.map(|it| (it.committed_position(), it.crew())).or(stored);
         let is_missing = |(committed, own): (_, &Crew)| {
             crew.was_recovered_without(committed, own.recovery_before(committed))

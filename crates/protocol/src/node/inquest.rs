@@ -42,6 +42,7 @@ pub(super) struct Inquest {
     member: MemberId,
     alive: bool,
     committed: Position,
+    kept: Position,
     recovery: Term,
     crew: Crew,
     /// Rounds are readings of the clock plus this, which no earlier process will have used.
@@ -56,12 +57,15 @@ pub(super) struct Inquest {
 }
 
 impl Inquest {
-    pub fn new(ctx: &mut Context, papers: &Papers, alive: bool) -> Self {
+    /// `newest` is the latest position in the asker's log or bases.
+    pub fn new(ctx: &mut Context, papers: &Papers, newest: Position, alive: bool) -> Self {
+        let kept = papers.committed_crew.min(newest);
         Self {
             member: papers.member,
             alive,
             committed: papers.committed_crew,
-            recovery: papers.newest_crew.recovery_before(papers.committed_crew),
+            kept,
+            recovery: papers.newest_crew.recovery_before(kept),
             crew: papers.newest_crew.clone(),
             nonce: ctx.host.random(),
             since: ctx.now,
@@ -70,6 +74,11 @@ impl Inquest {
             stalemate_since: None,
             ended: None,
         }
+    }
+
+    /// The newest position that the asker holds and knows to be committed.
+    pub fn kept(&self) -> Position {
+        self.kept
     }
 
     pub fn crew(&self) -> &Crew {
@@ -133,6 +142,7 @@ impl Inquest {
             member: self.member,
             alive: self.alive,
             committed: self.committed,
+            kept: self.kept,
             recovery: self.recovery,
             about: self.crew.since,
         };

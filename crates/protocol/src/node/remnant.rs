@@ -38,7 +38,7 @@ impl Remnant {
         needs: Needs,
     ) -> Self {
         bases.sort();
-        let inquest = Inquest::new(ctx, &papers, false);
+        let inquest = Inquest::new(ctx, &papers, bases.iter().copied().fold(log.end(), Position::max), false);
         Self {
             papers,
             log,

@@ -287,7 +287,8 @@ impl Seat {
         if ctx.now < self.enquire_at {
             return None;
         }
-        let inquest = self.inquest.get_or_insert_with(|| Inquest::new(ctx, &consensus.papers(), true));
+        let inquest =
+            self.inquest.get_or_insert_with(|| Inquest::new(ctx, &consensus.papers(), consensus.end(), true));
         match inquest.poll(ctx, None)? {
             Finding::Ended(tombstone) => Some(Exit::Retire(tombstone)),
             Finding::NoMajority => Some(Exit::Seal),

@@ -191,7 +191,7 @@ impl Source {
                 self.roster.mark_dead(enquiry.member);
             }
         } else if crew.since >= enquiry.committed
-            && (member.may_overwrite() || !crew.was_recovered_without(enquiry.committed, enquiry.recovery))
+            && (member.may_overwrite() || !crew.was_recovered_without(enquiry.kept, enquiry.recovery))
             && self.roster.is_self_sufficient(member)
             && !self.placement.may_invite(enquiry.member.host())
         {

@@ -170,6 +170,8 @@ pub struct Enquiry {
     pub alive: bool,
     /// The newest crew that it knows to be committed.
     pub committed: Position,
+    /// The same, or the newest position on its disk if that is earlier. A member is told of a crew before it has the log.
+    pub kept: Position,
     /// The term of the last recovery before that; zero if there was none.
     pub recovery: Term,
     /// The newest crew that it has heard of, whose hosts it is asking.

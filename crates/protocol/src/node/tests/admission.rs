@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use super::{Alone, invite, welcome};
-use crate::fixtures::{at, charter, crew, member, ms, restarted};
+use super::{Alone, invite, papers, stored, welcome};
+use crate::fixtures::{at, charter, crew, member, ms, outline, restarted};
 use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
 use crate::{
     Ancestor, Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Position, Seq, Term, Ticket,
@@ -115,6 +115,20 @@ fn a_host_that_holds_more_than_was_recovered_declines_until_an_operator_accepts_
         Alone::restarted(at(1, 9), &[]).hear(1, invite) == [PeerBody::Decline]
     };
     assert!(declines(at(1, 1), false) && !declines(at(1, 1), true) && !declines(at(1, 2), false));
+}
+
+/// Simulator seed 9404750, in which such a host was never released.
+#[test]
+fn a_seat_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
+    let recovered = |term| Crew { gaps: vec![(at(1, 9), Term(term))], ..crew(at(term, 10), &[1, 2, 3]) };
+    let declines = |bases: &[Position]| {
+        let mut alone =
+            Alone::starting_with(vec![stored(&papers(recovered(5)), outline(at(1, 3), at(1, 9)), bases)]);
+        let invite =
+            PeerBody::Invite { needs: Needs::default(), crew: Box::new(recovered(9)), may_overwrite: false };
+        alone.hear(1, invite) == [PeerBody::Decline]
+    };
+    assert!(!declines(&[]) && declines(&[at(5, 12)]));
 }
 
 #[test]

@@ -20,7 +20,12 @@ struct Asker {
 impl Asker {
     fn new(crew: Crew, alive: bool) -> Self {
         let mut host = Host::new(HostId(0), Settings::default(), 0);
-        let inquest = Inquest::new(&mut host.at(ms(1000), SessionId::default()), &papers(crew), alive);
+        let inquest = Inquest::new(
+            &mut host.at(ms(1000), SessionId::default()),
+            &papers(crew),
+            Position::GENESIS,
+            alive,
+        );
         let mut asker = Self { inquest, host, now: 1000, alive, has_base: true, round: 0, asked: Vec::new() };
         asker.poll(1000);
         asker

@@ -24,8 +24,15 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
 }
 
 fn holding(alone: &mut Alone, about: Position) -> Holding {
-    let enquiry =
-        Enquiry { round: 7, member: member(1), alive: false, committed: about, recovery: Term(0), about };
+    let enquiry = Enquiry {
+        round: 7,
+        member: member(1),
+        alive: false,
+        committed: about,
+        kept: about,
+        recovery: Term(0),
+        about,
+    };
     match &alone.hear(1, PeerBody::Enquire(enquiry))[..] {
         [PeerBody::Standing(standing)] if standing.round == 7 => standing.holding.clone(),
         other => panic!("{other:?}"),
