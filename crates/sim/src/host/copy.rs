@@ -143,7 +143,7 @@ impl World {
                 ran.outcome
                     .unfinished_turn()
                     .into_iter()
-                    .for_each(|note| self.on_unfinished_turn(id, report.session, note));
+                    .for_each(|note| self.on_unfinished_turn(report.session, note));
                 usage.busy
             }
             CopyReport::Replayed { usage, .. } => usage.busy,
@@ -157,11 +157,8 @@ impl World {
         self.later(id, delay, HostEvent::Input(Input::Copy(report)));
     }
 
-    fn on_unfinished_turn(&mut self, source: HostId, session: SessionId, note: &Note) {
+    fn on_unfinished_turn(&mut self, session: SessionId, note: &Note) {
         let (now, injected_until) = (self.agenda.now(), self.faults.over_at);
-        let survey = self.survey(session);
-        let mut others = survey.0.iter().filter(|(host, _)| *host != source);
-        let has_standby = others.any(|(host, it)| it.lag.is_some() && self.network.in_range().contains(host));
         let Ok(session) = self.session(session) else { return };
         let what = match note {
             Note::Failed { suspends: false, .. } => "failed inputs",
@@ -171,10 +168,6 @@ impl World {
             }
             _ => {
                 session.awaits_second_host_until = now + SECOND_HOST_WITHIN;
-                // A known miss: the source waits for a second host even if none has a copy.
-                if !has_standby {
-                    session.excused_until = session.awaits_second_host_until;
-                }
                 "turns left to another host"
             }
         };

@@ -193,10 +193,6 @@ impl World {
     /// A process may close its connections, or just vanish.
     fn maybe_say_goodbye(&mut self, index: usize) {
         if self.dice.percent(50) {
-            // A known miss: a goodbye names only the token, so it gives up the place of whichever process holds that.
-            let Terminal { session, id, .. } = self.terminals[index];
-            let holders = self.terminals.iter_mut().filter(|it| (it.session, it.id) == (session, id));
-            holders.for_each(|it| it.has_place = false);
             let hosts: Vec<HostId> = self.network.in_range().to_vec();
             hosts.into_iter().for_each(|host| self.tell_host(index, host, ClientMessage::Goodbye));
         }

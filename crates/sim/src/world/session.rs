@@ -34,7 +34,7 @@ pub(crate) struct Session {
     own_fault_at: Option<Duration>,
     /// Until when a turn that ran out of time may wait for a second host to try it.
     pub awaits_second_host_until: Duration,
-    /// Until when it is excused for a fault that began within two seconds of another, or for lack of a second host.
+    /// Until when it is excused for a fault that began within two seconds of another.
     pub excused_until: Duration,
     pub has_burst: bool,
     /// When a turn last failed in a way that suspends it.
