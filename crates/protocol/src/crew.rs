@@ -97,6 +97,12 @@ impl Crew {
         self.gaps.iter().map(|&(_, term)| term).rfind(|&term| term <= position.term).unwrap_or_default()
     }
 
+    /// Moves a position back to the end of the recovered log, if a recovery up to `term` has cut it off.
+    pub(crate) fn without_gaps(&self, position: Position, term: Term) -> Position {
+        let later = self.gaps.iter().filter(|&&(_, recovery)| position.term < recovery && recovery <= term);
+        later.map(|&(end, _)| end).fold(position, Position::min)
+    }
+
     /// Whether this crew was recovered without an entry that was `committed` after the given `recovery`. It then
     /// came from old disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
     ///

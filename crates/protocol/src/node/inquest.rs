@@ -59,7 +59,8 @@ pub(super) struct Inquest {
 impl Inquest {
     /// `newest` is the latest position in the asker's log or bases.
     pub fn new(ctx: &mut Context, papers: &Papers, newest: Position, alive: bool) -> Self {
-        let kept = papers.committed_crew.min(newest);
+        let kept =
+            papers.newest_crew.without_gaps(papers.committed_crew.min(newest), papers.committed_crew.term);
         Self {
             member: papers.member,
             alive,

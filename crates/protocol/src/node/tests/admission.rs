@@ -117,7 +117,7 @@ fn a_host_that_holds_more_than_was_recovered_declines_until_an_operator_accepts_
     assert!(declines(at(1, 1), false) && !declines(at(1, 1), true) && !declines(at(1, 2), false));
 }
 
-/// Simulator seed 9404750, in which such a host was never released.
+/// Simulator seeds 9404750 and 30031859, in which such a host was never released.
 #[test]
 fn a_seat_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
     let recovered = |term| Crew { gaps: vec![(at(1, 9), Term(term))], ..crew(at(term, 10), &[1, 2, 3]) };
@@ -128,7 +128,7 @@ fn a_seat_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
             PeerBody::Invite { needs: Needs::default(), crew: Box::new(recovered(9)), may_overwrite: false };
         alone.hear(1, invite) == [PeerBody::Decline]
     };
-    assert!(!declines(&[]) && declines(&[at(5, 12)]));
+    assert!(!declines(&[]) && !declines(&[at(1, 10)]) && declines(&[at(5, 12)]));
 }
 
 #[test]
