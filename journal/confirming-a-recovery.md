@@ -48,6 +48,22 @@ committed, and come back with old disks, and their answers would be the same as 
   reaches it, it holds only what its disk had.
 - **That the lease rule held.** It passed the first search, of 17,751 states. That search allowed one recovery and no turn, so the deposed source never had the longest log and could not found the crew.
 
+## What a confirmation allows
+
+At first a confirmed crew could empty any host that held the session. But clients confirm only what they have seen, and the ones that saw more may be away.
+With the founders' disks all put back to before anyone had joined, a newcomer confirmed the empty log, and that crew then overwrote the real one's members.
+No seed had found this. It was seen by reading, and then shown by a story. Now only an operator's `--accept-loss` lets a crew empty a host that holds more than it recovered.
+
+The looser rule had been hiding three ways in which a host wrongly believed that it held more, and kept its data for ever. The simulator found each within 50,000 seeds.
+
+| The host | Now |
+|---|---|
+| Came from a recovery that the crew had forgotten, since it remembered four, and failed attempts counted | Attempts that add nothing to the log count as one, and 16 are remembered |
+| Had been seated in a recovery that never wrote an entry | It is judged by what is on its disk, not by the crew that it was told of |
+| Had a base one entry beyond the recovered log, in a recovery that it had joined | What its own recovery cut off does not count |
+
+With two crews alive, an operator's commands went to the higher term, which is the revived one. They now go to the crew that needs no confirmation.
+
 ## Left as it is
 
 With two recoveries and two old disks, the model can use a founding's term twice, because it takes the next multiple of 16 and every trace of the first

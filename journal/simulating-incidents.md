@@ -76,8 +76,11 @@ Each rule was removed in turn, and seeds 800 to 2,399 were run, as the tests run
 
 ## What is excused, and what is left
 
-- The limit of two seconds on service does not apply after a suspension, a second failed turn, a burst, or a crowd, nor to a shared token. Each failed turn costs the
-  source its copy, and five in a row have kept a client waiting until it was refused. A client must still be told something every two seconds.
+- The limit of two seconds on service is lifted only for the clients that an incident concerns, and only while it lasts. [The promises](../docs/promises.md) list each case.
+  The first version lifted it for the rest of the run, which an independent review caught.
+- Each failed turn costs the source its copy, and several in a row keep a client waiting until it is refused. With the log standing still, the rebuilding copy's backlog
+  looked endless, so it was watched for 2.5 s before a leap that took 25 ms. It is now judged after 0.3 s.
+- An attempt at a turn was remembered by the client alone, so another process's input under the same number could be failed after one try. Two seeds in 12,000 found that.
 - A process that starts while the session is suspended does not learn that its last input failed until the session resumes, since it repeats nothing until then.
-- If every client has been told of a close and the crew then needs a recovery, nobody is left to confirm it, and the close waits for the operator.
+
 - Saves, restores and `Discard` are not simulated.
