@@ -21,10 +21,10 @@ fn sizing(line: &str) -> Value {
     read(&out.path().join("sizing.json"))
 }
 
-#[test]
-fn its_figures_are_within_a_quarter_of_a_recorded_runs() {
-    let report = read(&repository().join("docs/results/fleet-24/report.json"));
-    let planned = &sizing("scenarios/fleet-24.toml --machines 16")["run"];
+/// `line` must say what the run in `docs/results/{name}` was told.
+fn assert_within_a_quarter(name: &str, line: &str) {
+    let report = read(&repository().join("docs/results").join(name).join("report.json"));
+    let planned = &sizing(line)["run"];
     let usage = ["cores", "mean_memory_mib", "peak_memory_mib", "peak_disk_mib"]
         .map(|key| (key, &report["usage"][key]));
     for (key, measured) in usage.into_iter().chain([("lab_cores", &report["lab"]["cores"])]) {
@@ -34,13 +34,21 @@ fn its_figures_are_within_a_quarter_of_a_recorded_runs() {
 }
 
 #[test]
+fn its_figures_are_within_a_quarter_of_the_run_that_they_were_fitted_to() {
+    let line = "scenarios/fleet-24.toml --set hosts.cells=2 --set fleet.ground_machines=1 --machines 6";
+    assert_within_a_quarter("fleet-24-cells", line);
+}
+
+#[test]
 fn smaller_machines_take_more_cells_and_more_machines() {
     let on = |machine| {
         let sizing = sizing(&format!("scenarios/dense.toml --set hosts.cells=1 --machine {machine}"));
         (sizing["least_cells"].as_u64(), sizing["run"]["machines"].as_u64())
     };
     assert_eq!(on("cores=128"), (Some(2), Some(1)));
-    let (cells, machines) = on("cores=128,memory_gib=9");
-    assert!(cells > Some(2) && machines > Some(4), "{cells:?} cells on {machines:?} machines");
+    for machine in ["cores=128,memory_gib=9", "cores=128,log_disk_gib=3.5"] {
+        let (cells, machines) = on(machine);
+        assert!(cells > Some(2) && machines > Some(4), "{machine}: {cells:?} cells on {machines:?} machines");
+    }
     assert_eq!(on("cores=128,memory_gib=0.2"), (None, None));
 }

@@ -14,7 +14,7 @@ const PACKED: f64 = 0.15;
 const TURN_TIME: f64 = 1.15;
 
 /// The most that a process spends on waking up, syncing and sending. Its sessions share those.
-const ROUND_CORES: f64 = 0.8;
+const ROUND_CORES: f64 = 0.62;
 /// It spends half of that when its copies get this many batches a second.
 const HALF_BUSY_BATCHES: f64 = 5.0 * 1000.0;
 /// What each copy spends on an input however many share a round.
@@ -23,8 +23,9 @@ const COPY_US: f64 = 4.5;
 pub(super) const BASE_CORE_S_PER_MIB: f64 = 0.011;
 
 pub(super) const IDLE_PROCESS_CORES: f64 = 0.00005;
-/// Resident, as a report counts it. Most of that is the program itself, which processes share.
-pub(super) const IDLE_PROCESS_MIB: f64 = 18.0;
+pub(super) const IDLE_PROCESS_MIB: f64 = 4.4;
+/// The program itself. A machine holds it once, but a report sums resident sizes and so counts it for each process.
+pub(super) const PROGRAM_MIB: f64 = 13.6;
 /// What a log with entries keeps for freeing itself.
 pub(super) const LOG_RESERVE_MIB: f64 = 32.0;
 /// A copy's memory over its state.
@@ -32,9 +33,11 @@ pub(super) const COPY_MEMORY: f64 = 1.1;
 
 /// The lab's time for each input: on the ground besides the reference run, and beside each copy.
 const GROUND_US: f64 = 17.0;
-const RELAY_US: f64 = 6.0;
+const RELAY_US: f64 = 5.0;
 /// What a machine's lab spends on being part of a fleet.
-pub(super) const FLEET_MACHINE_CORES: f64 = 0.5;
+pub(super) const FLEET_MACHINE_CORES: f64 = 0.3;
+/// What the disks and the network of a fleet's machine take outside our processes, over its hosts' time.
+pub(super) const SYSTEM_TIME: f64 = 0.35;
 
 pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
     load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT

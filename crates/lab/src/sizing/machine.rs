@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Use;
 
-/// Threads wait for a core well before all are busy, and the machine's own networking needs some.
+/// Threads wait for a core well before all are busy.
 pub(super) const USABLE_CORES: f64 = 0.7;
 /// Of memory and disks. A forecast is of one likely run, and has no faults in it.
 const USABLE_SPACE: f64 = 0.85;

@@ -50,7 +50,7 @@ pub struct Sizing {
 pub struct Run {
     pub machines: usize,
     pub ground_machines: usize,
-    /// Of those with hosts, the lab's own use included.
+    /// Of those with hosts, with what the lab and the system use.
     pub busiest_machine: Use,
     /// For 95% of its time, a copy is on a machine with no more cores busy than this.
     pub busy_cores_p95: f64,
@@ -127,7 +127,7 @@ impl Run {
     fn strain(&self, machine: &Machine) -> (&'static str, f64) {
         // Some machine is always unlucky for a moment. Its cores may then be all busy, but no more.
         let cores = self.busy_cores_p95.max(self.busiest_machine.cores() * USABLE_CORES);
-        let used = Use { host_cores: cores, lab_cores: 0.0, ..self.busiest_machine };
+        let used = Use { host_cores: cores, lab_cores: 0.0, system_cores: 0.0, ..self.busiest_machine };
         machine.less_cores(self.polling_cores as f64).strain(&used)
     }
 

@@ -89,6 +89,9 @@ impl Sizer<'_> {
                 let checking: f64 = self.plans.iter().map(|plan| costs::app_cores(&plan.load)).sum();
                 lab.lab_cores = (checking - 1.0).max(0.0);
             }
+            if machines > 1 {
+                hosts.iter_mut().for_each(|used| used.system_cores = used.host_cores * costs::SYSTEM_TIME);
+            }
             let mean = Use::mean(&hosts);
             run.cores += mean.host_cores;
             run.lab_cores += mean.lab_cores + lab.lab_cores;
@@ -99,7 +102,10 @@ impl Sizer<'_> {
                 with_hosts.extend(hosts.into_iter().map(|used| used.plus(lab)));
             }
         }
+        let programs_mib = layout.processes.len() as f64 * costs::PROGRAM_MIB;
         Run {
+            mean_memory_mib: run.mean_memory_mib + programs_mib,
+            peak_memory_mib: run.peak_memory_mib + programs_mib,
             busiest_machine: Use::peak(with_hosts.iter().copied()),
             busy_cores_p95: p95_by_copies(with_hosts),
             ..run

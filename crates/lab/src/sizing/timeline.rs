@@ -19,6 +19,8 @@ const SHORTEST_LIFE_S: f64 = 10.0;
 pub struct Use {
     pub host_cores: f64,
     pub lab_cores: f64,
+    /// For disks and the network, outside any of our processes.
+    pub system_cores: f64,
     pub memory_mib: f64,
     pub log_mib: f64,
     pub base_mib: f64,
@@ -28,13 +30,14 @@ pub struct Use {
 
 impl Use {
     pub fn cores(&self) -> f64 {
-        self.host_cores + self.lab_cores
+        self.host_cores + self.lab_cores + self.system_cores
     }
 
     pub(super) fn zip(self, other: Self, f: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             host_cores: f(self.host_cores, other.host_cores),
             lab_cores: f(self.lab_cores, other.lab_cores),
+            system_cores: f(self.system_cores, other.system_cores),
             memory_mib: f(self.memory_mib, other.memory_mib),
             log_mib: f(self.log_mib, other.log_mib),
             base_mib: f(self.base_mib, other.base_mib),
