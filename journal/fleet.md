@@ -48,7 +48,7 @@ help with that; only hosts' limits can, by making it decline.
 
 ## The runs
 
-All have 1,600 host processes under the reference sky, with emulated packets of 1,500 bytes carried in datagrams of up to 59,000. Machines were virtual, behind tunnels that use
+All of these have 1,600 host processes under the reference sky, with emulated packets of 1,500 bytes carried in datagrams of up to 59,000. Machines were virtual, behind tunnels that use
 their own cores, and differ in speed. Logs were on a file system of 8 GiB that drops unsynced writes at a power cut, and bases on one that does not. No run gave a wrong answer, and **none passed**.
 
 | Commit | Scenario | Machines, cores each | Their round trip, ms | Served | Refusals | Pause p50, p95, ms | Control p95, ms | µs per input |
@@ -75,3 +75,28 @@ since several hosts shared the disk; but every session reopened. The six refusal
 **The 600 were not run.** `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
 the largest machine that we could have has 8 cores and 32 GiB of disk. More machines do not help, since one host is one process. Holding hosts to 5 cores makes the plan fail instead: a source is in range for 83% of the time, and p95 of the hop is 20 ms.
 A host that large would also need more than one live thread, which is full at about 25 sources, and [slows its clients from about 15](sharing-a-machine.md#what-is-left).
+
+## With cells
+
+Two later runs [checked `statite plan`](sizing.md#checked-on-runs-with-cells), on as many machines of 8 cores as it asked for. Both had two cells, so 3,200 processes. Times are in ms.
+
+| Commit | Scenario | Machines | Served | Refusals | Pause, switch, control p95 | µs per input | Links late p99, p99.9 | Load late p99 |
+|---|---|---|---|---|---|---|---|---|
+| `ac37add` | `fleet-24`, 6 min | 6 | all 34.6 M | 0 | 63.7, 42.5, 76.8 | 147 | 12.2, 53.8 | 0.4 |
+| `f83c99f` | `fleet-150`, 10 min | 43 | all 407.1 M | 1 | 58.5, 34.0, 45.2 | 119 | 7.4, 24.1 | 2.1 |
+
+**Both failed** on the pause, and on median latency, which was 8.3 and 6.1 ms above the floor. The median machine was about half busy. Two of the first run's machines lost 1.3 and 1.8 cores to their neighbours, and one of the second's 3.6.
+
+In the second a plane was withdrawn, one machine's power was cut, and one was partitioned for 10 s. Every session that those touched resumed within 0.74 s. No log's disk was more than 56% full. Nine successors were late or slow to catch up.
+
+**The second also failed the check of promise 1, one emitter.** At 525 s one machine of the ground heard nothing from machine 17 for over a second, which nobody had arranged. The other four noticed no outage, and its hosts kept running.
+Two sources there fenced because their clients were silent, and recorded that they had stepped down at 524.731 s. Their successors were first heard at 524.747 and 524.750. At 525.450 eight messages of the old terms arrived together.
+So I believe that those were sent before the fences and held up between the two machines. The record has only arrivals, so it does not prove that, and an outage that was not declared excuses nothing. Promises 2 to 7 were kept.
+The run's one refusal came in the same second, on the same machine of the ground, and lasted 0.2 s.
+
+**Two relay threads are not why the links were late.** A machine of 8 cores used to have four. These are alternating runs of 50 s of `fleet-24` on the first run's machines, and the default stays at two:
+
+| `lab.live_threads` | Links late p99 | p99.9 | Control p95 | The lab's cores |
+|---|---|---|---|---|
+| 4 | 3.2, 2.7 | 11.3, 10.5 | 25.5, 25.6 | 7.7, 7.4 |
+| 2 | 3.5, 2.6 | 9.9, 8.5 | 22.9, 20.6 | 6.6, 6.5 |

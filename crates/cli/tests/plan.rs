@@ -40,6 +40,12 @@ fn its_figures_are_within_a_quarter_of_the_run_that_they_were_fitted_to() {
 }
 
 #[test]
+fn its_figures_are_within_a_quarter_of_a_larger_run_that_they_were_not_fitted_to() {
+    let line = "scenarios/fleet-150.toml --set duration=10m --set fleet.ground_machines=5 --machines 43";
+    assert_within_a_quarter("fleet-150-cells", line);
+}
+
+#[test]
 fn smaller_machines_take_more_cells_and_more_machines() {
     let on = |machine| {
         let sizing = sizing(&format!("scenarios/dense.toml --set hosts.cells=1 --machine {machine}"));
