@@ -11,6 +11,7 @@ from pathlib import Path
 
 import checker
 import probes
+from cells import CellFaults
 from deployment import Deployment, Program
 from faults import Faults
 from forwarder import FIRST_HOST, FIRST_TERMINAL, Forwarder
@@ -29,16 +30,18 @@ def local(options):
     out, net = options.out, options.net
     out.mkdir(parents=True)
     deployment, data = Deployment(options.statite, out / "cluster"), out.resolve() / "data"
-    parties = range(FIRST_HOST, FIRST_HOST + options.hosts)
+    parties = range(FIRST_HOST, FIRST_HOST + options.hosts * options.cells)
     binds, public = ([(f"127.{net}.{side}.{party}", PORT) for party in parties] for side in (0, 1))
-    deployment.prepare(public, options.seed, data, binds, gap_s=170 if options.plan == "empty-sky" else 0)
+    deployment.prepare(public, options.seed, data, binds, 170 if options.plan == "empty-sky" else 0, options.cells)
     deployment.let_operators_bypass(f"127.{net}.1.", f"127.{net}.0.")
-    forwarder = Forwarder(net, PORT, deployment.windows(), options.seed)
+    firsts = range(0, len(parties), options.hosts)
+    windows = [(first + host, *window) for first in firsts for host, *window in deployment.windows()]
+    forwarder = Forwarder(net, PORT, windows, options.seed)
     options.sink, options.listen = (f"127.{net}.2.1", 7200), (f"127.{net}.2.1", 7300)
     ground = Ground(deployment, out, options, [f"127.{net}.0.{FIRST_TERMINAL + index}" for index in range(2)])
     hosts = [
         Program([deployment.statite, "host", deployment.directory / f"host-{host}.toml"], out / f"host-{host}.log")
-        for host in range(options.hosts)
+        for host in range(len(parties))
     ]
     ground.hosts = hosts
     try:
@@ -47,7 +50,7 @@ def local(options):
         if options.plan == "hostile":
             probes.run(ground, binds, options.seed)
         else:
-            faults = Faults(ground, hosts, forwarder, data, options.seed)
+            faults = (CellFaults if options.cells > 1 else Faults)(ground, hosts, forwarder, data, options.seed)
             faults.inflict(options.plan, ground.began + options.duration)
         ground.finish()
     finally:
@@ -108,9 +111,11 @@ def main():
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
-    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays"]
+    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
+    commands[local].add_argument("--cells", type=int, default=1, help="processes on each host")
+    commands[load].set_defaults(cells=1)
     commands[local].add_argument("--net", type=int, default=201, help="use the addresses 127.NET.*.*")
     commands[prepare].add_argument("--hosts", type=address, nargs="+", required=True, metavar="IP:PORT")
     commands[prepare].add_argument("--data", required=True, help="where each host keeps its disk")
@@ -118,6 +123,8 @@ def main():
     commands[load].add_argument("--sink", type=address, required=True, help="IP:PORT that hosts can reach")
     commands[load].add_argument("--listen", type=address, default=("127.0.0.1", 7300), help="and the next port")
     options = parser.parse_args()
+    if options.action is local and options.plan == "satellites" and options.cells < 2:
+        parser.error("--plan satellites needs --cells 2 or more")
     sys.exit(options.action(options))
 
 

@@ -19,9 +19,12 @@ class Deployment:
         self.statite, self.directory = str(Path(statite).resolve()), Path(directory).resolve()
         self.cluster = self.operators_cluster = self.directory / "cluster.toml"
 
-    def prepare(self, addresses, seed, data, binds=None, gap_s=0):
-        """Hosts are called at `addresses`, listen at `binds`, and keep their disks under `data`."""
-        draw, hosts = random.Random(seed), range(len(addresses))
+    def prepare(self, addresses, seed, data, binds=None, gap_s=0, cells=1):
+        """Processes are called at `addresses`, listen at `binds`, and keep their disks under `data`.
+
+        They are numbered cell by cell, so in the first cell a process has its host's number.
+        """
+        draw, hosts = random.Random(seed), range(len(addresses) // cells)
         # Without a gap two hosts are always overhead, so every single fault leaves a standby.
         passes = ", ".join(
             f"{{ host = {host}, rise_s = {rise}, set_s = {rise + 2 * RISE_EVERY_S + draw.randint(30, 60)} }}"
@@ -32,12 +35,14 @@ class Deployment:
         sky = self.directory / "sky.toml"
         period = len(hosts) * RISE_EVERY_S + gap_s
         sky.write_text(f'[sky]\nspeedup = {SPEEDUP}\nsites = ["farm"]\nperiod_s = {period}\npasses = [{passes}]\n')
-        listed = ",".join(f"{ip}:{port}" for ip, port in addresses)
-        self.run("keys", "new", self.directory, "--hosts", listed, "--sky", sky)
-        for host, (ip, port) in enumerate(binds or addresses):
-            (self.directory / f"host-{host}.toml").write_text(
-                f'id = {host}\ncluster = "cluster.toml"\ncredentials = "host-{host}.credential"\n'
-                f'log_directory = "{data}/{host}/log"\nbase_directory = "{data}/{host}/bases"\n'
+        listed = ",".join("+".join(f"{ip}:{port}" for ip, port in addresses[host :: len(hosts)]) for host in hosts)
+        self.run("keys", "new", self.directory, "--hosts", listed, "--sky", sky, *["--cells", cells] * (cells > 1))
+        for process, (ip, port) in enumerate(binds or addresses):
+            cell, host = divmod(process, len(hosts))
+            name, identity = (f"{host}.{cell}", f"id = {host}\ncell = {cell}") if cell else (host, f"id = {host}")
+            (self.directory / f"host-{process}.toml").write_text(
+                f'{identity}\ncluster = "cluster.toml"\ncredentials = "host-{name}.credential"\n'
+                f'log_directory = "{data}/{process}/log"\nbase_directory = "{data}/{process}/bases"\n'
                 f'engine = "{ENGINES[host % 2]}"\n[bind]\nlive = "{ip}:{port}"\nbulk = "{ip}:{port + 1}"\n'
             )
 
@@ -63,11 +68,12 @@ class Deployment:
         )
         return directory
 
-    def create_session(self, name, app):
-        return json.loads(self.operate("session", "create", name, "--app", app, "--args", name, "--json"))["id"]
+    def create_session(self, name, app, *flags):
+        created = self.operate("session", "create", name, "--app", app, "--args", name, "--json", *flags)
+        return json.loads(created)["id"]
 
-    def token(self, session, client):
-        return self.operate("token", session, "--client", client)
+    def token(self, session, client, *flags):
+        return self.operate("token", session, "--client", client, *flags)
 
     def windows(self):
         """(host, first rise, length, period) for each pass, in seconds of the wall clock."""
@@ -95,8 +101,9 @@ class Program:
         # Python ignores SIGXFSZ. So must the program, for a limit on files to be a failed write and not a death.
         self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, restore_signals=False)
 
-    def kill(self):
+    def kill(self, wait=True):
         if self.process.poll() is not None:
             self.crashes.append(self.process.returncode)
         self.process.kill()
-        self.process.wait()
+        if wait:
+            self.process.wait()

@@ -18,14 +18,18 @@ PLANS = {
     "loud": "majority peril endings",
 }
 RUNS = [(program, plan) for program, plans in PLANS.items() for plan in plans.split()]
+# Runs are only ever added at the end, so that a seed keeps its meaning.
+WITH_CELLS = [("audit", "satellites"), ("attacks", "satellites"), ("attacks", "bedlam"), ("attacks", "strays")]
+RUNS = [(*each, 1) for each in RUNS + [("audit", "rebounds"), ("loud", "rebounds")]] + [(*each, 2) for each in WITH_CELLS]
 
 
 def run(options, index):
-    (program, plan), seed = RUNS[index], options.seed + index
+    (program, plan, cells), seed = RUNS[index], options.seed + index
     out, began = options.out / f"{program}-{plan}-{seed}", time.time()
     command = [sys.executable, HERE / f"{program}.py", "local", out, "--plan", plan, "--seed", seed]
     command += ["--statite", options.out / "statite", "--net", options.net + index]
-    command += ["--hosts", 8] * (plan == "strays")
+    command += ["--hosts", 8] * (plan == "strays" and cells == 1) + ["--cells", cells]
+    command += ["--duration", 100, "--sessions", 4] * (plan == "satellites")
     with open(f"{out}.log", "w") as log:
         print(*command, file=log, flush=True)
         subprocess.run(list(map(str, command)), stdout=log, stderr=log)
@@ -49,7 +53,7 @@ def main():
     options.out.mkdir(parents=True)
     # Hosts are started again and again, and a build meanwhile must not change what they run.
     shutil.copy(options.statite, options.out / "statite")
-    chosen = [index for index, (program, _) in enumerate(RUNS) if options.only in (None, program)]
+    chosen = [index for index, (program, *_) in enumerate(RUNS) if options.only in (None, program)]
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = [verdict for verdict in pool.map(lambda index: run(options, index), chosen) if verdict]
     (options.out / "statite").unlink()

@@ -27,7 +27,10 @@ class Faults:
 
     def victim(self):
         """Usually a source, and otherwise the host before or after one, which will be in its crew."""
-        return (self.source() + self.draw.choice([0, 0, 0, 1, -1])) % len(self.hosts)
+        return self.neighbour(self.source(), self.draw.choice([0, 0, 0, 1, -1]))
+
+    def neighbour(self, host, step):
+        return (host + step) % len(self.hosts)
 
     def note(self, severity, what):
         self.ground.faults.add("fault", severity, what)
@@ -74,7 +77,7 @@ class Faults:
 
     def kill_two(self):
         first = self.source()
-        second = (first + self.draw.choice([1, -1])) % len(self.hosts)
+        second = self.neighbour(first, self.draw.choice([1, -1]))
         self.restart("multiple", {first: self.draw.choice(["kept", "emptied", "rolled back"]), second: "kept"})
 
     def kill_all(self, one_disk):
@@ -83,8 +86,8 @@ class Faults:
     def destroy(self, disk):
         self.restart("fatal", dict.fromkeys(self.everyone, disk))
 
-    def freeze(self, *seconds, hosts=None):
-        self.note("multiple" if hosts else "single", f"freeze {(hosts := hosts or [self.victim()])}")
+    def freeze(self, *seconds, hosts=None, severity="multiple"):
+        self.note(severity if hosts else "single", f"freeze {(hosts := hosts or [self.victim()])}")
         for host in hosts:
             self.hosts[host].process.send_signal(signal.SIGSTOP)
         self.lasting(*seconds)
@@ -169,6 +172,21 @@ class Faults:
             self.restart("multiple", {self.victim(): "kept"})
             self.lasting(0.05, 0.2, 0.5)
 
+    def rebound(self, severity, hosts):
+        """Killed in one instant, with writes under way, and each started again as soon as it is gone."""
+        self.note(severity, f"kill {hosts} and start at once")
+        for host in hosts:
+            self.hosts[host].kill(wait=False)
+        for host in hosts:
+            self.hosts[host].process.wait()
+            self.hosts[host].start()
+
+    def keep_rebounding(self, hosts):
+        """Later kills strike while the log is being read, repaired or written for the first time."""
+        for _ in range(4):
+            self.rebound("multiple", hosts)
+            self.lasting(0.02, 0.1, 0.4, 1.5)
+
     def fail_writes(self, hosts=None):
         self.note("multiple" if hosts else "single", f"fail the writes of {(hosts := hosts or [self.victim()])}")
         for limit in (self.draw.choice([0, 100_000]), resource.RLIM_INFINITY):
@@ -238,6 +256,12 @@ class Faults:
             "roaming": [lambda: self.roam(False), lambda: self.roam(True)],
             "blackouts": [lambda disk=disk: self.black_out(disk) for disk in disks[:3]],
             "writes": [self.fail_writes, self.fail_writes, lambda: self.fail_writes(self.everyone)],
+            "rebounds": [
+                lambda: self.rebound("single", [self.source()]),
+                lambda: self.rebound("multiple", self.everyone),
+                lambda: self.keep_rebounding([self.victim()]),
+                lambda: self.keep_rebounding(self.everyone),
+            ],
             "bedlam": [self.bedlam],
             "empty-sky": [self.wait_out_the_empty_sky],
             "gamble": [self.gamble],

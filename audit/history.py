@@ -342,7 +342,7 @@ def judge(out):
     wrong = [f"{what} ({len(texts)} times): {texts[0]}" for what, texts in by_promise.items()]
     verdict = {
         "seed": run["seed"],
-        "wrong": wrong + [f"crashed: {fields}" for _, kind, *fields in happened if kind == "crashed"],
+        "wrong": wrong + [f"{kind}: {fields}" for _, kind, *fields in happened if kind in ("crashed", "probe failed")],
         "late": [],
         "promises": {each: "broken" if each in broken else "kept" if samples[each] else "not tested" for each in PROMISES},
         "faults": [fields[1] for _, kind, *fields in happened if kind == "fault"],

@@ -43,12 +43,22 @@ class Ground:
         self.terminal_of = multiprocessing.Array("i", [0, 1], lock=False)
         self.sessions, self.drivers = {}, []
 
+    def cell_flags(self, cell):
+        """Left to itself, `session create` would put so few sessions in one cell."""
+        return ["--cell", cell] * (self.options.cells > 1)
+
+    def process(self, host, cell):
+        return host + cell * self.options.hosts if cell else host
+
     def start(self):
         """Creates the sessions, and returns when their load begins."""
         options, deployment = self.options, self.deployment
         self.app = deployment.write_app(self.out / "app", "http://%s:%d" % options.sink)
         names = [f"audit-{options.seed}-{index}" for index in range(options.sessions)]
-        self.sessions = {name: deployment.create_session(name, self.app) for name in names}
+        self.sessions = {
+            name: deployment.create_session(name, self.app, *self.cell_flags(index % options.cells))
+            for index, name in enumerate(names)
+        }
         self.sink.without_position.update(dict.fromkeys(list(self.sessions.values())[1::2], 404))
         tokens = [[deployment.token(session, client) for client in range(2)] for session in self.sessions.values()]
         self.began = time.time() + 2
@@ -69,7 +79,7 @@ class Ground:
                 for client in clients:
                     client.roam(self.addresses[self.terminal_of[client.number]])
                     client.step()
-                self.sources[index] = clients[0].source or 0
+                self.sources[index] = self.process(clients[0].source or 0, index % self.options.cells)
                 select.select([each.connection.socket for each in clients if each.connection], [], [], 0.002)
 
         due, end = self.began, self.began + self.options.duration

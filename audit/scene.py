@@ -68,7 +68,7 @@ class Scene:
         self.service = Service(self.address, self.record, ground.options.seed)
         self.service.reachable = ground.sink.reachable
         self.actors, self.lock, self.watched, self.count = [], threading.RLock(), set(), 0
-        self.engines = "cranelift,winch,pulley"
+        self.engines, self.cells = "cranelift,winch,pulley", {}
         for work in (self.pump, self.keep_watch):
             threading.Thread(target=work, daemon=True).start()
 
@@ -92,7 +92,7 @@ class Scene:
     def expect(self, promise, holds, text):
         self.record.add("expected", promise, bool(holds), text)
 
-    def run(self, *arguments):
+    def run(self, *arguments, with_errors=False):
         """The exit status, and what was printed as JSON."""
         deployment, words, began = self.ground.deployment, list(map(str, arguments)), time.time()
         cluster = [] if words[0] == "replay" else ["--cluster", deployment.operators_cluster]
@@ -102,7 +102,9 @@ class Scene:
         except (ValueError, IndexError):
             printed = {}
         self.record.add("command", words, began, done.returncode, printed, done.stderr[-600:])
-        return done.returncode, printed
+        if words[:2] in (["session", "create"], ["session", "restore"]) and "id" in printed:
+            self.cells[printed["id"]] = printed.get("cell")
+        return done.returncode, printed | {"errors": done.stderr} if with_errors else printed
 
     def write_app(self, limits):
         app = self.out / self.unique("app")
@@ -120,8 +122,10 @@ class Scene:
     def create(self, **limits):
         """A session's first client, which stays, offers a steady load and witnesses every turn."""
         app = self.write_app({"suspend_after_failures": 16} | limits)
+        # Restores go where the system puts them, so many of them cross from one cell to another.
+        flags = self.ground.cell_flags((self.index + len(self.cells)) % self.ground.options.cells)
         while time.time() < self.ground.deadline:
-            status, printed = self.run("session", "create", self.unique(self.name), "--app", app)
+            status, printed = self.run("session", "create", self.unique(self.name), "--app", app, *flags)
             if status == 0:
                 return self.adopt(printed["id"], limits)
             time.sleep(0.5)
@@ -137,7 +141,9 @@ class Scene:
 
     def join(self, session, client, role="honest", rate=0, terminal=None, like=None, **state):
         """`like` is an actor whose state the new one starts from, and `state` is what it makes up."""
-        token = like.token if like else self.ground.deployment.token(session, client)
+        # Told the cell, the command asks no host, so it works while they are all down.
+        flags = self.ground.cell_flags(self.cells[session])
+        token = like.token if like else self.ground.deployment.token(session, client, *flags)
         terminal = terminal or self.draw.choice(self.ground.addresses)
         with self.lock:
             actor = Actor(self.unique(f"{role}-{client}"), session, client, token, terminal, self.record)
@@ -193,7 +199,7 @@ class Scene:
                 shown = self.run("session", "show", session, "--handovers", 0)[1]
                 state = shown.get("state")
                 if shown.get("source") is not None:
-                    self.ground.sources[self.index] = shown["source"]
+                    self.ground.sources[self.index] = self.ground.process(shown["source"], shown.get("cell"))
                 if self.ground.options.plan in ("moves", "restless") and self.has_time():
                     self.run("session", "move", session, "--wait", "1s")
                 waits_for = shown.get("waits_for") or ""

@@ -242,26 +242,54 @@ def wrecks(scene):
 
 
 def strays(scene):
-    """A save is restored a second time, while the crew of the first restored session is frozen."""
+    """A save is restored a second time, while every process that knows the first restored session is frozen.
+
+    Drains keep the original on one half of the processes and its copy on the other: two cells, if there are two.
+    So all of the original's voters answer, and only their record of the copy can stop the second restore.
+    """
+    hosts, count = scene.ground.options.hosts, len(scene.ground.hosts)
+    near, far = range(count // 2), range(count // 2, count)
+
+    def drain(processes, *flags):
+        for process in processes:
+            name = f"{process % hosts}.{process // hosts}" if count > hosts else process
+            status, _ = scene.run("host", "drain", name, *flags)
+            scene.expect("record", status == 0, f"host drain {flags} failed for process {process}")
+
+    def restore(name):
+        return scene.run("session", "restore", scene.unique(name), "--from", directory, with_errors=True)[1]
+
+    def send_far(number):
+        for process in far:
+            os.kill(scene.ground.hosts[process].process.pid, number)
+
+    drain(far)
     witness = scene.create()
     directory, _ = scene.wait(lambda: scene.save(witness.session))
     scene.wait(lambda: scene.close(witness.session, "--force"))
     scene.leave(witness)
-    # By then the sky gives another crew, so some host that saw the close will still answer.
-    time.sleep(15)
-    first = scene.wait(lambda: scene.run("session", "restore", scene.unique("first"), "--from", directory)[1].get("id"))
-    crew = [scene.ground.hosts[each["host"]] for each in scene.run("session", "show", first)[1]["holders"]]
-    for host in crew:
-        os.kill(host.process.pid, signal.SIGSTOP)
+    # A closed session's crew stays for a while, and a drain meanwhile would move it.
+    scene.wait(lambda: not scene.run("session", "show", witness.session)[1].get("holders") or time.sleep(0.5))
+    drain(far, "--undo"), drain(near)
+    first = scene.wait(lambda: restore("first").get("id") or time.sleep(0.5))
+    shown = scene.run("session", "show", first)[1]
+    holders = {scene.ground.process(each["host"], shown.get("cell")) for each in shown["holders"]}
+    scene.expect("record", shown["state"] == "serving" and holders <= set(far), f"the first copy is {shown}")
+    send_far(signal.SIGSTOP)
+    drain(near, "--undo")
 
-    def restore_again():
-        return scene.run("session", "restore", scene.unique("second"), "--from", directory)[1].get("id") or time.sleep(1)
-
-    # Founders are chosen by the sky, so this goes on until the frozen hosts have set.
-    second = scene.wait(restore_again, 30)
-    for host in crew:
-        os.kill(host.process.pid, signal.SIGCONT)
+    # The sky chooses founders, so this goes on until hosts that are not frozen have been in range.
+    attempts = []
+    scene.wait(lambda: attempts.append(restore("second")) or attempts[-1].get("id") or time.sleep(1), 30)
+    send_far(signal.SIGCONT)
+    second = attempts[-1].get("id")
     scene.expect("one emitter", not second, f"{second} was restored while {first} was only out of reach")
+    if not second:
+        is_for_that = any(first in attempt["errors"] for attempt in attempts)
+        scene.expect("record", is_for_that, f"no refusal named {first}: {attempts[-1]}")
+        scene.wait(lambda: scene.close(first, "--force") or time.sleep(0.5))
+        third = scene.wait(lambda: restore("third").get("id") or time.sleep(0.5))
+        scene.expect("reopens", third, f"the save could not be restored once {first} was closed")
 
 
 def stories_for(plan):
