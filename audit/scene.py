@@ -16,7 +16,7 @@ import zlib
 from pathlib import Path
 
 from client import Client
-from history import EFFECT, FINAL, PLAIN, REPORT, reports_in
+from history import EFFECT, FINAL, INPUT, PLAIN, REPORT, reports_in
 from record import Record
 from sink import Sink
 
@@ -29,7 +29,7 @@ class Actor(Client):
     def __init__(self, name, session, client, token, terminal, record):
         super().__init__(name, token, terminal, record)
         self.session, self.client, self.rate, self.due = session, client, 0, 0
-        self.is_present, self.confirms, self.report = True, True, None
+        self.is_present, self.confirms, self.report, self.receipt = True, True, None, None
 
     def send(self, verb, argument, filler):
         payload = struct.pack("<III", verb, self.offered + 1, argument) + filler
@@ -49,6 +49,8 @@ class Actor(Client):
         self.record.add("output", self.number, *self.latest, zlib.crc32(body), "" if is_padding else body.hex())
         if len(body) == REPORT.size:
             (self.report,) = reports_in(body)
+            if (self.report.kind, self.report.who) == (INPUT, self.client):
+                self.receipt = self.report.number
 
 
 class Service(Sink):
@@ -246,6 +248,9 @@ class Scene:
             return last and last.state_crc and time.time() - witness.output_at > 1 and self.owes(witness) == 0
 
         self.wait(lambda: witness.ending or is_quiet(), 2 * PATIENCE_S)
+        # Silence may be a stall. Outputs come in order, so one more receipt proves that none is still to come.
+        number = self.send(witness, FINAL)
+        self.wait(lambda: witness.ending or witness.receipt == number, 2 * PATIENCE_S)
         self.wait(lambda: self.save(witness.session) or time.sleep(1), 5)
         state = self.run("session", "show", witness.session, "--handovers", 0)[1].get("state")
         self.record.add("left as", witness.session, state)
