@@ -305,6 +305,43 @@ and five closes that succeeded while effects were owed. Two mistakes of the audi
 
 **Not attacked:** cells, full or rotting disks beyond the older plans, 10,000 clients in turn, sites and element sets, `Origin`, files' modes, an operator who accepts a real loss, and several machines.
 
+### A round on cells, restored copies and immediate restarts
+
+`everything.py` gained six runs: four with [two cells](../audit/cells.py) on each of six hosts, and two that kill hosts in mid-write and start them at once, with the log
+written through io_uring. It ran on release builds of three commits. The load average was 30 to 90 on 32 cores, and the last two rounds overlapped, so **times are hints**.
+
+| Commit | First seed | Runs | Faults | Inputs served under steady load | Inputs acknowledged in the stories | Restored and rerun | Runs that failed |
+|---|---|---|---|---|---|---|---|
+| `f83c99f` | 71500 | 27 | 209 | 1.99 M | 443,571 | 74 | None |
+| `c0e07fd` | 71600 | 27 | 192 | 2.09 M | 420,877 | 62 | Two were late (G) |
+| `3bcd52d` | 71700 | 27 | 188 | 1.97 M | 444,117 | 88 | One on promise 5 (F), and one was late (G) |
+
+Of these, the runs with two cells had 112 faults and 1.6 M inputs, and the immediate restarts 136 faults and 0.9 M.
+
+| Promise | How it was attacked | Verdict |
+|---|---|---|
+| 1 One emitter | As before, and 302 races between operators, 61 restores into another cell, and a second restore beside a frozen copy within a cell and across two | Held. A and B did not recur |
+| 2 One value, 3 order, 6 no divergence | As before, with one process, a satellite, a cell or everything killed, frozen or cut off | Held |
+| 4 Acknowledged means kept | A satellite's disks emptied or rolled back together. Every host killed four times running, 20 ms to 1.5 s apart | Held. It is not judged in the 8 runs whose faults destroyed data that a client had seen |
+| 5 Effects once | As before. 170 closes without force, begun while the service was down | Held in 77 runs, and not tested in 3. **One run failed** (F). C did not recur |
+| 7 Honest refusal | As before. A process that is given the other cell's disk must not start | Held. A client that lies after a recovery is still told `lost` |
+| 10 Abrupt loss | Under steady load | Held, with 1.93 s at worst |
+| 11 Refusal is rare | Under steady load | **Missed in 3 of 45 runs** (G). Every session whose data survived reopened |
+| 12 Overhead | Under steady load | Held |
+| 15 Only an operator discards | As before, in 36 runs | Held |
+| 8, 9, 13, 14, 16 | | Not audited |
+
+- **F. One story ended before its outputs had come** (`attacks.py --plan disks --seed 71701`). The app was seen to get answers in order up to number 164 of 216, and the service had applied
+  all 216 once. The session then stalled for over 5 s, the story took the silence for the end, and its client left. So the record holds no wrong answer, and does not show that the last 52 arrived.
+  Clients in six other clusters on the machine were refused in the same seconds. A story now waits for one more receipt before it ends, and the check is unchanged. That was tried once, with seed 71800, and passed.
+- **G. 57 refusals after single faults or none**: 15 in `loud.py --plan rebounds --seed 71622`, 41 in `audit.py --plan satellites --seed 71623`, and one in `--plan disks --seed 71710`. In the first two,
+  inputs waited up to 15 and 24 s. All three clusters refused within the same second, while two rounds were running at once. That points to the machine, but was not shown.
+
+**`strays` now reaches its state in every run.** Drains keep the original's voters apart from the copy's crew, a refusal must name the copy, and a restore must succeed once that is closed.
+It fails on `9228d0c`. Ten trial runs of the new plans, on other builds, are not counted above. Three of them are void: their frozen hosts died of a hang-up signal when the shell that had started them exited.
+
+**Not attacked:** more than two cells, cells on several machines, adding a cell, a host's address that leads to another cluster (E), and loss of power under io_uring. A kill leaves the kernel to finish its writes.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -354,6 +391,15 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `cbec08e`: the fence's test allows other messages than appends | Slightly looser than its first version: it now forbids only a request for votes |
 | `827cffa`: the fleet's scenarios have 2 to 11 cells | Faults and limits read the same, but limits are per process, so a satellite's are **that many times looser**. Results from before and after cannot be compared |
 | `50ccc0e`: overtaking reports are put in order | As strict. The old assertion lives on for reports that are wrongly numbered |
+| `50ccc0e`: the simulator holds one report back for 200 ms | As strict. It strikes any kind of report, where the old fault needed a replay of several entries |
+| `eb54787`, read again: the disk's limit | As strict. The limit is still met exactly, and one byte more is declined |
+| `63e40da`: the plan's small machine is short of memory, not of log disk | **Not as strict**: it left no test in which the log disk decides. `1fbd456` put one back |
+| `ac37add`: a closed session must find its witnesses; `e112ff0`: the fuzzer's missing image; `70055e2`: the fence's messages | Stricter. The last two answer `5a7b9e9` and `cbec08e` above |
+| `48b4929`: an operator's word replaces a client's; `48efc0e`: 16 gaps, not 4 | As strict. Both follow the product. The second spells out only the first three gaps and their count, which covers the merge |
+| `0d2e648`, `c0e07fd`: the simulator's excuses are timed, and for one client | Stricter than before them, and they answer `ec4f186` above. But two excuses were added for real misses after seeds had failed, which was **not as strict**. `3aa34fb` took both out, and those seeds fail |
+| `fd2cd59`: a retirement can tell the oracle of a close | As strict. The host's log must prove the close, and effects and outputs are checked as for any other |
+| `f83c99f`: the simulated operator prefers the real crew | Accepted. The real operator changed with it, and no assertion did |
+| The fleet's scenarios, against `2a20481` | Three gain `cells` and nothing else. No other scenario of that commit has changed |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.
