@@ -38,7 +38,7 @@ One core of a machine with twice as much work as cores. All dry runs here are of
 | A drawn one | 6 s on average | [Below](#where-the-design-stands) |
 | `farm` | 21 s | 126 handovers, no refusal, no late successor |
 | `plane-pass`, seeds 1, 2 and 3 | 5 min each | 800 handovers, no refusal, no late successor |
-| `fleet`, its first 4 min | Over 19 min, and 3 GB | Stopped before the end. It is too slow to be of use |
+| `fleet`, its first 4 min | 20 min, and 3 GB | 1,012 handovers, no late successor. 11 sessions were refused, 10 of them first because their log waited for a full link, and all reopened. Its computed load of 0.02 [means little](../docs/dry-run.md#load) |
 
 So `plane-pass` itself is within the design's reach, and its refusals on real processes most likely come from the machine.
 Polling each driver at most once a millisecond, as a busy host does, took its first 10 s from 6.1 s to 3.4.
