@@ -1,7 +1,7 @@
 //! Of a session and its restored copies only one may run, and the hosts of the one that may decide who is next.
 
 use statite_protocol::wire::{Request, Response, Resume, State, Trace};
-use statite_protocol::{Owner, SessionId};
+use statite_protocol::{ClientId, Owner, SessionId};
 
 use crate::stage::{Pid, Stage};
 
@@ -60,6 +60,33 @@ fn of_a_resumption_and_two_restores_that_reach_the_source_at_once_only_the_first
     assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
     stage.await_state(|state| *state == State::Serving);
     assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
+}
+
+/// A client could still confirm an undisputed log, and an operator's resumption may be on its way to the log.
+#[test]
+fn a_recovered_session_gives_its_state_away_only_while_it_is_disputed() {
+    for (is_disputed, is_resumed) in [(false, false), (true, false), (true, true)] {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        stage.send_many(pid, "input", 5);
+        stage.run(600);
+        let old = stage.disks();
+        stage.send_many(pid, "input", 5);
+        stage.expect_exact_service(pid);
+        stage.processes[pid].cut_off = !is_disputed;
+        stage.restart_with_disks(old);
+        stage.await_state(|state| match state {
+            State::Disputed(_) => true,
+            state => !is_disputed && matches!(state, State::Unconfirmed { .. }),
+        });
+        stage.run(1000);
+        if is_resumed {
+            let resume = Resume { accept_loss: true, bar: vec![ClientId(1)], without_service: false };
+            let (source, session) = (stage.source().unwrap(), stage.charter.id());
+            assert_eq!(stage.operate(source, Request::Resume { session, resume }), Response::Done);
+        }
+        assert_eq!(is_refused(ask_source(&mut stage, copy(1, 1))), !is_disputed || is_resumed);
+    }
 }
 
 #[test]
