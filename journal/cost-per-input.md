@@ -1,6 +1,6 @@
 # The cost of an input
 
-A source sends each entry at once to one follower only, and the live thread writes the log itself through io_uring. Together they take about a fifth off the cost of an input, which is well short of the 45% that was wanted.
+A source sends each entry at once to one follower only, and the live thread writes the log itself through io_uring. An input now costs 22 to 25% less with no compute in the app and 9% less on the farm, which is well short of the 45% and 25% that were wanted, and the pause is longer.
 
 ## The problem
 
@@ -25,6 +25,13 @@ The control p95 of single runs is mostly noise. The last row breaks the limit of
 **io_uring.** A sync used to cost two wake-ups, of the writer's thread and then of the live one. Now the live thread submits the write, and finds its completion beside its socket. Where io_uring is forbidden, or `protocol.io_uring = false`, the thread does it as before. The kernel's workers took 0.9 µs an input more with it, which the report's cost does not count; `benches/threads/run.py` does.
 
 A killed process's write can still be in the kernel after the process has gone, and could land after its replacement has read the log. A lock on the file, which the kernel holds until then, makes the replacement wait.
+
+## Against the earlier host
+
+In [three alternating pairs](../docs/results/README.md#before-and-after-cells), `cost.toml` went from 80.3 to 62.4 µs and from 81.3 to 60.8, and the farm from 114.8 to 104.6. In the other runs the machine was disturbed, and there was no saving:
+104.3 to 102.1 on `cost.toml`, and 147.3 to 150.6 on the farm. One farm had only its later side disturbed, and went from 115.1 to 147.9.
+
+Latency paid for it, it seems. The control's median rose from about 2 ms to between 3.7 and 5.9, and the farm's pause p95 was 11.5 ms against 5.9. The pairs include every other change to the host and the lab, so they do not show that the single prompt follower is the cause.
 
 ## What is left
 

@@ -8,7 +8,7 @@ that are kept for reuse now holds at most 2 GiB.
 The plan counted 589 MiB for a copy with 256 MiB of state: two bases and a log as long as the state. A machine of the fleet has 8 GiB
 for logs. The aim was 350 for `disk_mib_per_copy` on `farm.toml`.
 
-All runs are of `farm.toml` for its ten minutes, with state, ring, input rate and the limits on logs and the pool at an eighth, on a
+Except [at full size](#at-full-size), all runs are of `farm.toml` for its ten minutes, with state, ring, input rate and the limits on logs and the pool at an eighth, on a
 machine that was overloaded by other work. The last two also had segments of an eighth. Sizes are multiplied by eight again.
 **The runs say nothing of latency or of the cost of an input.** All three broke the promises on pause and latency.
 
@@ -51,6 +51,11 @@ The shared budget spares the saves of the last few sessions on a host that is le
 more, but it is for each process, and a machine of the fleet runs several. With 1,536 MiB, `statite plan` gives the fleet's fullest log disk 5.1 GiB, and 4.2 with none.
 
 No rule on durability changed. An old base goes only when a newer one is durable and committed, and a log is trimmed only to a base that two voters have reached.
+
+## At full size
+
+In [three alternating pairs](../docs/results/README.md#before-and-after-cells), 200 s of the farm took 324, 323 and 315 MiB a copy. That is a third of the scenario's length, so its peak may be higher.
+Ten minutes of `dense.toml` took 405, in an overloaded run where some copies were minutes behind.
 
 ## What it costs
 

@@ -8,7 +8,7 @@ The thread that keeps the disk's core awake now does the checking, instead of sp
 On `farm.toml` the lab took 12 cores, more than the hosts that it measured. Eleven of them polled: six for the relay, four for the load and one on the disk's core. In a fleet nothing polls,
 but the lab shares the hosts' machines. Nothing said how much of this was work, so the report now has `lab.threads`: each kind of thread's processor time, the part of it that was not polling in vain, and the busiest thread's share.
 
-All figures here are from half the farm (12 sessions of 16 MiB, 48,000 inputs/s) for 12 to 14 s, on a 32-core AMD virtual machine with a load average of 50 to 110. It has no instruction counters.
+Except in [the comparison at full size](#at-full-size), all figures here are from half the farm (12 sessions of 16 MiB, 48,000 inputs/s) for 12 to 14 s, on a 32-core AMD virtual machine with a load average of 50 to 110. It has no instruction counters.
 **So they show where the work is, and nothing about punctuality.** Hosts also batch more on a busy machine, so a quiet one has more packets to relay.
 
 ## Where the work is
@@ -44,6 +44,13 @@ The scheduler shares a crowded machine out by thread. Two threads were also late
 the core cannot manage is done as before. It yields after every turn of a reference run, holding no lock. It did 0.53 cores of checking, and left 0.14 to the others. Whether a turn of 10 µs on that core delays syncs is not measured.
 
 **A packet's delivery is scheduled when it enters its last queue.** Its time of arrival is known by then. That saves a step for each packet, and a wake-up wherever the link has a backlog. It was not measured by itself.
+
+## At full size
+
+In [three alternating pairs](../docs/results/README.md#before-and-after-cells) on the farm, the lab went from 12.5, 12.5 and 13.1 cores to 5.8, 6.3 and 6.4, which is 0.46, 0.51 and 0.48 times. On `cost.toml` it went from 11.4 to 4.9.
+
+The load is a little less punctual. In undisturbed runs its lateness at p99 went from 0.04 ms to 0.06 or 0.07, and at p99.9 from 0.08 or 0.09 to between 0.14 and 0.24. The emulator's p99 was 0.04 to 0.26 ms before, and 0.05 to 0.10 after.
+With the 48 sessions of `dense.toml` the lab took 11.6 cores, so its cost for each session is the same.
 
 ## What failed
 
