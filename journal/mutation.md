@@ -87,6 +87,12 @@ Writing the stories found four bugs, and the mutants none. Each of these stories
 | A barred client was told that inputs were saved which the recovered log lacks | `a_client_that_is_barred_for_having_seen_more_is_told_how_much_is_left` |
 | A close called a failed input saved, and never said that it had failed | `a_client_hears_of_its_failed_input_before_it_hears_of_the_close` |
 
+## Once more, on the finished code
+
+`cargo xtask mutants` over all of the safety code at `3bcd52d`, in two batches, caught **1,404 of 1,417** viable mutants (99%), four of them by hanging.
+Eight survivors are among those explained above. The other five were real gaps, and now have tests: four in `Confirmation::is_disputed`, which decides whether a recovered session may give
+its state to a restored copy, and the check that a report is from the present copy. The code for owners of restored copies (`owner.rs`, `node/owner.rs`) and the driver are not in the list yet.
+
 ## How it runs
 
 | Way | Cost | |

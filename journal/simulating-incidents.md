@@ -74,6 +74,11 @@ Each rule was removed in turn, and seeds 800 to 2,399 were run, as the tests run
 | A revived crew is refused the real one's hosts | 1 | Only an operator discards |
 | A close waits for connected clients' outputs | **0** | Left to its story: the oracle demands it only in calm weather, where the outputs arrive first anyway |
 
+## After the last fix
+
+At `3bcd52d`, 100,000 fresh seeds from 40,000,000 simulated 399 hours, and none broke a safety promise. Two failed on progress, with a voter that had no hot copy 20 s after the last fault.
+In 40098731 failing inputs were still costing copies. In 40008496 the voter was a successor whose base was being paced over 20 s. Neither is fixed.
+
 ## What is excused, and what is left
 
 - The limit of two seconds on service is lifted only for the clients that an incident concerns, and only while it lasts. [The promises](../docs/promises.md) list each case.

@@ -6,10 +6,13 @@ use super::{Alone, papers, stored};
 use crate::fixtures::{at, charter, crew, member, ms, restarted};
 use crate::member::Papers;
 use crate::wire::{
-    ClientMessage, Enquiry, Hello, Holding, HostMessage, MemberMessage, PeerBody, RaftMessage, Reason,
-    Standing, Tombstone,
+    Brief, ClientMessage, Duty, Enquiry, Hello, Holding, HostMessage, MemberMessage, PeerBody, PeerMessage,
+    RaftMessage, Reason, Request, Standing, Tombstone,
 };
-use crate::{Action, Charter, ClientId, Ending, Input, MemberId, Position, StoredLog, Term, Time};
+use crate::{
+    Action, Charter, ClientId, CopyId, CopyReport, Ending, HostId, Index, Input, JobReport, MemberId,
+    Position, StoredLog, Term, Time,
+};
 
 fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
     PeerBody::Release {
@@ -134,4 +137,36 @@ fn a_node_asks_to_be_polled_at_its_next_tick_or_enquiry() {
     let mut alone = Alone::restarted(at(1, 9), &[]);
     alone.sync();
     assert_eq!(alone.node.deadline(), ms(100));
+}
+
+/// The driver learns that a copy was replaced only at the next poll, and lets its reports through until then.
+#[test]
+fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
+    let mut alone = Alone::empty();
+    let me = alone.reserve();
+    let charter = Charter { founders: [member(1), me, member(2)], ..charter() };
+    let session = charter.id();
+    alone.node.operate(ms(0), Request::Found(charter));
+    let brief = Brief {
+        term: Term(0),
+        stamp: ms(0),
+        duty: Duty::Standby,
+        paces_commit: true,
+        trim_through: Index(0),
+        donors: Vec::new(),
+        seed_within: Default::default(),
+        waits_to_load: false,
+        needs: Default::default(),
+        turn_rate: 0.0,
+        catching_up: false,
+    };
+    let body = PeerBody::Member { from: member(1), to: me, message: MemberMessage::Brief(brief) };
+    alone.handle(Input::Peer { from: HostId(1), message: PeerMessage { session, body } });
+    let present = alone.node.seats[&session].member.copy().expect("it was told to hold a copy").id;
+
+    for (copy, is_kept) in [(CopyId(present.0 + 1), true), (present, false)] {
+        let report = CopyReport::Failed(String::new());
+        alone.handle(Input::Copy(JobReport { session, copy, job: 0, report }));
+        assert_eq!(alone.node.seats[&session].member.has_copy(present), is_kept);
+    }
 }
