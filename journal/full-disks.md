@@ -52,3 +52,9 @@ share of the reserve. The source now trims past a lost member while another one 
   That is the last run, whose log was allowed to outgrow its disk. `log_disk_mib` prevents that. Taking bases early when a disk is short would help too, and is not done.
 - A host alone on a full disk, with no other host to take its place, waits up to 30 s for the source to trim past it.
 - A file system that copies on write can refuse to overwrite the reserve. The log then waits, as it does for a failing disk.
+
+## A known bug
+
+`a_log_that_has_filled_its_disk_is_freed_by_any_write_that_drops_entries` times out in about one run of a hundred on a loaded machine. The log is then stalled until something else frees space.
+In three such runs the janitor had set out to carry 20 or more live segments to reach garbage behind them. The reserve fell to one segment or none on the way, and `is_affordable` then refused the next carry for good.
+Two causes seem likely, and neither is confirmed. Ordinary frames may take any spare, so they use up what the carrying frees. And `without_room` counts every segment as full size, though one that grew as it was written is shorter.
