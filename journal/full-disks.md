@@ -55,6 +55,7 @@ share of the reserve. The source now trims past a lost member while another one 
 
 ## A known bug
 
-`a_log_that_has_filled_its_disk_is_freed_by_any_write_that_drops_entries` times out in about one run of a hundred on a loaded machine. The log is then stalled until something else frees space.
-In three such runs the janitor had set out to carry 20 or more live segments to reach garbage behind them. The reserve fell to one segment or none on the way, and `is_affordable` then refused the next carry for good.
-Two causes seem likely, and neither is confirmed. Ordinary frames may take any spare, so they use up what the carrying frees. And `without_room` counts every segment as full size, though one that grew as it was written is shorter.
+`a_log_that_has_filled_its_disk_is_freed_by_any_write_that_drops_entries` timed out in about one run of a hundred on a loaded machine. The janitor had set out to carry 20 or more live segments to reach
+garbage behind them, ordinary frames took the spares that this freed, and the reserve ran out on the way. While the reserve is short, spares now count towards what ordinary frames must leave. After that, 3,000 runs passed.
+
+`a_small_disk_has_room_again_once_the_log_has_been_freed` still times out under load: in 1 run of 300 before that change, and 3 of 300 after. The host is never told that it has room again. The cause is not known.

@@ -130,11 +130,18 @@ impl<'a> Appender<'a> {
     fn can_continue(&self, head: &Head, len: u64, priority: Priority, may_grow: bool) -> bool {
         let Some(left) = self.shared.settings.segment_bytes.checked_sub(head.end + len) else { return false };
         let is_allowed = || match head.origin {
-            Origin::Spare => true,
+            Origin::Spare => self.may_use_spare(0, left, priority),
             Origin::Makeshift => may_grow && self.shared.spares.is_empty(),
             Origin::Reserve => self.leaves_enough(self.shared.reserve.len(), left, priority),
         };
         !self.shared.damage.reaches(head.header.number) && is_allowed()
+    }
+
+    /// While the reserve is short, spares make up for it, or ordinary frames would take all that carrying frees.
+    fn may_use_spare(&self, taken: usize, bytes: u64, priority: Priority) -> bool {
+        let Shared { reserve, spares, .. } = self.shared;
+        !reserve.is_in_use()
+            || self.leaves_enough((reserve.len() + spares.len()).saturating_sub(taken), bytes, priority)
     }
 
     fn leaves_enough(&self, segments: usize, bytes: u64, priority: Priority) -> bool {
@@ -149,7 +156,10 @@ impl<'a> Appender<'a> {
         // What would be left of a segment that held its header and this frame.
         let left = size.checked_sub(len + ALIGNMENT as u64);
 
-        if let Some(head) = left.and_then(|_| self.adopt(spares.take()?, Origin::Spare)) {
+        if let Some(head) = left
+            .filter(|&left| self.may_use_spare(1, left, priority))
+            .and_then(|_| self.adopt(spares.take()?, Origin::Spare))
+        {
             return Ok(head);
         }
         // Room that comes free goes to the reserve first.
