@@ -53,9 +53,17 @@ share of the reserve. The source now trims past a lost member while another one 
 - A host alone on a full disk, with no other host to take its place, waits up to 30 s for the source to trim past it.
 - A file system that copies on write can refuse to overwrite the reserve. The log then waits, as it does for a failing disk.
 
-## A known bug
+## Two bugs that showed only under load
 
 `a_log_that_has_filled_its_disk_is_freed_by_any_write_that_drops_entries` timed out in about one run of a hundred on a loaded machine. The janitor had set out to carry 20 or more live segments to reach
 garbage behind them, ordinary frames took the spares that this freed, and the reserve ran out on the way. While the reserve is short, spares now count towards what ordinary frames must leave. After that, 3,000 runs passed.
 
-`a_small_disk_has_room_again_once_the_log_has_been_freed` still times out under load: in 1 run of 300 before that change, and 3 of 300 after. The host is never told that it has room again. The cause is not known.
+Frames written through io_uring skipped that rule, so the head is no longer lent while the reserve is short.
+
+`a_small_disk_has_room_again_once_the_log_has_been_freed` timed out in 24 runs of 400, run a hundred at a time. We took it that the host was never told that it had room again, and suspected
+the spares' expiry and the estimate for compaction. A line of state after each of the janitor's passes showed otherwise: in all 24 the log had been freed, and the host had **never been warned** in the first place.
+Only the janitor measured the room, and only between passes. It rests after each step, so one pass could last while the disk filled, the log stalled and a retirement freed it. A real host would have stalled
+without first draining, which is what the warning is for.
+
+The writer now measures the room whenever it begins a segment or finds none, and also warns as soon as it takes from the reserve, which is all that a quota shows. Only the janitor ends a warning (`store/src/log/room.rs`).
+A new test holds the janitor still while the disk fills, and fails without this. The old test, unchanged, then passed 3,000 runs of 3,000.

@@ -29,6 +29,7 @@ struct State {
     /// Something else takes all the space there is, and any that comes free.
     crowded: bool,
     sync_delays: VecDeque<Duration>,
+    holds_allocations: bool,
 }
 
 impl State {
@@ -78,6 +79,11 @@ impl MemoryDisk {
     /// Makes the next syncs of files take this long, one after another.
     pub fn delay_syncs(&self, delays: impl IntoIterator<Item = Duration>) {
         self.0.lock().sync_delays.extend(delays);
+    }
+
+    /// Makes whoever allocates a file wait, until this is called with false.
+    pub fn hold_allocations(&self, hold: bool) {
+        self.0.lock().holds_allocations = hold;
     }
 
     /// Says that it has this much space left, whatever is written.
@@ -257,6 +263,9 @@ impl File for MemoryFile {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
+        while self.disk.0.lock().holds_allocations {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         let mut state = self.disk.change()?;
         if size as usize > state.limit(self.number) {
             return Err(ErrorKind::StorageFull.into());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::reserve::Priority;
 use super::segment::{self, Header, Segment, Span};
-use super::{LogEvent, Shared};
+use super::{LogEvent, Shared, room};
 use crate::disk::{ALIGNMENT, Aligned, File};
 
 /// How long a full or failing disk is left alone between attempts.
@@ -81,6 +81,7 @@ impl<'a> Appender<'a> {
                     Ok(head) => (head, previous),
                     Err(why) => {
                         self.head = previous;
+                        room::warn_if_short(self.shared);
                         return Err(why);
                     }
                 },
@@ -98,10 +99,11 @@ impl<'a> Appender<'a> {
         }
     }
 
-    /// Gives up the head, if the next frames need nothing but a write and a sync.
+    /// Gives up the head, if the next frames need nothing but a write and a sync. While the reserve is short,
+    /// each must be checked against what its priority may use.
     pub fn lend(&mut self) -> Option<Head> {
-        self.head
-            .take_if(|head| head.origin == Origin::Spare && !self.stalled && head.file.descriptor().is_some())
+        let is_plain = !self.stalled && !self.shared.reserve.is_in_use();
+        self.head.take_if(|head| is_plain && head.origin == Origin::Spare && head.file.descriptor().is_some())
     }
 
     pub fn restore(&mut self, head: Head) {
@@ -208,6 +210,7 @@ impl<'a> Appender<'a> {
         if offset == 0 {
             let segment = Segment { path: head.path.clone(), header, end: head.end };
             self.shared.catalog.lock().segments.push_back(segment);
+            room::warn_if_short(self.shared);
             self.shared.call_janitor();
         }
         Ok(head.advance(frame.len()))
@@ -245,4 +248,38 @@ impl<'a> Appender<'a> {
 
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use statite_protocol::SessionId;
+
+    use super::super::record::Record;
+    use super::super::{reserve, spares};
+    use super::*;
+    use crate::{RealDisk, Settings, Store};
+
+    #[test]
+    fn the_head_is_not_lent_while_the_reserve_is_short() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, settings) =
+            (directory.path(), Settings { segment_bytes: 64 << 10, ..Settings::default() });
+        // The store is closed at once, so no janitor refills the reserve.
+        let shared =
+            Store::open(Arc::new(RealDisk), path, path, settings, drop).unwrap().0.log.shared.clone();
+        reserve::refill(&shared).and_then(|()| spares::make(&shared)).unwrap();
+        shared.reserve.take().unwrap();
+
+        let (mut appender, mut frame) = (Appender::new(&shared), Aligned::default());
+        segment::begin_frame(&mut frame);
+        Record::Nothing.encode(SessionId([0; 16]), &mut frame);
+        assert!(appender.append(&mut frame, Priority::Carry).is_ok());
+        assert!(appender.lend().is_none());
+
+        reserve::refill(&shared).unwrap();
+        let can_be_lent = appender.head.as_ref().unwrap().file.descriptor().is_some();
+        assert_eq!(appender.lend().is_some(), can_be_lent);
+    }
 }

@@ -12,33 +12,23 @@ use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
 use super::queue::{Cargo, Carry};
 use super::record::OVERHEAD;
 use super::segment::{self, Segment, SegmentNumber};
-use super::{LogEvent, Shared, damage, reader, reserve, spares};
+use super::{Shared, damage, reader, reserve, room, spares};
 use crate::disk::{Aligned, gently};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' papers and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
 
-/// The host is warned while this much is left, which is ten seconds of a busy one's log, or an eighth of a
-/// small disk.
-const LEAST_ROOM: u64 = 256 << 20;
-
 pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
-    let (mut failing, mut cramped) = (false, false);
+    let mut failing = false;
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::SHELF_LIFE);
-        let was_on_reserve = shared.reserve.is_in_use();
         let outcome = tidy(shared, in_use);
         if let (Err(error), false) = (&outcome, failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
         failing = outcome.is_err();
-        // A quota shows only in that the reserve cannot be refilled.
-        let is_on_reserve = was_on_reserve && failing && shared.reserve.is_in_use();
-        if cramped != (is_on_reserve || lacks_room(shared, cramped)) {
-            cramped = !cramped;
-            (shared.report)(LogEvent::Cramped(cramped));
-        }
+        let cramped = room::review(shared);
         let is_bare = shared.spares.is_empty() && shared.reserve.len() == 0;
         let _: Result<(), RecvTimeoutError> = match (failing || cramped, is_bare) {
             (true, _) => calls.recv_timeout(RETRY),
@@ -46,14 +36,6 @@ pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
             (false, true) => calls.recv().map_err(Into::into),
         };
     }
-}
-
-/// Spares count as room. It takes twice as much to end a warning as to avoid one.
-fn lacks_room(shared: &Shared, warned: bool) -> bool {
-    let least = shared.disk.capacity(&shared.directory).map_or(LEAST_ROOM, |all| LEAST_ROOM.min(all / 8));
-    let spare = shared.spares.len() as u64 * shared.settings.segment_bytes;
-    let wanted = if warned { 2 * least } else { least };
-    shared.disk.room(&shared.directory).is_some_and(|room| room.saturating_add(spare) < wanted)
 }
 
 fn tidy(shared: &Shared, in_use: bool) -> io::Result<()> {

@@ -21,6 +21,7 @@ mod record;
 mod recovery;
 mod releases;
 mod reserve;
+mod room;
 mod segment;
 mod spares;
 mod submitter;
@@ -100,6 +101,7 @@ struct Shared {
     catalog: Mutex<Catalog>,
     spares: Spares,
     reserve: Reserve,
+    warning: room::Warning,
     damage: damage::Tracker,
     scrapyard: Scrapyard,
     janitor: Sender<()>,
@@ -149,6 +151,7 @@ impl Log {
             catalog: Mutex::new(catalog),
             spares: Spares::default(),
             reserve: Reserve::new(reserve),
+            warning: room::Warning::default(),
             damage: damage::Tracker::new(damaged.into()),
             scrapyard,
             janitor,

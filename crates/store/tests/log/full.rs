@@ -111,6 +111,27 @@ fn a_small_disk_has_room_again_once_the_log_has_been_freed() {
     while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::Cramped(false)) {}
 }
 
+#[test]
+fn the_host_is_warned_before_the_log_stalls_however_long_the_janitor_is_busy() {
+    let disk = MemoryDisk::default();
+    disk.limit_to(100 * SEGMENT);
+    // Only the janitor allocates, and it begins to with the first entry.
+    disk.hold_allocations(true);
+    let mut host = Host::start(disk);
+    host.submit(vec![(session(BUSY), Write::Papers("papers".into()))], Duration::ZERO);
+    for entry in entries(1..=1000) {
+        host.submit(vec![(session(BUSY), Write::Append(vec![entry]))], Duration::ZERO);
+    }
+    let events = std::iter::from_fn(|| host.events.recv_timeout(LONG).ok());
+    let until_stalled: Vec<_> = events.take_while(|event| !matches!(event, LogEvent::Stalled(_))).collect();
+    host.disk.hold_allocations(false);
+
+    let mut from_warning = until_stalled.iter().skip_while(|event| !matches!(event, LogEvent::Cramped(true)));
+    assert!(from_warning.any(|event| matches!(event, LogEvent::Synced(_))), "{until_stalled:?}");
+    host.disk.limit_to(1000 * SEGMENT);
+    while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::Cramped(false)) {}
+}
+
 /// Whether `found` is what one session held at some point in `history`, but for trims that came later.
 fn is_earlier_and_trimmed(found: Option<&Kept>, history: &[Option<&Kept>]) -> bool {
     history.iter().any(|&truth| match (found, truth) {
