@@ -8,7 +8,10 @@ function spreads(report) {
   const bySite = Object.entries(report.pause_ms_by_site_name).map(([site, spread]) => [`pause at ${site}`, spread]);
   const named = [
     ["pause, ms", report.pause_ms],
+    ["switch, ms", report.switch_ms],
     ["control, ms", report.control_ms],
+    ["bare path before the load, ms", report.bare_path?.before_load_ms],
+    ["bare path under load, ms", report.bare_path?.under_load_ms],
     ["hop, ms", report.hop_ms],
     ["latency, ms", report.latency_ms],
     ["above the floor, ms", report.above_floor_ms],
@@ -19,7 +22,7 @@ function spreads(report) {
     ...(bySite.length > 1 ? bySite : []),
   ];
   const cells = ([name, it]) => [name, fixed(it.count, 0), ...["p50", "p95", "p99", "p999", "max"].map((key) => fixed(it[key], 2))];
-  return rows(["", "count", "p50", "p95", "p99", "p99.9", "max"], named.map(cells));
+  return rows(["", "count", "p50", "p95", "p99", "p99.9", "max"], named.filter(([, it]) => it).map(cells));
 }
 
 function totals({ cost_us_per_input, usage, stalls_per_session_hour, handovers }) {

@@ -127,6 +127,27 @@ fn a_hosts_cells_on_different_machines_share_its_faults() {
 }
 
 #[test]
+fn the_bare_path_is_measured_before_the_load_and_under_it() {
+    let out = tempfile::tempdir().unwrap();
+    let sets = [
+        "--set=fleet={ground_machines=2, bare_path_lead='5s', outages=[]}",
+        "--set=faults=[]",
+        "--set=expect={timing=false}",
+        "--duration=5s",
+    ];
+    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7460, machine, out.path(), &sets)).collect();
+    machines.iter_mut().for_each(|machine| assert_eq!(machine.0.wait().unwrap().code(), Some(0)));
+    let (_, whole) = report(out.path(), 0..MACHINES);
+
+    let (bare, figures) = (&whole["bare_path"], ["before_load_ms", "under_load_ms"]);
+    let paths = bare["paths"].as_array().unwrap();
+    assert_eq!(paths.len(), 3);
+    assert!(paths.iter().all(|path| figures.iter().all(|it| path[it]["count"].as_u64() > Some(0))), "{bare}");
+    let [before, under] = figures.map(|it| bare[it]["p95"].as_f64().unwrap());
+    assert_eq!(whole["bare_path_ms"]["p95"].as_f64(), Some(before.min(under)));
+}
+
+#[test]
 fn machines_that_disagree_on_the_scenario_do_not_start() {
     let out = tempfile::tempdir().unwrap();
     let mut machines = [start(7430, 0, out.path(), &[]), start(7430, 1, out.path(), &["--seed", "2"])];

@@ -13,6 +13,7 @@ use statite_emulator::{Terminal, TerminalId};
 use statite_protocol::SiteId;
 use statite_sky::Sky;
 
+use crate::bare_path::Probe;
 use crate::clock::Clock;
 use crate::cluster::{Blueprint, Testbed};
 use crate::error::{Doing, Error};
@@ -52,6 +53,7 @@ pub struct Lab {
     plans: Vec<SessionPlan>,
     handle: Handle,
     injected: Receiver<Fault>,
+    probe: Option<Probe>,
 }
 
 /// Watches and steers a lab from any thread.
@@ -110,6 +112,8 @@ impl Lab {
         let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE)).doing(options.writing())?);
         let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
         let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
+        let probe = Probe::start(&fleet, &scenario)?;
+        fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
 
         let testbed = Testbed::start(&Blueprint {
             scenario: &scenario,
@@ -153,7 +157,7 @@ impl Lab {
             feed,
             records,
         };
-        Ok(Self { world, options, plans, handle, injected })
+        Ok(Self { world, options, plans, handle, injected, probe })
     }
 
     pub fn handle(&self) -> Handle {
@@ -211,7 +215,12 @@ impl Lab {
             }
         }
         fleet.pass(Milestone::SessionsCreated, Duration::ZERO)?;
-        run::run(&self.world, &self.injected)
+        let mut evidence = run::run(&self.world, &self.injected)?;
+        if let Some(probe) = self.probe.take() {
+            evidence.bare_paths =
+                probe.records(&self.world.scenario, self.handle.clock, evidence.start_s, evidence.duration_s);
+        }
+        Ok(evidence)
     }
 
     fn finish(&self) -> Result<(), Error> {
@@ -255,7 +264,8 @@ fn meet(place: Place, scenario: &Scenario, plans: &[SessionPlan], layout: Layout
         return Meeting::attend(place, scenario);
     }
     let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(plans, &layout, &place));
-    Meeting::call(place, scenario, layout, setup + scenario.warm_up)
+    let lead = Probe::lead(&layout, scenario);
+    Meeting::call(place, scenario, layout, lead + setup + scenario.warm_up)
 }
 
 /// First a wire for each machine's operator, then every session's clients.

@@ -13,11 +13,13 @@
 //! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
 //!
-//! On several machines each has a lab like this one, and the `fleet` keeps them in step.
+//! On several machines each has a lab like this one, and the `fleet` keeps them in step. The `bare_path` then
+//! measures those machines without the product.
 //!
 //! Others watch through the [`feed`] and steer through a [`Handle`]. This crate must not know a
 //! host's internals, and never takes a host's word as proof.
 
+mod bare_path;
 mod clock;
 mod cluster;
 mod cores;

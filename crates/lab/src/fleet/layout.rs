@@ -4,6 +4,7 @@
 //! each placed by itself, so one host's may be on as many machines as it has cells.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ pub(crate) struct Layout {
     pub sessions: Vec<usize>,
     /// By session, the cell that the layout counts on. Empty on one machine, where the operator chooses.
     pub cells: Vec<CellId>,
+    /// The machines with hosts, in falling order of their busiest process. Empty on one machine.
+    pub busiest: Vec<usize>,
 }
 
 /// What a scenario's processes are expected to do, however many machines they get.
@@ -71,7 +74,14 @@ impl Layout {
     pub fn alone(scenario: &Scenario, sky: &Sky) -> Self {
         let (hosts, sessions) = (sky.host_count(), scenario.session_plans(sky).len());
         let processes = vec![0; hosts as usize * usize::from(scenario.hosts.cells)];
-        Self { ground: 1, hosts, processes, sessions: vec![0; sessions], cells: Vec::new() }
+        Self {
+            ground: 1,
+            hosts,
+            processes,
+            sessions: vec![0; sessions],
+            cells: Vec::new(),
+            busiest: Vec::new(),
+        }
     }
 
     /// Those of the plans whose clients live on a machine, each with its session's number.
@@ -170,15 +180,26 @@ impl Outlook {
     }
 
     pub fn lay_out(&self, machines: usize, ground: usize) -> Layout {
-        let processes =
+        let processes: Vec<_> =
             self.spread_processes(machines - ground).into_iter().map(|machine| ground + machine).collect();
         Layout {
             ground,
             hosts: self.hosts,
+            busiest: self.busiest(ground..machines, &processes),
             processes,
             sessions: self.spread_sessions(ground),
             cells: self.cells.clone(),
         }
+    }
+
+    fn busiest(&self, machines: Range<usize>, homes: &[usize]) -> Vec<usize> {
+        let mut most = vec![0.0; machines.end];
+        for (Expected { load, .. }, &home) in self.processes.iter().zip(homes) {
+            most[home] = load.values().sum::<f64>().max(most[home]);
+        }
+        let mut machines: Vec<_> = machines.collect();
+        machines.sort_by(|&a, &b| most[b].total_cmp(&most[a]));
+        machines
     }
 
     /// The heaviest first, each to the machine that has least so far.

@@ -22,7 +22,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// The machines that share a run, and which of them this is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Place {
-    /// Each uses this port and the next, for UDP and TCP.
+    /// Each uses this port and the next two.
     pub(crate) machines: Vec<SocketAddr>,
     pub(crate) this: usize,
 }
@@ -36,9 +36,9 @@ impl Place {
             let full =
                 if name.contains(':') { name.clone() } else { format!("{name}:{}", Self::DEFAULT_PORT) };
             let doing = format!("find machine {name}");
-            let usable = |address: &SocketAddr| address.is_ipv4() && address.port() < u16::MAX;
+            let usable = |address: &SocketAddr| address.is_ipv4() && address.port() < u16::MAX - 1;
             let address = full.to_socket_addrs().doing(&doing)?.find(usable);
-            address.ok_or_else(|| Error::failed(doing, "it needs an IPv4 address and a port below 65535"))
+            address.ok_or_else(|| Error::failed(doing, "it needs an IPv4 address and a port below 65534"))
         };
         let count = names.len();
         if count < 2 || this >= count {
@@ -83,6 +83,11 @@ impl Place {
     pub(crate) fn sink(&self) -> SocketAddr {
         let own = self.machines[self.this];
         SocketAddr::new(own.ip(), if self.is_alone() { 0 } else { own.port() + 1 })
+    }
+
+    /// Where each machine listens for the bare path.
+    pub(crate) fn probes(&self) -> Vec<SocketAddr> {
+        self.machines.iter().map(|machine| SocketAddr::new(machine.ip(), machine.port() + 2)).collect()
     }
 
     /// Every interface, unless all the machines are this one.

@@ -124,6 +124,19 @@ impl Fleet {
         xxhash_rust::xxh3::xxh3_64(self.key.authority().to_string().as_bytes())
     }
 
+    /// A key that all the machines of this run have, and nobody else.
+    pub fn key_for(&self, purpose: &str) -> [u8; 32] {
+        let secret = serde_json::to_vec(&self.key).expect("a key can be written");
+        blake3::derive_key(&format!("statite fleet: {purpose}"), &secret)
+    }
+
+    /// Lets time pass, unless the run is stopped.
+    pub fn wait(&self, time: Duration) -> Result<(), Error> {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| state.stopped.is_none(), time);
+        state.stopped.as_ref().map_or(Ok(()), |why| Err(Error::failed("go on", why)))
+    }
+
     /// Returns the same time on every machine: `then` after the last one reached the milestone.
     pub fn pass(&self, milestone: Milestone, then: Duration) -> Result<SkyTime, Error> {
         self.tell(Message::Reached(milestone, then));

@@ -19,6 +19,7 @@ use statite_sky::{CellId, ProcessId, Sky};
 pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
 use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
+pub use crate::bare_path::{BarePath, PathFigures, PathRecord};
 use crate::faults::FaultRecord;
 use crate::meter::ProcessPeak;
 use crate::scenario::Scenario;
@@ -57,6 +58,8 @@ pub struct Evidence {
     pub load_lateness: Distribution,
     #[serde(default)]
     pub lab_threads: ThreadGroups,
+    #[serde(default)]
+    pub bare_paths: Vec<PathRecord>,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
 }
@@ -97,8 +100,10 @@ pub struct Report {
     pub cost_us_per_input: Option<f64>,
     pub lab_us_per_input: Option<f64>,
     pub disk_mib_per_copy: Option<f64>,
-    /// No probe measures it yet.
+    /// The lower of `bare_path`'s two figures.
     pub bare_path_ms: Option<Spread>,
+    #[serde(default)]
+    pub bare_path: Option<BarePath>,
     pub link: Link,
     pub usage: HostUsage,
     pub lab: LabHealth,
@@ -117,6 +122,7 @@ impl Report {
         let (figures, served) = (verdict.figures.clone(), verdict.figures.inputs.served as f64);
         let names = sky.sites().filter_map(|site| sky.site_name(site)).map(str::to_owned);
         let state_mib = plans.iter().map(|plan| plan.load.state_mib);
+        let bare_path = BarePath::of(&evidence.bare_paths, &evidence.faults);
 
         let mut report = Self {
             passed: false,
@@ -144,7 +150,8 @@ impl Report {
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
             lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
             disk_mib_per_copy: disk_mib_per_copy(&evidence.peaks),
-            bare_path_ms: None,
+            bare_path_ms: bare_path.as_ref().and_then(BarePath::lower),
+            bare_path,
             link: Link::of(&evidence.links, &figures, scenario.links.mtu),
             usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
             lab: LabHealth::of(evidence),

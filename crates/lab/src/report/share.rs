@@ -98,6 +98,7 @@ impl Evidence {
         self.lab_cpu_s += other.lab_cpu_s;
         self.whole_lab_cpu_s += other.whole_lab_cpu_s;
         self.peaks.extend(other.peaks);
+        self.bare_paths.extend(other.bare_paths);
         self.cells.extend(other.cells);
         self.load_lateness.merge(&other.load_lateness);
         self.lab_threads.merge(other.lab_threads);

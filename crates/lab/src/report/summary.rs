@@ -113,10 +113,15 @@ impl Report {
             "\n{:<24}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}",
             "", "count", "p50", "p95", "p99", "p99.9", "max"
         )?;
-        for (name, Spread { count, p50, p95, p99, p999, max }) in [
+        let pauses = [
             ("pause, ms", figures.pause_ms),
             ("switch, ms", figures.switch_ms),
             ("control, ms", figures.control_ms),
+        ];
+        let bare = self.bare_path.iter().flat_map(|bare| {
+            [("bare path, no load, ms", bare.before_load_ms), ("bare path, loaded, ms", bare.under_load_ms)]
+        });
+        let others = [
             ("hop, ms", figures.hop_ms),
             ("latency, ms", figures.latency_ms.spread),
             ("above the floor, ms", figures.above_floor_ms),
@@ -124,7 +129,9 @@ impl Report {
             ("catch-up, s", figures.catch_up_s),
             ("lab: load late, ms", lab.load_lateness_ms),
             ("lab: links late, ms", lab.emulator_lateness_ms),
-        ] {
+        ];
+        for (name, Spread { count, p50, p95, p99, p999, max }) in pauses.into_iter().chain(bare).chain(others)
+        {
             let [p50, p95, p99, p999, max] = [p50, p95, p99, p999, max].map(Figure);
             writeln!(f, "{name:<24}{count:>10}{p50:>9}{p95:>9}{p99:>9}{p999:>9}{max:>9}")?;
         }

@@ -1,5 +1,7 @@
 //! How a scenario is shared between machines. See `docs/fleet.md`.
 
+use std::time::Duration;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -14,13 +16,23 @@ pub struct FleetSettings {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards the packet's delay.
     pub linger_ms: f64,
+    /// How long the bare path runs by itself, before any host starts. Its published figure needs a minute.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub bare_path_lead: Duration,
     /// Faults on whole machines, which someone else causes. Each must happen, and no other may.
     pub outages: Vec<Outage>,
 }
 
 impl Default for FleetSettings {
     fn default() -> Self {
-        Self { ground_machines: None, datagram_bytes: 59_000, linger_ms: 0.5, outages: Vec::new() }
+        Self {
+            ground_machines: None,
+            datagram_bytes: 59_000,
+            linger_ms: 0.5,
+            bare_path_lead: Duration::from_secs(60),
+            outages: Vec::new(),
+        }
     }
 }
 
