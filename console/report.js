@@ -1,7 +1,7 @@
 // A finished run: the console's cards and plots, then every promise and every figure.
 
 const PROMISES = [
-  ...SAFETY, "honest_refusal", "pause", "no_hiding", "abrupt_loss", "refusal_is_rare", "overhead", "catch_up", "flat_cost",
+  ...SAFETY, "honest_refusal", "pause", "no_hiding", "abrupt_loss", "refusal_is_rare", "overhead", "catch_up", "flat_cost", "overload",
 ];
 
 function spreads(report) {

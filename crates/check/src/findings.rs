@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use statite_protocol::SiteId;
 
-use crate::{Coverage, Distribution, Handover, Latencies, Seeding, Spread, Usage, Violation};
+use crate::{Coverage, Distribution, Excuse, Handover, Latencies, Seeding, Spread, Usage, Violation};
 
 /// Of one session, one machine or a whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,11 @@ pub struct SessionFindings {
     /// One for each fault that hit it.
     pub resumes_s: Vec<f64>,
     pub refusals: u64,
+    #[serde(default)]
+    pub first_served_s: Option<f64>,
+    /// One for each time that it was refused under overload.
+    #[serde(default)]
+    pub excuses: Vec<Excuse>,
 }
 
 impl Findings {

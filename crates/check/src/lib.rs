@@ -25,7 +25,7 @@ pub use event::{Event, Fault, Severity};
 pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
 pub use safety::{Comparison, Oracle};
-pub use service::{Growth, Handover, Latencies, Seeding, Usage};
+pub use service::{Excuse, Growth, Handover, Latencies, Overload, Resource, Seeding, Usage};
 pub use session::{SessionCheck, Subject};
 pub use statistics::{Distribution, Spread};
 pub use verdict::{Figures, Handovers, Inputs, Latency, Verdict};

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Overload;
+
 /// After a fault has ended, this much more time is still put down to it.
 pub const AFTERMATH: Duration = Duration::from_secs(5);
 
-/// The defaults are the promises. A scenario sets only `lossy` and `least_handovers`.
+/// The defaults are the promises. A scenario sets only `lossy`, `least_handovers` and `overloads`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -21,6 +23,8 @@ pub struct Limits {
     pub resume_s: f64,
     /// How soon after its cause has ended a refusal must have.
     pub reopen_s: f64,
+    /// The same after an overload, from when there is room.
+    pub reopen_after_overload_s: f64,
     pub catch_up_s: f64,
     /// The most that late may be to early, as a ratio.
     pub growth: f64,
@@ -29,6 +33,8 @@ pub struct Limits {
     pub least_handovers: usize,
     /// How much longer one host's packet may take to reach a client than another's, without a fault.
     pub flight_spread_ms: f64,
+    /// Computed from the scenario, and in order of time.
+    pub overloads: Vec<Overload>,
 }
 
 impl Default for Limits {
@@ -41,11 +47,13 @@ impl Default for Limits {
             stay_s: 60.0,
             resume_s: 2.0,
             reopen_s: 10.0,
+            reopen_after_overload_s: 60.0,
             catch_up_s: 4.0,
             growth: 1.1,
             pause_growth_ms: 2.0,
             least_handovers: 0,
             flight_spread_ms: 100.0,
+            overloads: Vec::new(),
         }
     }
 }

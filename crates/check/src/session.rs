@@ -14,6 +14,7 @@ use crate::service::floor::Floor;
 use crate::service::latency::{Sample, Waiting};
 use crate::service::no_hiding::{self, NoHiding};
 use crate::service::overhead::{self, Overhead};
+use crate::service::overload::Containment;
 use crate::service::pause::Pauses;
 use crate::service::rare_refusal::RareRefusal;
 use crate::statistics::millis;
@@ -50,6 +51,7 @@ pub struct SessionCheck<O> {
     /// Once the load has ended, how many inputs have been offered since.
     untimed: Option<u64>,
     first_due: Option<SkyTime>,
+    first_served: Option<SkyTime>,
     latest: SkyTime,
     next_sweep: SkyTime,
 
@@ -58,12 +60,14 @@ pub struct SessionCheck<O> {
     abrupt_loss: AbruptLoss,
     refusals: RareRefusal,
     overhead: Overhead,
+    containment: Containment,
 }
 
 impl<O: Oracle> SessionCheck<O> {
     pub fn new(subject: Subject, sky: Arc<Sky>, limits: Limits, oracle: O) -> Self {
         Self {
             safety: Safety::new(subject.session, limits.flight_spread(), oracle),
+            containment: Containment::new(subject.session, &limits),
             subject,
             sky,
             limits,
@@ -76,6 +80,7 @@ impl<O: Oracle> SessionCheck<O> {
             inputs_due: 0,
             untimed: None,
             first_due: None,
+            first_served: None,
             latest: SkyTime::ZERO,
             next_sweep: SkyTime::ZERO,
             pauses: Pauses::new(subject),
@@ -120,6 +125,7 @@ impl<O: Oracle> SessionCheck<O> {
             Event::Refused { client, ref refusal } => {
                 self.abrupt_loss.refused(at, self.waiting.oldest());
                 self.refusals.refused(at, client, refusal);
+                self.containment.refused(at, client);
             }
             // A fault may be declared ahead of its time, and so does not move the clock.
             Event::Fault(ref fault) => {
@@ -151,7 +157,10 @@ impl<O: Oracle> SessionCheck<O> {
         while let Some(due) = self.waiting.take_served(client) {
             self.served += 1;
             let floor = self.floor.at(at, self.source().map(|(host, _)| host), self.subject.site, &self.sky);
-            self.samples.push_back(Sample { due, latency: at.saturating_sub(due), floor });
+            let sample = Sample { due, latency: at.saturating_sub(due), floor };
+            self.first_served.get_or_insert(at);
+            self.samples.push_back(sample);
+            self.containment.served(client, sample);
             self.abrupt_loss.served(at, due);
             self.refusals.served(at, client);
         }
@@ -161,7 +170,7 @@ impl<O: Oracle> SessionCheck<O> {
         self.pauses.measure(self.waiting.settled(), &self.samples, &self.sky, &self.safety.faults);
         let needed = self.pauses.needs_from();
         while let Some(sample) = self.samples.pop_front_if(|sample| sample.due < needed) {
-            self.no_hiding.served(sample, &self.safety.faults);
+            self.no_hiding.served(sample, &self.safety.faults, &mut self.containment);
         }
     }
 
@@ -190,24 +199,42 @@ impl<O: Oracle> SessionCheck<O> {
         self.safety.violations()
     }
 
+    /// A refusal that promise 11 allows needs no overload to account for it.
+    fn judge_refusals(&mut self, end: SkyTime) {
+        let (Safety { faults, violations, .. }, limits) = (&mut self.safety, &self.limits);
+        for episode in self.refusals.episodes() {
+            let check = episode.judge(end, self.subject.site, &self.sky, faults, limits);
+            match self.containment.judge_refusal(episode, end, limits).filter(|_| check.is_err()) {
+                Some(check) => violations.note(Promise::Overload, episode.began, check),
+                None => violations.note(Promise::RefusalIsRare, episode.began, check),
+            }
+        }
+        for (span, present) in self.abrupt_loss.silences() {
+            violations.note(Promise::Overload, span.0, self.containment.judge_silence(span, present, limits));
+        }
+    }
+
     pub fn finish(mut self) -> Findings {
         let (end, Subject { session, site, .. }) = (self.latest, self.subject);
+        let (ran, offered) = ((self.first_due.unwrap_or(end), end), self.offered.max(self.inputs_due));
+        self.abrupt_loss.end(end, self.waiting.oldest());
+        self.judge_refusals(end);
         let Safety { faults, violations, .. } = &mut self.safety;
-        self.samples.iter().for_each(|&sample| self.no_hiding.served(sample, faults));
+        self.samples.iter().for_each(|&sample| self.no_hiding.served(sample, faults, &mut self.containment));
+        self.containment.release(&mut self.no_hiding.latencies.above_floor);
         // An input that was never served stays in its handover's span, with the time that it has waited.
         let unserved = |due| Sample { due, latency: end.saturating_sub(due), floor: Duration::ZERO };
         self.samples.extend(self.waiting.unserved().map(unserved));
         self.pauses.measure(SkyTime::MAX, &self.samples, &self.sky, faults);
-        let (handovers, controls) = self.pauses.finish(faults);
+        let (handovers, controls) = self.pauses.finish(faults, &self.containment);
 
-        let ran = (self.first_due.unwrap_or(end), end);
-        let planned = handovers.iter().filter(|handover| handover.planned).count();
+        let planned = handovers.iter().filter(|handover| handover.is_judged()).count();
         violations.note(
             Promise::NoHiding,
             end,
             no_hiding::judge_moves(planned, site, ran, &self.sky, &self.limits),
         );
-        let resumes = self.abrupt_loss.finish(end, self.waiting.oldest());
+        let resumes = self.abrupt_loss.finish();
         for (hit, resume) in &resumes {
             violations.note(
                 Promise::AbruptLoss,
@@ -215,15 +242,10 @@ impl<O: Oracle> SessionCheck<O> {
                 abrupt_loss::judge(&hit.fault, *resume, &self.limits),
             );
         }
-        for episode in self.refusals.episodes() {
-            let check = episode.judge(end, site, &self.sky, faults, &self.limits);
-            violations.note(Promise::RefusalIsRare, episode.began, check);
-        }
-        let offered = self.offered.max(self.inputs_due);
         violations.note(
             Promise::Overhead,
             end,
-            overhead::judge(offered, self.served, self.refusals.stands()),
+            overhead::judge(offered, self.served, self.refusals.stands() || self.containment.is_behind()),
         );
 
         let summary = SessionFindings {
@@ -238,8 +260,14 @@ impl<O: Oracle> SessionCheck<O> {
             longest_gap_ms: millis(self.no_hiding.longest_gap),
             resumes_s: resumes.iter().map(|(_, resume)| resume.as_secs_f64()).collect(),
             refusals: self.refusals.episodes().count() as u64,
+            first_served_s: self.first_served.map(|at| at.as_secs_f64()),
+            excuses: self.containment.excuses.clone(),
         };
-        let (violations, coverage) = self.safety.finish();
+        let (violations, mut coverage) = self.safety.finish();
+        coverage.sampled(Promise::Overload, self.containment.samples(ran));
+        if self.containment.is_behind() {
+            coverage.left_unchecked(Promise::Overload, offered.saturating_sub(self.served));
+        }
         Findings {
             sessions: vec![summary],
             handovers,

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::service::{flat_cost, no_hiding, pause};
+use crate::service::{flat_cost, no_hiding, overload, pause};
 use crate::violation::{Check, require};
-use crate::{Coverage, Findings, Growth, Limits, Promise, SessionFindings, Spread, Violation};
+use crate::{Coverage, Findings, Growth, Limits, Promise, Seeding, SessionFindings, Spread, Violation};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
@@ -81,12 +81,15 @@ impl Findings {
         note(Promise::CompleteRecord, self.has_every_session(sessions));
         note(Promise::Pause, pause::judge(figures.pause_ms, figures.control_ms, limits));
         note(Promise::NoHiding, no_hiding::judge(figures.above_floor_ms, limits));
+        for (number, it) in limits.overloads.iter().enumerate() {
+            note(Promise::Overload, overload::judge_admission(number, it, &self.sessions));
+        }
         if long_haul {
             flat_cost::judge(&figures.growth, limits)
                 .into_iter()
                 .for_each(|check| note(Promise::FlatCost, check));
         }
-        violations.extend(self.seedings.iter().filter_map(|seeding| {
+        violations.extend(self.judged_seedings().filter_map(|seeding| {
             let what = seeding.judge(limits).err()?;
             Some(Violation {
                 promise: Promise::CatchUp,
@@ -116,12 +119,20 @@ impl Findings {
             (Promise::AbruptLoss, figures.resume_s.count),
             (Promise::RefusalIsRare, figures.inputs.served + figures.refusals),
             (Promise::Overhead, figures.inputs.served),
-            (Promise::CatchUp, self.seedings.len() as u64),
+            (Promise::CatchUp, self.judged_seedings().count() as u64),
             (Promise::FlatCost, if moves >= flat_cost::JUDGED_FROM { moves as u64 } else { 0 }),
         ] {
             coverage.sampled(promise, samples);
         }
         coverage
+    }
+
+    fn judged_seedings(&self) -> impl Iterator<Item = &Seeding> {
+        self.seedings.iter().filter(|seeding| {
+            let own = self.sessions.iter().filter(|it| it.session == seeding.session);
+            let until_s = seeding.hot_s.unwrap_or(seeding.based_s);
+            !own.flat_map(|it| &it.excuses).any(|excuse| excuse.touches(seeding.based_s, until_s))
+        })
     }
 
     fn has_every_session(&self, expected: u32) -> Check {
@@ -157,7 +168,7 @@ impl Findings {
             pause_ms_by_site: (0..sites)
                 .map(|site| pause::spread(planned().filter(|it| it.site.0 == site)))
                 .collect(),
-            switch_ms: Spread::of(planned().filter_map(|handover| handover.switch_ms)),
+            switch_ms: Spread::of(planned().filter(|it| it.is_judged()).filter_map(|it| it.switch_ms)),
             control_ms: self.controls.spread_ms(),
             hop_ms: Spread::of(planned().filter_map(|handover| handover.hop_ms)),
             latency_ms: Latency {
@@ -170,7 +181,7 @@ impl Findings {
             resume_s: Spread::of(self.sessions.iter().flat_map(|it| it.resumes_s.iter().copied())),
             refusals: total(|it| it.refusals),
             sessions_refused: total(|it| u64::from(it.refusals > 0)),
-            catch_up_s: Spread::of(self.seedings.iter().filter_map(|seeding| seeding.catch_up_s())),
+            catch_up_s: Spread::of(self.judged_seedings().filter_map(|seeding| seeding.catch_up_s())),
             growth: flat_cost::measure(&self.handovers, moves.len(), handovers.per_session_min, &self.usage),
         }
     }

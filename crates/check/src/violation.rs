@@ -28,10 +28,12 @@ pub enum Promise {
     Overhead,
     CatchUp,
     FlatCost,
+    /// Promise 15 is judged by the checkers of 4, 5 and 6.
+    Overload = 16,
 }
 
 impl Promise {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::CompleteRecord,
         Self::OneEmitter,
         Self::OneValue,
@@ -47,6 +49,7 @@ impl Promise {
         Self::Overhead,
         Self::CatchUp,
         Self::FlatCost,
+        Self::Overload,
     ];
 
     /// Safety promises hold under any fault and on any machine, however slow.
@@ -73,6 +76,7 @@ impl fmt::Display for Promise {
             Self::Overhead => "overhead",
             Self::CatchUp => "catch-up",
             Self::FlatCost => "flat cost",
+            Self::Overload => "overload is contained",
         })
     }
 }

@@ -64,6 +64,10 @@ impl Costs {
         (self.load.input_rate() * self.load.compute_us / 1e6) as f32
     }
 
+    pub fn input_rate(&self) -> f64 {
+        self.load.input_rate()
+    }
+
     pub fn input_bytes(&self) -> usize {
         (self.load.bytes_per_second() * self.step.as_secs_f64()) as usize
     }

@@ -15,7 +15,7 @@ impl<N: Copy + Ord> Graph<N> {
         *left = left.saturating_add(capacity);
     }
 
-    pub fn greatest_flow(mut self, source: N, sink: N) -> u64 {
+    pub fn greatest_flow(&mut self, source: N, sink: N) -> u64 {
         let mut flow = 0;
         while let Some(path) = self.path(source, sink) {
             let more = path.iter().map(|&(from, to)| *self.left(from, to)).min().unwrap_or_default();
@@ -26,6 +26,11 @@ impl<N: Copy + Ord> Graph<N> {
             flow += more;
         }
         flow
+    }
+
+    /// After the greatest flow, the nodes that the source reaches are those before its narrowest cut.
+    pub fn reaches(&self, from: N, to: N) -> bool {
+        self.path(from, to).is_some()
     }
 
     fn left(&mut self, from: N, to: N) -> &mut u64 {

@@ -9,6 +9,7 @@
 
 mod client;
 mod compare;
+mod containment;
 mod costs;
 mod draw;
 mod flow;
@@ -16,6 +17,7 @@ mod host;
 mod load;
 mod network;
 mod operator;
+mod processors;
 mod report;
 mod setup;
 mod sweep;
@@ -23,6 +25,7 @@ mod watch;
 mod world;
 
 pub use compare::{Comparison, RealRun};
+pub use containment::Containment;
 pub use draw::draw;
 pub use load::Load;
 pub use report::{Cause, LinkBytes, Report, SessionReport};
@@ -32,4 +35,10 @@ pub use sweep::{Sweep, sweep};
 /// The same setup always gives the same report. `trace` is given a line for each thing that happens to a session.
 pub fn run(setup: &Setup, trace: Option<&dyn Fn(&str)>) -> Result<Report, Error> {
     world::World::new(setup, trace).run()
+}
+
+/// For a real run: see [`Setup::overloads`].
+pub fn overloads(scenario: &statite_lab::scenario::Scenario) -> Result<Vec<statite_check::Overload>, Error> {
+    let setup = scenario.expect.kept_under_overload.map(|_| Setup::new(scenario.clone())).transpose()?;
+    Ok(setup.map(|setup| setup.overloads()).unwrap_or_default())
 }

@@ -1,15 +1,18 @@
 //! How much a setup asks of its links: the least time in which the logs and one copy of everything could cross to hosts
 //! able to run them, over the time available. It follows from the setup alone, whatever hosts go on to do.
+//! `processors` has the same for processor time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use serde::Serialize;
+use statite_check::{Overload, Resource};
 use statite_sky::{HostId, SkyTime, Window};
 
 use crate::costs::BULK_OVERHEAD;
 use crate::flow::Graph;
+use crate::processors;
 use crate::setup::{Change, Session, Setup};
 
 /// The time at which hosts come within reach is found to this.
@@ -23,29 +26,27 @@ pub struct Load {
     pub planned: f64,
     /// From the instant of a loss, without what was lost, and as if nothing had crossed yet.
     pub after_loss: Option<f64>,
+    /// At its highest. It is zero unless hosts have only so many cores.
+    pub processors: f64,
 }
 
 impl Load {
     pub fn of(setup: &Setup) -> Self {
-        let kills = setup.changes.iter().filter_map(|&(at, change)| match change {
-            Change::Kill(host) => Some((at, Some(host))),
-            _ => None,
-        });
-        let losses =
-            kills.chain(setup.rerouted.iter().map(|&(at, _)| (at, None))).filter(|&(at, _)| at < setup.end());
-        let after = losses.map(|(at, host)| hardest_pass(setup, Some(Loss { at, host })));
-        Self { planned: hardest_pass(setup, None), after_loss: after.reduce(f64::max) }
+        let hardest = |loss| passes(setup, loss).iter().map(Pass::load).fold(0.0, f64::max);
+        let after_loss = losses(setup).map(|loss| hardest(Some(loss))).reduce(f64::max);
+        Self { planned: hardest(None), after_loss, processors: processors::highest_load(setup) }
     }
 
     pub fn highest(self) -> f64 {
-        self.planned.max(self.after_loss.unwrap_or_default())
+        self.planned.max(self.after_loss.unwrap_or_default()).max(self.processors)
     }
 }
 
 impl fmt::Display for Load {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.2}", self.planned)?;
-        self.after_loss.map_or(Ok(()), |load| write!(f, ", and {load:.2} after a loss"))
+        self.after_loss.map_or(Ok(()), |load| write!(f, ", and {load:.2} after a loss"))?;
+        if self.processors > 0.0 { write!(f, ", and {:.2} on processors", self.processors) } else { Ok(()) }
     }
 }
 
@@ -59,31 +60,77 @@ struct Loss {
 /// A session must get from one of these hosts to one of those, by the time that the last of the first sets.
 struct Crossing<'a> {
     session: &'a Session,
+    number: u32,
     from: Vec<HostId>,
     to: Vec<HostId>,
     earliest: SkyTime,
 }
 
 /// Crossings with one deadline make a pass, and share the links.
-fn hardest_pass(setup: &Setup, loss: Option<Loss>) -> f64 {
+struct Pass<'a> {
+    crossings: Vec<Crossing<'a>>,
+    earliest: SkyTime,
+    deadline: SkyTime,
+    least_s: f64,
+}
+
+impl Pass<'_> {
+    fn load(&self) -> f64 {
+        self.least_s / (self.deadline - self.earliest).as_secs_f64()
+    }
+
+    /// There is room once everything could have crossed, unless the old hosts are out of reach by then.
+    fn overload(&self, setup: &Setup) -> Overload {
+        let crossed = Duration::try_from_secs_f64(self.least_s).ok().map(|least| self.earliest + least);
+        let in_reach = |at, it: &Crossing| it.from.iter().any(|&host| setup.sky.reachable(host, at));
+        let room = crossed.filter(|&at| self.crossings.iter().all(|it| in_reach(at, it)));
+        let sessions = self.crossings.iter().map(|crossing| crossing.number).collect();
+        setup.overload(Resource::Links, self.load(), self.earliest..self.deadline, room, sessions)
+    }
+}
+
+fn losses(setup: &Setup) -> impl Iterator<Item = Loss> {
+    let kills = setup.changes.iter().filter_map(|&(at, change)| match change {
+        Change::Kill(host) => Some(Loss { at, host: Some(host) }),
+        _ => None,
+    });
+    kills
+        .chain(setup.rerouted.iter().map(|&(at, _)| Loss { at, host: None }))
+        .filter(|it| it.at < setup.end())
+}
+
+fn passes(setup: &Setup, loss: Option<Loss>) -> Vec<Pass<'_>> {
     let mut passes = BTreeMap::<SkyTime, Vec<Crossing>>::new();
-    for (deadline, crossing) in setup.sessions.iter().flat_map(|session| crossings(setup, session, loss)) {
+    for (deadline, crossing) in (0..setup.sessions.len()).flat_map(|session| crossings(setup, session, loss))
+    {
         passes.entry(deadline).or_default().push(crossing);
     }
     let lost_at = loss.map_or(Duration::ZERO, |loss| loss.at);
-    let load = |(&deadline, pass): (&SkyTime, &Vec<Crossing>)| {
-        let earliest = pass.iter().map(|crossing| crossing.earliest).min().unwrap_or_default().max(lost_at);
-        let sky = if loss.is_some() { setup.routing(deadline) } else { &setup.sky };
-        least_seconds(sky, pass, deadline - PRECISION.min(deadline)) / (deadline - earliest).as_secs_f64()
-    };
-    passes.iter().filter(|&(&deadline, _)| deadline > lost_at).map(load).fold(0.0, f64::max)
+    let passes =
+        passes.into_iter().filter(|&(deadline, _)| deadline > lost_at).map(|(deadline, crossings)| {
+            let earliest = crossings.iter().map(|it| it.earliest).min().unwrap_or_default().max(lost_at);
+            let sky = if loss.is_some() { setup.routing(deadline) } else { &setup.sky };
+            let least_s = least_seconds(sky, &crossings, deadline - PRECISION.min(deadline));
+            Pass { crossings, earliest, deadline, least_s }
+        });
+    passes.collect()
+}
+
+/// One for each pass whose load is above 1, as planned or else from the first loss that makes it so.
+pub(crate) fn overloads(setup: &Setup) -> Vec<Overload> {
+    let all = std::iter::once(None).chain(losses(setup).map(Some)).flat_map(|loss| passes(setup, loss));
+    let mut overloaded: Vec<_> = all.filter(|pass| pass.load() > 1.0).collect();
+    overloaded.sort_by_key(|pass| (pass.deadline, pass.earliest));
+    overloaded.dedup_by_key(|pass| pass.deadline);
+    overloaded.iter().map(|pass| pass.overload(setup)).collect()
 }
 
 /// The fewest crossings that keep a session in range: each goes from the capable hosts in range to those that are in range
 /// when the last of them sets. It can begin once the one before is due, and one of its receivers is within reach.
-fn crossings<'a>(setup: &Setup, session: &'a Session, loss: Option<Loss>) -> Vec<(SkyTime, Crossing<'a>)> {
+fn crossings(setup: &Setup, number: usize, loss: Option<Loss>) -> Vec<(SkyTime, Crossing<'_>)> {
+    let (session, number) = (&setup.sessions[number], number as u32);
     let capable = |at: SkyTime| -> Vec<Window> {
-        let is_lost = |host| loss.is_some_and(|loss| loss.host == Some(host) && is_down(setup, host, at));
+        let is_lost = |host| loss.is_some_and(|loss| loss.host == Some(host) && setup.is_down(host, at));
         let windows = setup.sky.in_range(session.site, at + Duration::from_millis(1)).into_iter();
         windows.filter(|it| setup.can_run(session, it.host, at) && !is_lost(it.host)).collect()
     };
@@ -97,16 +144,11 @@ fn crossings<'a>(setup: &Setup, session: &'a Session, loss: Option<Loss>) -> Vec
         {
             earliest -= PRECISION;
         }
-        crossings.push((deadline, Crossing { session, from: hosts(&old), to: hosts(&new), earliest }));
+        crossings
+            .push((deadline, Crossing { session, number, from: hosts(&old), to: hosts(&new), earliest }));
         (since, old) = (deadline, new);
     }
     crossings
-}
-
-fn is_down(setup: &Setup, host: HostId, at: SkyTime) -> bool {
-    let count =
-        |wanted| setup.changes.iter().filter(|&&(when, change)| when <= at && change == wanted).count();
-    count(Change::Kill(host)) > count(Change::Restart(host))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use statite_sky::HostId;
 
+use crate::containment::Containment;
 use crate::load::Load;
 
 /// At a load of L above 1, sessions with this much over L of the state's bytes must never be refused.
@@ -15,6 +16,8 @@ const LINKS_SHOWN: usize = 8;
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     pub load: Load,
+    /// If the scenario expects overload.
+    pub containment: Option<Containment>,
     pub sessions: Vec<SessionReport>,
     /// Until the last input was offered.
     pub links: Vec<LinkBytes>,
@@ -30,6 +33,7 @@ pub struct SessionReport {
     pub handovers: u32,
     /// Each with its second in the sky's schedule.
     pub refusals: Vec<(f64, Cause)>,
+    pub reopenings: Vec<f64>,
     pub longest_refusal_s: f64,
     /// Of an input for its acknowledgement, until the last was offered. A slow source refuses nobody, and shows here.
     pub longest_wait_s: f64,
@@ -114,6 +118,9 @@ impl Report {
 
     /// Up to a load of 1, nobody is refused. Above it, enough of the state is served throughout.
     pub fn contains_overload(&self) -> bool {
+        if let Some(containment) = &self.containment {
+            return containment.misses.is_empty();
+        }
         let load = self.load.highest();
         self.refusals() == 0 || (load > 1.0 && self.share_never_refused() >= LEAST_SHARE / load)
     }
@@ -135,6 +142,10 @@ impl fmt::Display for Report {
             *passed_over.entry(why).or_default() += count;
         }
         writeln!(f, "load                       {}", self.load)?;
+        if let Some(Containment { overloads, misses }) = &self.containment {
+            overloads.iter().try_for_each(|overload| writeln!(f, "  {overload}"))?;
+            misses.iter().try_for_each(|miss| writeln!(f, "  MISSED: {miss}"))?;
+        }
         writeln!(f, "sessions                   {}", self.sessions.len())?;
         writeln!(f, "handovers                  {}", self.sum(|it| it.handovers))?;
         let longest = self.sessions.iter().map(|it| it.longest_refusal_s).fold(0.0, f64::max);

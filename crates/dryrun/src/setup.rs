@@ -1,13 +1,17 @@
 //! All that decides a run: a scenario, its sky and sessions, and what changes when.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use statite_check::{Overload, Resource};
 use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Role, Scenario, Target};
 use statite_lab::sizing::demand;
 use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime, Topology};
 
 use crate::costs::Costs;
+use crate::{load, processors};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -108,6 +112,41 @@ impl Setup {
 
     pub(crate) fn can_run(&self, session: &Session, host: HostId, now: SkyTime) -> bool {
         self.busy_share(session, host, now) < 1.0
+    }
+
+    pub(crate) fn is_down(&self, host: HostId, at: SkyTime) -> bool {
+        let count = |wanted| self.changes.iter().filter(|&&(when, it)| when <= at && it == wanted).count();
+        count(Change::Kill(host)) > count(Change::Restart(host))
+    }
+
+    pub(crate) fn overload(
+        &self,
+        of: Resource,
+        load: f64,
+        Range { start: from, end: until }: Range<SkyTime>,
+        room: Option<SkyTime>,
+        sessions: BTreeSet<u32>,
+    ) -> Overload {
+        let (load, room_s) = (load.is_finite().then_some(load), room.map(|at| at.as_secs_f64()));
+        Overload {
+            of,
+            load,
+            from,
+            until,
+            room_s,
+            sessions: sessions.into_iter().collect(),
+            new_sessions: Vec::new(),
+        }
+    }
+
+    /// The times in which promise 16 applies, in order. A scenario has none unless it says that it expects them.
+    pub fn overloads(&self) -> Vec<Overload> {
+        if self.scenario.expect.kept_under_overload.is_none() {
+            return Vec::new();
+        }
+        let mut overloads = [load::overloads(self), processors::overloads(self)].concat();
+        overloads.sort_by_key(|overload| overload.from);
+        overloads
     }
 
     fn changes_of(&self, fault: &Fault) -> Option<Vec<(SkyTime, Change)>> {

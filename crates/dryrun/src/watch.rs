@@ -116,6 +116,7 @@ impl<'a> Watch<'a> {
 
     pub fn on_reopened(&mut self, now: Duration, session: usize) {
         self.tell(now, session, format_args!("reopened"));
+        self.sessions[session].report.reopenings.push(now.as_secs_f64());
         self.sessions[session].end_refusal(now);
     }
 

@@ -11,6 +11,7 @@ use statite_sim::Agenda;
 use statite_sky::{HostId, ProcessId, SiteId};
 
 use crate::client::Terminal;
+use crate::containment::Containment;
 use crate::host::{Cargo, HostEvent, Process};
 use crate::load::Load;
 use crate::network::{Network, StreamId};
@@ -120,9 +121,11 @@ impl<'a> World<'a> {
             self.step();
         }
         (0..setup.sessions.len()).for_each(|session| self.note_ending(session));
+        let sessions = self.outside.watch.into_reports();
         Ok(Report {
             load: Load::of(setup),
-            sessions: self.outside.watch.into_reports(),
+            containment: Containment::of(setup, &sessions),
+            sessions,
             links,
             live_bytes,
             bulk_bytes,

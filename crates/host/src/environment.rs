@@ -1,7 +1,7 @@
 //! What a host takes from the machine around it.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use statite_admin::Happening;
 use statite_protocol::{Notice, SessionId};
@@ -30,6 +30,14 @@ pub trait Environment: Send + Sync {
     fn least_turn_time(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// How many cores the copies share, if that is fewer than the operating system says.
+    fn cores(&self) -> Option<u32> {
+        None
+    }
+
+    /// Called on a copy's thread after turns that `began` then. Returns once they have had a core for `work`.
+    fn wait_for_core(&self, _began: Instant, _work: Duration) {}
 
     /// Called on the live thread, before any action that follows the notice is carried out. The
     /// whole host waits for it.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::Mutex;
+use statite_check::{Limits, Overload};
 use statite_client::{Cluster, ClusterKey};
 use statite_emulator::{Terminal, TerminalId};
 use statite_protocol::SiteId;
@@ -44,6 +45,8 @@ pub struct Options {
     pub doors: Vec<Option<SiteId>>,
     /// The machines that share the run, if this is not the only one. See [`Lab::run_share`].
     pub place: Option<Place>,
+    /// Where the scenario's load is above 1, as a dry run's setup computes it.
+    pub overloads: Vec<Overload>,
 }
 
 /// A scenario whose hosts are running. Dropping it ends them and removes their data.
@@ -79,6 +82,7 @@ impl Options {
             record: false,
             doors: Vec::new(),
             place: None,
+            overloads: Vec::new(),
         })
     }
 
@@ -145,6 +149,7 @@ impl Lab {
         };
         let sessions = Vec::new();
         let world = World {
+            limits: Limits { overloads: options.overloads.clone(), ..scenario.limits() },
             scenario,
             testbed,
             sink,

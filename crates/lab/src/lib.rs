@@ -49,4 +49,4 @@ pub use error::Error;
 pub use faults::FaultRecord;
 pub use fleet::Place;
 pub use lab::{Handle, Lab, Options};
-pub use rig::Rig;
+pub use rig::{Processor, Rig};

@@ -76,6 +76,7 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
     evidence.cells = world.sessions.iter().map(|session| (session.number, session.cell)).collect();
+    evidence.overloads.clone_from(&world.limits.overloads);
     evidence.links = world.testbed.emulator.record();
     evidence.problems.append(&mut world.hearsay.crashes.lock());
     Ok(evidence)

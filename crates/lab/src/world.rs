@@ -23,6 +23,7 @@ use crate::sink::Sink;
 
 pub(crate) struct World {
     pub scenario: Scenario,
+    pub limits: statite_check::Limits,
     pub testbed: Testbed,
     pub sink: Sink,
     pub operator: Mutex<Operator>,

@@ -74,9 +74,17 @@ impl AbruptLoss {
         self.open += self.watches[self.open..].iter().take_while(|watch| watch.answered.is_some()).count();
     }
 
-    /// Returns each fault with the time that the session took to resume, if any input depended on it.
-    pub fn finish(mut self, end: SkyTime, waiting_since: Option<SkyTime>) -> Vec<(Hit, Duration)> {
+    pub fn end(&mut self, end: SkyTime, waiting_since: Option<SkyTime>) {
         self.answer(end, waiting_since, |_| waiting_since.is_some());
+    }
+
+    /// Each time in which inputs waited and the clients were told nothing, and how much of it counts.
+    pub fn silences(&self) -> impl Iterator<Item = ((SkyTime, SkyTime), Duration)> {
+        self.silences.iter().map(|&span| (span, self.present_during(span)))
+    }
+
+    /// Returns each fault with the time that the session took to resume, if any input depended on it.
+    pub fn finish(self) -> Vec<(Hit, Duration)> {
         let resumed = |watch: &Watch| {
             let (began, answered) = (watch.hit.began, watch.answered?);
             let silences = self.silences.iter().filter(|&&(from, until)| watch.hit.touches(from, until));

@@ -1,4 +1,4 @@
-//! Promises 8 to 14, which are about time and cost.
+//! Promises 8 to 14 and 16, which are about time and cost.
 //!
 //! Each has two halves: one watches a session as it runs, and one judges the whole run's findings.
 
@@ -9,10 +9,12 @@ pub(crate) mod floor;
 pub(crate) mod latency;
 pub(crate) mod no_hiding;
 pub(crate) mod overhead;
+pub(crate) mod overload;
 pub(crate) mod pause;
 pub(crate) mod rare_refusal;
 
 pub use catch_up::Seeding;
 pub use flat_cost::{Growth, Usage};
 pub use no_hiding::Latencies;
+pub use overload::{Excuse, Overload, Resource};
 pub use pause::Handover;

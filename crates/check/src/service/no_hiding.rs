@@ -7,6 +7,7 @@ use statite_protocol::SiteId;
 use statite_sky::{Sky, SkyTime};
 
 use super::latency::Sample;
+use super::overload::Containment;
 use crate::faults::Faults;
 use crate::violation::{Check, require};
 use crate::{Distribution, Limits, Spread};
@@ -21,7 +22,8 @@ const SAME_STALL: Duration = Duration::from_millis(100);
 pub struct Latencies {
     pub all: Distribution,
     pub floor: Distribution,
-    /// Latency less floor, leaving out inputs that waited during a fault or the 5 s after it.
+    /// Latency less floor, leaving out inputs that waited during a fault or the 5 s after it, and those that
+    /// overload excuses.
     pub above_floor: Distribution,
 }
 
@@ -44,12 +46,15 @@ pub(crate) struct NoHiding {
 
 impl NoHiding {
     /// Samples come seconds after they were served, so that a fault reported late still counts.
-    pub fn served(&mut self, Sample { due, latency, floor }: Sample, faults: &Faults) {
+    pub fn served(&mut self, sample: Sample, faults: &Faults, containment: &mut Containment) {
+        let Sample { due, latency, floor } = sample;
         let above = latency.saturating_sub(floor);
         self.latencies.all.add(latency);
         self.latencies.floor.add(floor);
-        if !faults.touch(due, due + latency) {
-            self.latencies.above_floor.add(above);
+        if !faults.touch(due, due + latency)
+            && let Some(tally) = containment.tally(sample, &mut self.latencies.above_floor)
+        {
+            tally.add(above);
         }
         if above > STALL {
             self.stalls += u64::from(self.last_stalled.is_none_or(|last| due > last + SAME_STALL));

@@ -13,6 +13,7 @@ use statite_sky::{Sky, SkyTime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::latency::Sample;
+use super::overload::Containment;
 use crate::faults::Faults;
 use crate::limits::AFTERMATH;
 use crate::statistics::millis;
@@ -38,6 +39,9 @@ pub struct Handover {
     pub term: Term,
     /// No fault hit the session within 5 s. Until the session's check is finished, this can still turn false.
     pub planned: bool,
+    /// The session was refused under overload, and had not caught up. It is set when the session's check is finished.
+    #[serde(default)]
+    pub excused: bool,
     /// `None` if no input was due in the span.
     pub pause_ms: Option<f64>,
     /// The pause with 50 ms in place of each 0.5 s. No promise is judged by it.
@@ -49,6 +53,13 @@ pub struct Handover {
     pub hop_ms: Option<f64>,
     /// From the old host's last output to the new host's first.
     pub gap_ms: f64,
+}
+
+impl Handover {
+    /// Whether promise 8 is about it.
+    pub fn is_judged(&self) -> bool {
+        self.planned && !self.excused
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -136,6 +147,7 @@ impl Pauses {
                 to: new.host,
                 term: new.term,
                 planned: change.planned(faults),
+                excused: false,
                 pause_ms: pause.map(|(pause, _)| millis(pause)),
                 switch_ms: pause_in(change.span_with(SWITCH_MARGIN), samples)
                     .map(|(switch, _)| millis(switch)),
@@ -167,15 +179,19 @@ impl Pauses {
     }
 
     /// Returns the handovers, and the controls that lie away from all of them and from faults.
-    pub fn finish(mut self, faults: &Faults) -> (Vec<Handover>, Distribution) {
+    pub fn finish(mut self, faults: &Faults, containment: &Containment) -> (Vec<Handover>, Distribution) {
         for (handover, change) in self.handovers.iter_mut().zip(&self.changes) {
             handover.planned = change.planned(faults);
+            handover.excused = containment.excuses(change.span().0, change.span().1);
         }
         let mut controls = Distribution::default();
         for (instant, pause) in self.controls {
             let (from, until) = (instant - 2 * MARGIN, instant + 2 * MARGIN);
             let near = |change: &Change| change.span().0 <= until && from <= change.span().1;
-            if !self.changes.iter().any(near) && !faults.touch(from, until) {
+            if !self.changes.iter().any(near)
+                && !faults.touch(from, until)
+                && !containment.excuses(from, until)
+            {
                 controls.add(pause);
             }
         }
@@ -195,9 +211,9 @@ fn pause_in((start, end): (SkyTime, SkyTime), samples: &VecDeque<Sample>) -> Opt
     Some((worst.latency.saturating_sub(baseline), baseline))
 }
 
-/// The pauses of the planned ones among these.
+/// The pauses of those among these that the promise is about.
 pub(crate) fn spread<'a>(handovers: impl IntoIterator<Item = &'a Handover>) -> Spread {
-    Spread::of(handovers.into_iter().filter(|it| it.planned).filter_map(|it| it.pause_ms))
+    Spread::of(handovers.into_iter().filter(|it| it.is_judged()).filter_map(|it| it.pause_ms))
 }
 
 pub(crate) fn judge(pause: Spread, control: Spread, limits: &Limits) -> Check {

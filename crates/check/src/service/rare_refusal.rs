@@ -14,14 +14,14 @@ use crate::{Limits, Severity};
 /// The sky is looked at in steps of this.
 const STEP: Duration = Duration::from_millis(20);
 /// A client may take this long to report a gap in coverage.
-const DETECTION: Duration = Duration::from_secs(2);
+pub(crate) const DETECTION: Duration = Duration::from_secs(2);
 
 /// The time for which one client stood refused.
 pub(crate) struct Episode {
     pub began: SkyTime,
-    reopened: Option<SkyTime>,
+    pub reopened: Option<SkyTime>,
     /// The last one given, since a refusal can harden.
-    refusal: Refusal,
+    pub refusal: Refusal,
 }
 
 #[derive(Default)]

@@ -16,7 +16,7 @@ fn a_sound_record_passes_with_its_figures() {
     assert!((figures.latency_ms.floor.unwrap() - 12.8).abs() < 0.02);
     assert!(figures.control_ms.count >= 10);
     assert_eq!(figures.control_ms.max, Some(0.0));
-    assert_eq!(verdict.untested, [OneValue, HonestRefusal, AbruptLoss, CatchUp, FlatCost]);
+    assert_eq!(verdict.untested, [OneValue, HonestRefusal, AbruptLoss, CatchUp, FlatCost, Overload]);
 }
 
 #[test]

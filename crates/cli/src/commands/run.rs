@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use miette::IntoDiagnostic;
 use statite_lab::report::Share;
 use statite_lab::{Lab, Options, Place};
 
@@ -47,7 +48,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
     let place = args.machine.map(|this| Place::new(&args.machines, this)).transpose()?;
-    let options = Options { record: args.record, place, ..Options::new(name, &args.out)? };
+    let overloads = statite_dryrun::overloads(&scenario).into_diagnostic()?;
+    let options = Options { record: args.record, place, overloads, ..Options::new(name, &args.out)? };
     let detail = if args.verbose { Detail::Handovers } else { Detail::Incidents };
     let lab = Lab::start(scenario, options)?;
     if args.machine.is_some() {

@@ -82,6 +82,7 @@ mod tests {
             to: HostId(1),
             term: Term(2),
             planned: true,
+            excused: false,
             pause_ms: None,
             switch_ms: None,
             baseline_ms: None,

@@ -1,4 +1,5 @@
-//! Live copies: the production [`Runner`] around an app that only counts its turns. Each has a core to itself.
+//! Live copies: the production [`Runner`] around an app that only counts its turns. Each has a core to itself,
+//! unless the scenario gives its host only so many.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -165,14 +166,18 @@ impl Process {
         }
     }
 
-    fn report(&mut self, outside: &mut Outside, report: JobReport) {
-        let busy = match &report.report {
-            CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => usage.busy,
-            CopyReport::Ready { .. } | CopyReport::Failed(_) => LEAST_JOB,
+    fn report(&mut self, outside: &mut Outside, mut report: JobReport) {
+        let busy = match &mut report.report {
+            CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => &mut usage.busy,
+            CopyReport::Ready { .. } | CopyReport::Failed(_) => &mut { LEAST_JOB },
             CopyReport::Diverged(divergence) => panic!("a copy that only counts its turns {divergence}"),
         };
         let Some(copy) = self.copies.get_mut(&report.session) else { return };
-        copy.busy_until = copy.busy_until.max(outside.now()) + busy;
+        let began = copy.busy_until.max(outside.now());
+        let done = self.processor.as_mut().map(|processor| processor.queue(outside.now(), *busy));
+        copy.busy_until = (began + *busy).max(done.unwrap_or_default());
+        // A real host measures a job on the clock, so its wait for a core counts.
+        *busy = copy.busy_until - began;
         let wait = copy.busy_until - outside.now();
         self.answer(outside, wait, Input::Copy(report));
     }

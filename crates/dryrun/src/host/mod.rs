@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use statite_courier::donating::{Message, TransferId};
 use statite_host::Siblings;
+use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
 use statite_protocol::{Action, Call, CopyId, Driver, Input, ServiceAnswer, SessionId, Time};
 use statite_sim::Alarm;
@@ -70,6 +71,8 @@ pub(crate) struct Process {
     siblings: Siblings,
     disk: Disk,
     copies: BTreeMap<SessionId, LiveCopy>,
+    /// `None` if each copy has a core to itself.
+    processor: Option<Processor>,
     donor: Donor,
     fetches: BTreeMap<TransferId, Incoming>,
 }
@@ -93,6 +96,7 @@ impl Process {
             siblings: Siblings::new(id, hosts.cells),
             disk: Disk::default(),
             copies: BTreeMap::new(),
+            processor: hosts.cores(id.host).map(Processor::new),
             donor: Donor::new(&outside.setup.scenario),
             fetches: BTreeMap::new(),
         }

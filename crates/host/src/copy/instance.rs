@@ -55,7 +55,9 @@ impl Instance {
             if matches!(order, Order::Run(_)) { &metrics.turns_run } else { &metrics.turns_replayed };
         // Measured on the clock, so that a host whose processors are overbooked counts as slow.
         let measure = |app: &Wasm, turns: u32| {
-            governor.stretch(work, environment.speed(), environment.least_turn_time() * turns);
+            let least = environment.least_turn_time() * turns;
+            environment.wait_for_core(work.began, least);
+            governor.stretch(work, environment.speed(), least);
             let (busy, state_bytes) = (work.began.elapsed(), app.memory_len() as u64);
             counter.inc_by(turns.into());
             metrics.app_seconds.inc_by(busy.as_secs_f64());

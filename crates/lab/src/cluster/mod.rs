@@ -146,7 +146,8 @@ impl Testbed {
             watcher: blueprint.fleet.clone(),
         };
         let least_turn_time = blueprint.scenario.hosts.least_turn_time(host.host);
-        let conditions = Conditions { speed: traits.speed, least_turn_time, ..Conditions::default() };
+        let cores = blueprint.scenario.hosts.cores(host.host);
+        let conditions = Conditions { speed: traits.speed, least_turn_time, cores, ..Conditions::default() };
         Ok(HostProcess::new(host, disk, conditions, launch))
     }
 

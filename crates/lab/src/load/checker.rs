@@ -150,7 +150,7 @@ impl<'a> Checker<'a> {
             check: SessionCheck::new(
                 subject,
                 world.testbed.cluster.sky.clone(),
-                world.scenario.limits(),
+                world.limits.clone(),
                 oracle,
             ),
             export: Ok(export),

@@ -2,7 +2,7 @@
 
 use statite_check::{Handover, Promise, Violation};
 
-use super::{Evidence, Report};
+use super::{Evidence, OverloadReport, Report};
 use crate::scenario::SessionPlan;
 
 pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence) -> Vec<Violation> {
@@ -48,6 +48,13 @@ pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence)
     if expect.no_refusal && figures.refusals > 0 {
         let what = format!("there were {} refusals, and the scenario allows none", figures.refusals);
         unmet.push(Violation::of_run(Promise::RefusalIsRare, what));
+    }
+    if let Some(least) = expect.kept_under_overload {
+        let mut short = OverloadReport::shortfalls(&report.overloads, least);
+        let unserved = report.coverage.unchecked.get(&Promise::Overload);
+        short
+            .extend(unserved.map(|count| format!("refused sessions had {count} inputs unserved at the end")));
+        unmet.extend(short.into_iter().map(|what| Violation::of_run(Promise::Overload, what)));
     }
     unmet
 }

@@ -1,6 +1,7 @@
 //! From the evidence of a run to `report.json`, `handovers.csv` and a summary.
 
 mod expectations;
+mod overloads;
 mod sections;
 mod share;
 mod summary;
@@ -11,18 +12,21 @@ use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use statite_check::{Coverage, Distribution, Figures, Findings, Promise, Spread, Violation};
+use statite_check::{
+    Coverage, Distribution, Figures, Findings, Limits, Overload, Promise, Spread, Violation,
+};
 use statite_emulator::Record;
 use statite_protocol::SiteId;
 use statite_sky::{CellId, ProcessId, Sky};
 
+pub use self::overloads::OverloadReport;
 pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
 use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
 pub use crate::bare_path::{BarePath, PathFigures, PathRecord};
 use crate::faults::FaultRecord;
 use crate::meter::ProcessPeak;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, SessionPlan};
 pub use crate::threads::{ThreadGroup, ThreadGroups};
 
 const FILES: [&str; 3] = ["report.json", "handovers.csv", Evidence::FILE];
@@ -39,6 +43,8 @@ pub struct Evidence {
     pub findings: Findings,
     pub links: Record,
     pub faults: Vec<FaultRecord>,
+    #[serde(default)]
+    pub overloads: Vec<Overload>,
     /// How many sessions had a client told that its buffer was full.
     #[serde(default)]
     pub pushed_back: u64,
@@ -66,6 +72,17 @@ pub struct Evidence {
 
 impl Evidence {
     pub const FILE: &str = "evidence.json";
+
+    fn overload_reports(&self, plans: &[SessionPlan]) -> Vec<OverloadReport> {
+        let report = |(number, overload)| {
+            let was_refused = |session| {
+                let own = self.findings.sessions.iter().filter(|it| it.session == session);
+                own.flat_map(|it| &it.excuses).any(|excuse| excuse.overload == number)
+            };
+            OverloadReport::new(overload, |session| plans[session as usize].load.state_bytes(), was_refused)
+        };
+        self.overloads.iter().enumerate().map(report).collect()
+    }
 }
 
 /// `report.json`. `docs/scenarios.md` explains each key.
@@ -94,6 +111,8 @@ pub struct Report {
     pub figures: Figures,
     pub pause_ms_by_site_name: BTreeMap<String, Spread>,
     pub faults: Faults,
+    #[serde(default)]
+    pub overloads: Vec<OverloadReport>,
     pub pushed_back: u64,
     /// From an operator's `move` until the session's clients heard from the new host.
     pub move_s: Spread,
@@ -116,7 +135,8 @@ impl Report {
 
     pub fn new(name: &str, scenario: &Scenario, sky: &Sky, evidence: &Evidence) -> Self {
         let plans = scenario.session_plans(sky);
-        let verdict = evidence.findings.judge(plans.len() as u32, &scenario.limits());
+        let limits = Limits { overloads: evidence.overloads.clone(), ..scenario.limits() };
+        let verdict = evidence.findings.judge(plans.len() as u32, &limits);
         let counts = |violation: &Violation| scenario.expect.timing || violation.promise.is_safety();
         let (violations, waived) = verdict.violations.into_iter().partition(counts);
         let (figures, served) = (verdict.figures.clone(), verdict.figures.inputs.served as f64);
@@ -145,6 +165,7 @@ impl Report {
             state_mib: state_mib.clone().max().unwrap_or(0),
             pause_ms_by_site_name: names.zip(figures.pause_ms_by_site.iter().copied()).collect(),
             faults: Faults::of(&evidence.faults),
+            overloads: evidence.overload_reports(&plans),
             pushed_back: evidence.pushed_back,
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
@@ -182,7 +203,7 @@ impl Report {
 fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(
-        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell"
+        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell,excused"
             .split(','),
     )?;
     for it in &evidence.findings.handovers {
@@ -199,6 +220,7 @@ fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()
             it.planned,
             times,
             evidence.cells.get(&it.session),
+            it.excused,
         ))?;
     }
     csv.flush()

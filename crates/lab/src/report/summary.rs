@@ -40,6 +40,7 @@ impl Display for Report {
             figures.refusals
         )?;
         Promise::ALL.into_iter().try_for_each(|promise| self.verdict(promise, f))?;
+        self.overloads.iter().try_for_each(|overload| writeln!(f, "      {overload}"))?;
         self.table(f)?;
         self.lab_threads(f)?;
         writeln!(

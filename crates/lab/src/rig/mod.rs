@@ -4,6 +4,7 @@
 //! aims faults and explains results; no promise is judged by it.
 
 mod disk;
+mod processor;
 pub(crate) mod wire;
 
 use std::io::{self, BufReader};
@@ -11,7 +12,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::{Signal, raise};
 use parking_lot::{Condvar, Mutex};
@@ -21,6 +22,8 @@ use statite_protocol::{Notice, SessionId};
 use statite_store::Disk;
 
 use self::disk::RiggedDisk;
+pub use self::processor::Processor;
+use self::processor::SharedProcessor;
 use self::wire::{Conditions, Order, Report, Setup, Trap};
 use crate::scenario::Phase;
 
@@ -31,6 +34,7 @@ pub struct Rig {
     line: Arc<Line>,
     disk: Arc<RiggedDisk>,
     conditions: Mutex<Conditions>,
+    processor: Option<SharedProcessor>,
     traps: Mutex<Vec<Trap>>,
     disarmed: Condvar,
 }
@@ -57,8 +61,9 @@ impl Rig {
         let felt = line.clone();
         let disk = Arc::new(RiggedDisk::new(volatile, move || felt.report(&Report::DiskFelt)));
         disk.set(&conditions);
+        let processor = conditions.cores.map(SharedProcessor::new);
         let (conditions, traps) = (Mutex::new(conditions), Mutex::new(traps));
-        let rig = Arc::new(Self { line, disk, conditions, traps, disarmed: Condvar::new() });
+        let rig = Arc::new(Self { line, disk, conditions, processor, traps, disarmed: Condvar::new() });
 
         let obeying = rig.clone();
         thread::Builder::new().name("rig".into()).spawn(move || {
@@ -122,6 +127,14 @@ impl Environment for Rig {
 
     fn least_turn_time(&self) -> Duration {
         self.conditions.lock().least_turn_time
+    }
+
+    fn cores(&self) -> Option<u32> {
+        self.conditions.lock().cores.map(u32::from)
+    }
+
+    fn wait_for_core(&self, began: Instant, work: Duration) {
+        self.processor.iter().for_each(|processor| processor.wait(began, work));
     }
 
     fn observe(&self, session: SessionId, notice: &Notice) {

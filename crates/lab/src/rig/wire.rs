@@ -1,6 +1,7 @@
 //! What the lab and a rig say to each other: one line of JSON each, over a socket pair.
 
 use std::io::{self, BufRead, BufReader, Write};
+use std::num::NonZeroU32;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub(crate) struct Setup {
 pub(crate) struct Conditions {
     pub speed: f64,
     pub least_turn_time: Duration,
+    pub cores: Option<NonZeroU32>,
     pub clock_offset_s: f64,
     pub disk_full: bool,
     pub sync_delay: Duration,

@@ -158,6 +158,11 @@ impl Hosts {
         let caps = self.capped.iter().filter(|cap| cap.hosts.contains(&host.0));
         caps.map(|cap| Duration::from_secs(1) / cap.turns_per_s.get()).max().unwrap_or_default()
     }
+
+    /// `None` if each copy has a core to itself.
+    pub fn cores(&self, host: HostId) -> Option<NonZeroU32> {
+        self.capped.iter().filter(|cap| cap.hosts.contains(&host.0)).filter_map(|cap| cap.cores).min()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -166,6 +171,9 @@ pub struct Cap {
     pub hosts: Vec<u32>,
     /// The most turns that one copy can run or replay in a second.
     pub turns_per_s: NonZeroU32,
+    /// All copies of a process share this many cores of that speed. By default each has one to itself.
+    #[serde(default)]
+    pub cores: Option<NonZeroU32>,
 }
 
 /// Settings for every client.
@@ -211,6 +219,9 @@ pub struct Expect {
     pub move_within: Option<Duration>,
     /// No client may be refused, even where the promises would allow it.
     pub no_refusal: bool,
+    /// The scenario overloads its links or its hosts, and in each overload sessions that hold at least this share
+    /// of the state's bytes are never refused. Without this key no overload excuses anything.
+    pub kept_under_overload: Option<f64>,
     /// Whether promises about time decide the verdict. They are measured and reported either way.
     /// Turn this off only where the machine is shared, as in a test suite.
     pub timing: bool,
@@ -228,6 +239,7 @@ impl Default for Expect {
             catch_up: None,
             move_within: None,
             no_refusal: false,
+            kept_under_overload: None,
             timing: true,
         }
     }

@@ -67,6 +67,7 @@ impl Scenario {
         within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
         within("hosts.cells", self.hosts.cells.into(), 1..=MAX_PROCESSES / sky.host_count() as usize)?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
+        within("expect.kept_under_overload", self.expect.kept_under_overload.unwrap_or(0.0), SHARE)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
 

@@ -1,0 +1,239 @@
+//! Promise 16: overload is contained.
+//!
+//! The checker is told of each [`Overload`] beforehand, from the scenario. No reason that a host gives makes one. A session
+//! that is not refused during it is held to every promise. One that is refused must be told in time and must reopen in
+//! time, and is excused promises 8, 9 and 11 to 13 from the overload's start until it has caught up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::ClientId;
+use statite_sky::SkyTime;
+
+use super::latency::Sample;
+use super::rare_refusal::{DETECTION, Episode};
+use crate::record::micros;
+use crate::statistics::millis;
+use crate::violation::{Check, require};
+use crate::{Distribution, Limits, SessionFindings};
+
+/// A time in which links or hosts cannot carry all that is due, however well they are used.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overload {
+    pub of: Resource,
+    /// What is needed over what there is. `None` if nothing would be enough. At 1 or less it excuses nothing.
+    pub load: Option<f64>,
+    #[serde(rename = "from_us", with = "micros")]
+    pub from: SkyTime,
+    #[serde(rename = "until_us", with = "micros")]
+    pub until: SkyTime,
+    /// From when there is room for all of its sessions, in seconds of the sky's schedule, if there ever is.
+    pub room_s: Option<f64>,
+    /// Those that compete for what is short.
+    pub sessions: Vec<u32>,
+    /// Those of them that open while it lasts.
+    pub new_sessions: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Links,
+    Processors,
+}
+
+impl Overload {
+    pub fn applies_to(&self, session: u32) -> bool {
+        self.load.is_none_or(|load| load > 1.0) && self.sessions.contains(&session)
+    }
+
+    /// Whether this overlaps the time in which it can cause a refusal.
+    pub fn touches(&self, from: SkyTime, until: SkyTime) -> bool {
+        self.from <= until && from <= self.until.saturating_add(DETECTION)
+    }
+}
+
+impl fmt::Display for Overload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let of = match self.of {
+            Resource::Links => "links",
+            Resource::Processors => "processors",
+        };
+        let (load, from, until) = (self.load.unwrap_or(f64::INFINITY), self.from, self.until);
+        write!(
+            f,
+            "{of} at a load of {load:.2} from {:.0} to {:.0} s",
+            from.as_secs_f64(),
+            until.as_secs_f64()
+        )
+    }
+}
+
+/// A time for which a refused session is excused. Times are seconds of the sky's schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excuse {
+    /// Its place in [`Limits::overloads`].
+    pub overload: usize,
+    pub from_s: f64,
+    pub refused_s: f64,
+    /// `None` if it never did.
+    pub caught_up_s: Option<f64>,
+}
+
+impl Excuse {
+    pub(crate) fn touches(&self, from_s: f64, until_s: f64) -> bool {
+        self.from_s <= until_s && self.caught_up_s.is_none_or(|caught_up| from_s < caught_up)
+    }
+}
+
+/// One session under the overloads that apply to it.
+pub(crate) struct Containment {
+    overloads: BTreeMap<usize, Overload>,
+    /// By overload, latencies above the floor that count unless the session is refused in it.
+    held_back: BTreeMap<usize, Distribution>,
+    pub excuses: Vec<Excuse>,
+    /// The clients that were refused and have not caught up.
+    behind: BTreeSet<ClientId>,
+    /// An input that is served this close to the floor shows that its client has caught up.
+    caught_up_ms: f64,
+}
+
+impl Containment {
+    pub fn new(session: u32, limits: &Limits) -> Self {
+        let own = limits.overloads.iter().cloned().enumerate().filter(|(_, it)| it.applies_to(session));
+        Self {
+            overloads: own.collect(),
+            held_back: BTreeMap::new(),
+            excuses: Vec::new(),
+            behind: BTreeSet::new(),
+            caught_up_ms: limits.above_floor_p999_ms,
+        }
+    }
+
+    /// The latest overload that overlaps this time.
+    fn during(&self, from: SkyTime, until: SkyTime) -> Option<usize> {
+        self.overloads.iter().rfind(|(_, it)| it.touches(from, until)).map(|(&number, _)| number)
+    }
+
+    /// How many of its overloads the session ran in.
+    pub fn samples(&self, (from, until): (SkyTime, SkyTime)) -> u64 {
+        self.overloads.values().filter(|it| it.touches(from, until)).count() as u64
+    }
+
+    pub fn is_behind(&self) -> bool {
+        !self.behind.is_empty()
+    }
+
+    pub fn excuses(&self, from: SkyTime, until: SkyTime) -> bool {
+        self.excuses.iter().any(|it| it.touches(from.as_secs_f64(), until.as_secs_f64()))
+    }
+
+    pub fn refused(&mut self, at: SkyTime, client: ClientId) {
+        let Some(overload) = self.during(at, at) else { return };
+        self.behind.insert(client);
+        self.held_back.remove(&overload);
+        if !self.excuses.iter().any(|it| it.overload == overload && it.caught_up_s.is_none()) {
+            let from_s = self.overloads[&overload].from.as_secs_f64();
+            self.excuses.push(Excuse { overload, from_s, refused_s: at.as_secs_f64(), caught_up_s: None });
+        }
+    }
+
+    pub fn served(&mut self, client: ClientId, Sample { due, latency, floor }: Sample) {
+        if self.is_behind()
+            && millis(latency.saturating_sub(floor)) <= self.caught_up_ms
+            && self.behind.remove(&client)
+            && !self.is_behind()
+        {
+            for excuse in &mut self.excuses {
+                excuse.caught_up_s.get_or_insert((due + latency).as_secs_f64());
+            }
+        }
+    }
+
+    /// Where an input's latency above the floor is counted, if it is. A refusal that excuses it may still be to come.
+    pub fn tally<'a>(
+        &'a mut self,
+        sample: Sample,
+        usual: &'a mut Distribution,
+    ) -> Option<&'a mut Distribution> {
+        let (from, until) = (sample.due, sample.due + sample.latency);
+        match self.during(from, until) {
+            _ if self.excuses(from, until) => None,
+            Some(overload) => Some(self.held_back.entry(overload).or_default()),
+            None => Some(usual),
+        }
+    }
+
+    pub fn release(&mut self, into: &mut Distribution) {
+        std::mem::take(&mut self.held_back).values().for_each(|held| into.merge(held));
+    }
+
+    /// Judges a time in which inputs waited and the clients were told nothing, `present` for so much of it.
+    pub fn judge_silence(
+        &self,
+        (from, until): (SkyTime, SkyTime),
+        present: Duration,
+        limits: &Limits,
+    ) -> Check {
+        let applies = self.during(from, until).is_some() || self.excuses(from, until);
+        require!(
+            !applies || present.as_secs_f64() <= limits.resume_s,
+            "nothing was served or refused for {present:.2?}; the limit is {} s",
+            limits.resume_s
+        );
+        Ok(())
+    }
+
+    /// `None` if no overload accounts for the refusal.
+    pub fn judge_refusal(&self, episode: &Episode, end: SkyTime, limits: &Limits) -> Option<Check> {
+        let began_s = episode.began.as_secs_f64();
+        let excuse = self.excuses.iter().find(|it| it.touches(began_s, began_s))?;
+        let (reason, until) = (&episode.refusal.reason, episode.reopened.unwrap_or(end));
+        let room = self.room(excuse.overload, until);
+        let overdue = room.map_or(0.0, |room| until.as_secs_f64() - room);
+        let judge = || {
+            require!(
+                episode.refusal.can_reopen(),
+                "\"{reason}\" is final, though overload must lose nothing"
+            );
+            require!(
+                overdue <= limits.reopen_after_overload_s,
+                "\"{reason}\" still stood {overdue:.1} s after there was room; the limit is {} s",
+                limits.reopen_after_overload_s
+            );
+            Ok(())
+        };
+        Some(judge())
+    }
+
+    /// When there was room after this overload, and after any other that began before `until`.
+    fn room(&self, overload: usize, until: SkyTime) -> Option<f64> {
+        let later = self.overloads.range(overload..).map(|(_, it)| it).filter(|it| it.from <= until);
+        later.map(|it| it.room_s).try_fold(0.0, |latest: f64, room| Some(latest.max(room?)))
+    }
+}
+
+/// A new session is refused before a running one suffers: none is refused once a new one has been let in.
+pub(crate) fn judge_admission(number: usize, overload: &Overload, sessions: &[SessionFindings]) -> Check {
+    let (new, running): (Vec<_>, Vec<_>) =
+        sessions.iter().partition(|it| overload.new_sessions.contains(&it.session));
+    let refusals = |session: &SessionFindings| {
+        session.excuses.iter().filter(|it| it.overload == number).map(|it| it.refused_s).collect::<Vec<_>>()
+    };
+    for new in new {
+        let Some(served_s) = new.first_served_s else { continue };
+        // One that gave way again in time took nothing from the others.
+        let gave_way_s = refusals(new).into_iter().find(|&at| at > served_s).unwrap_or(f64::INFINITY);
+        let suffers =
+            |it: &&&SessionFindings| refusals(it).iter().any(|at| (served_s..gave_way_s).contains(at));
+        if let Some(running) = running.iter().find(suffers) {
+            return Err(format!(
+                "session {} opened under overload and was being served when session {} was refused",
+                new.session, running.session
+            ));
+        }
+    }
+    Ok(())
+}
