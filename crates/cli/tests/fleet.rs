@@ -1,59 +1,12 @@
-//! A fleet of several "machines" on loopback, each a `statite run` of its own.
+//! Runs on a fleet: its faults, its outages and its report.
 
-use std::io::{BufRead, BufReader};
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
+mod machines;
+
 use std::time::Duration;
 
 use serde_json::Value;
 
-const MACHINES: usize = 6;
-
-/// Ends the machine with the test, however that ends.
-struct Machine(Child);
-
-impl Drop for Machine {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-fn statite() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_statite"))
-}
-
-/// The addresses differ between tests, and between runs of the suite.
-fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let list: Vec<_> = (1..=MACHINES).map(|n| format!("127.{}.{low}.{n}:{port}", 248 + high % 7)).collect();
-    let mut command = statite();
-    command.args([
-        "run",
-        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet.toml"),
-        "--machines",
-        &list.join(","),
-    ]);
-    command.args(["--machine", &machine.to_string(), "--out"]).arg(out.join(machine.to_string())).args(more);
-    Machine(command.stderr(Stdio::piped()).spawn().unwrap())
-}
-
-fn await_line(machine: &mut Machine, wanted: &str) {
-    let mut lines = BufReader::new(machine.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
-    assert!(
-        lines.any(|line| {
-            eprintln!("{line}");
-            line.contains(wanted)
-        }),
-        "it never said \"{wanted}\""
-    );
-}
-
-fn report(out: &Path, machines: impl Iterator<Item = usize>) -> (Option<i32>, Value) {
-    let directories = machines.map(|machine| out.join(machine.to_string()));
-    let status = statite().arg("report").args(directories).arg("--out").arg(out).status().unwrap();
-    (status.code(), serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap())
-}
+use self::machines::{MACHINES, await_line, report, start};
 
 #[test]
 fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
@@ -124,27 +77,6 @@ fn a_hosts_cells_on_different_machines_share_its_faults() {
     let hosts: Vec<_> = hosts.collect();
     assert!(hosts.iter().flatten().all(|&(_, starts)| starts == 2), "{hosts:?}");
     assert!(hosts.iter().any(|[first, second]| first.0 != second.0), "{hosts:?}");
-}
-
-#[test]
-fn the_bare_path_is_measured_before_the_load_and_under_it() {
-    let out = tempfile::tempdir().unwrap();
-    let sets = [
-        "--set=fleet={ground_machines=2, bare_path_lead='5s', outages=[]}",
-        "--set=faults=[]",
-        "--set=expect={timing=false}",
-        "--duration=5s",
-    ];
-    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7460, machine, out.path(), &sets)).collect();
-    machines.iter_mut().for_each(|machine| assert_eq!(machine.0.wait().unwrap().code(), Some(0)));
-    let (_, whole) = report(out.path(), 0..MACHINES);
-
-    let (bare, figures) = (&whole["bare_path"], ["before_load_ms", "under_load_ms"]);
-    let paths = bare["paths"].as_array().unwrap();
-    assert_eq!(paths.len(), 3);
-    assert!(paths.iter().all(|path| figures.iter().all(|it| path[it]["count"].as_u64() > Some(0))), "{bare}");
-    let [before, under] = figures.map(|it| bare[it]["p95"].as_f64().unwrap());
-    assert_eq!(whole["bare_path_ms"]["p95"].as_f64(), Some(before.min(under)));
 }
 
 #[test]

@@ -140,6 +140,11 @@ impl Emulator {
         }
     }
 
+    /// See [`Fleet::muted`](crate::Fleet::muted).
+    pub fn unmute(&self) {
+        self.shared.trunks.iter().for_each(|trunks| trunks.muted.store(false, Relaxed));
+    }
+
     /// How long ago another machine's relay was last heard, if the two have ever heard each other.
     /// A relay that is running is heard at least ten times a second.
     pub fn silence(&self, machine: usize) -> Option<Duration> {

@@ -67,11 +67,20 @@ pub struct Fleet {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards its delay.
     pub linger: Duration,
+    /// Send nothing to other machines until [`Emulator::unmute`](crate::Emulator::unmute).
+    pub muted: bool,
 }
 
 impl Fleet {
     pub fn new(machines: Vec<SocketAddr>, this: usize, host_machines: Vec<usize>) -> Self {
-        Self { machines, this, host_machines, datagram_bytes: 59_000, linger: Duration::from_micros(500) }
+        Self {
+            machines,
+            this,
+            host_machines,
+            datagram_bytes: 59_000,
+            linger: Duration::from_micros(500),
+            muted: false,
+        }
     }
 }
 

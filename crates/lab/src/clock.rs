@@ -15,6 +15,10 @@ impl Clock {
         Self { epoch: Instant::now() + delay, wall_epoch: SystemTime::now() + delay }
     }
 
+    pub(crate) fn earlier_by(self, time: Duration) -> Self {
+        Self { epoch: self.epoch - time, wall_epoch: self.wall_epoch - time }
+    }
+
     /// Zero until the epoch.
     pub fn now(&self) -> Duration {
         self.time_of(Instant::now())

@@ -1,6 +1,6 @@
 //! What happens in a run, as it happens. The same events are kept in `events.jsonl`.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
@@ -136,9 +136,21 @@ pub(crate) struct Feed {
     file: Mutex<io::Result<BufWriter<File>>>,
 }
 
+/// Opens a file of lines, empty unless it `continues`. A last line that was cut short is then ended.
+pub(crate) fn open_log(path: &Path, continues: bool) -> io::Result<File> {
+    let mut file = File::options().create(true).append(true).open(path)?;
+    if !continues {
+        file.set_len(0)?;
+    } else if fs::read(path)?.last().is_some_and(|&last| last != b'\n') {
+        file.write_all(b"\n")?;
+    }
+    Ok(file)
+}
+
 impl Feed {
-    pub fn new(clock: Clock, path: &Path) -> io::Result<Self> {
-        let file = Mutex::new(Ok(BufWriter::new(File::create(path)?)));
+    /// With `continues`, the events of an earlier lab of the same run are kept.
+    pub fn new(clock: Clock, path: &Path, continues: bool) -> io::Result<Self> {
+        let file = Mutex::new(Ok(BufWriter::new(open_log(path, continues)?)));
         Ok(Self { clock, subscribers: Mutex::default(), file })
     }
 

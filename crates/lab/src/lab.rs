@@ -107,17 +107,17 @@ impl Lab {
         let sky = Arc::new(scenario.sky.build().doing("build the sky")?);
         let plans = scenario.session_plans(&sky);
         let place = options.place.clone().unwrap_or_else(Place::alone);
-        let layout = Layout::new(place.machines.len(), place.ground(&scenario)?, &scenario, &sky);
-        preflight::check(&scenario, &plans, &layout, place.this)?;
-
         let (out, records) = (&options.out, options.prepare_out()?);
-        let meeting = meet(place, &scenario, &plans, layout)?;
+        let meeting = meet(place, &scenario, &sky, &plans)?;
+        let rejoins = meeting.missed.is_some();
         let (clock, period) = (meeting.clock, Arc::new(Period::new()));
-        let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE)).doing(options.writing())?);
+        let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE), rejoins).doing(options.writing())?);
         let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
         let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
         let probe = Probe::start(&fleet, &scenario)?;
-        fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
+        if !rejoins {
+            fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
+        }
 
         let testbed = Testbed::start(&Blueprint {
             scenario: &scenario,
@@ -264,10 +264,18 @@ impl Handle {
 }
 
 /// The first machine decides when the sky begins to move, and the others take its word and its layout.
-fn meet(place: Place, scenario: &Scenario, plans: &[SessionPlan], layout: Layout) -> Result<Meeting, Error> {
-    if place.this != 0 {
-        return Meeting::attend(place, scenario);
+fn meet(place: Place, scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Result<Meeting, Error> {
+    let (ground, this) = (place.ground(scenario)?, place.this);
+    if this != 0 {
+        let meeting = Meeting::attend(place, scenario)?;
+        // A machine that rejoins has been checked, and its hosts' data now takes part of the space.
+        if meeting.missed.is_none() {
+            preflight::check(scenario, plans, &meeting.layout, this)?;
+        }
+        return Ok(meeting);
     }
+    let layout = Layout::new(place.machines.len(), ground, scenario, sky);
+    preflight::check(scenario, plans, &layout, this)?;
     let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(plans, &layout, &place));
     let lead = Probe::lead(&layout, scenario);
     Meeting::call(place, scenario, layout, lead + setup + scenario.warm_up)

@@ -72,6 +72,7 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     }
     world.testbed.stop_hosts();
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
+    evidence.cpu_s += world.fleet.earlier_cpu_s();
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
@@ -153,7 +154,8 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     let threads_at_start = read_threads();
     world.feed.publish(Event::Stage { stage: Stage::Running });
     let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
-    for second in 1.. {
+    // A machine that has rejoined begins in the middle.
+    for second in clock.now().saturating_sub(start).as_secs() + 1.. {
         let (now, figures) = (clock.now(), meter::read(world, &mut peaks));
         series.push(figures.usage_at(now.as_secs_f64()));
         world.fleet.used(figures.usage.cpu_s);

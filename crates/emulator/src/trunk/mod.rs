@@ -13,6 +13,7 @@ mod wire;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -50,6 +51,7 @@ pub(crate) struct Load {
 pub(crate) struct Trunks {
     seed: u64,
     fleet: Fleet,
+    pub muted: AtomicBool,
     /// Plain sockets, which unlike the listening ones let the kernel fragment.
     senders: [UdpSocket; 2],
     /// By machine, then by lane. Lanes share nothing, so bulk never holds a lock that live needs.
@@ -88,7 +90,8 @@ impl Trunks {
             Ok(socket.into())
         };
         let trunks = fleet.machines.iter().map(|_| Default::default()).collect();
-        Ok(Self { seed, senders: [sender()?, sender()?], trunks, fleet, loads: Mutex::default() })
+        let muted = AtomicBool::new(fleet.muted);
+        Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, fleet, loads: Mutex::default() })
     }
 
     pub fn linger(&self) -> Nanos {
@@ -170,6 +173,9 @@ impl Trunks {
         outbound.datagram.clear();
         wire::append(&mut outbound.datagram, &header);
         outbound.datagram.append(&mut outbound.items);
+        if self.muted.load(Relaxed) {
+            return;
+        }
         // A failure shows at the peer as a gap in the numbers, like any other real loss.
         _ = self.senders[lane as usize].send_to(&outbound.datagram, address(&self.fleet, machine, lane));
     }

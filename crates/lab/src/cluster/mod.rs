@@ -31,6 +31,7 @@ pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::error::{Doing, Error};
+use crate::feed::open_log;
 use crate::fleet::Fleet;
 use crate::rig::wire::Conditions;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
@@ -93,7 +94,7 @@ impl Testbed {
             hosts: BTreeMap::new(),
             volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
             cores,
-            scratch: Scratch::new(&scenario.lab)?,
+            scratch: Scratch::new(&scenario.lab, blueprint.fleet.run(), blueprint.fleet.place.this)?,
         };
 
         let cluster_path = testbed.scratch.directory().join("cluster.toml");
@@ -136,7 +137,8 @@ impl Testbed {
         config.save(&file("toml")).doing("configure a host")?;
 
         let output = blueprint.output.join(format!("{}.log", host.number()));
-        fs::write(&output, "").doing(format_args!("write {}", output.display()))?;
+        open_log(&output, blueprint.fleet.missed.is_some())
+            .doing(format_args!("write {}", output.display()))?;
         let launch = Launch {
             program: blueprint.program.to_owned(),
             config: file("toml"),
@@ -179,6 +181,7 @@ fn emulation(
         host_machines: fleet.layout.processes.clone(),
         datagram_bytes: scenario.fleet.datagram_bytes,
         linger: millis(scenario.fleet.linger_ms),
+        muted: fleet.missed.is_some(),
     };
     let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());
     emulator::Settings {

@@ -2,6 +2,8 @@
 //!
 //! A lab can be killed without a chance to tidy up. So the janitor is a process of its own, which
 //! starts work when its input closes: the kernel sees to that however the lab ends.
+//!
+//! A power cut takes the janitor too. The directories then stay, and a lab that rejoins the run finds them by their name.
 
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -48,9 +50,18 @@ impl LabSettings {
 }
 
 impl Scratch {
-    pub fn new(settings: &LabSettings) -> Result<Self, Error> {
-        let name = format!("statite-lab-{:08x}", rand::random::<u32>());
+    pub fn new(settings: &LabSettings, run: u64, machine: usize) -> Result<Self, Error> {
+        let name = format!("statite-lab-{run:016x}-{machine}");
         let [logs, bases] = settings.data_parents().map(|parent| parent.join(&name));
+        // An earlier lab's janitor holds this lock until it has finished.
+        let lock = || fs::File::open(&logs).and_then(|directory| directory.lock().map(|()| directory));
+        drop(lock());
+        for directory in [&logs, &bases] {
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(directory);
+            made.doing(format_args!("make {}; choose another `lab.log_dir`", directory.display()))?;
+        }
+        let lock = lock().doing(format_args!("lock {}", logs.display()))?;
+
         let shell = |script: &str| {
             let mut command = Command::new("sh");
             command.args(["-c", script, "statite-janitor"]).process_group(0);
@@ -58,14 +69,8 @@ impl Scratch {
             command
         };
         let anchor = shell("read -r _").spawn().doing("start `sh`")?;
-        let janitor =
-            shell(JANITOR).arg(anchor.id().to_string()).args([&logs, &bases]).spawn().doing("start `sh`")?;
-        let scratch = Self { logs, bases, anchor, janitor };
-        for directory in [&scratch.logs, &scratch.bases] {
-            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(directory);
-            made.doing(format_args!("make {}; choose another `lab.log_dir`", directory.display()))?;
-        }
-        Ok(scratch)
+        let janitor = shell(JANITOR).arg(anchor.id().to_string()).args([&logs, &bases]).stdout(lock).spawn();
+        Ok(Self { janitor: janitor.doing("start `sh`")?, logs, bases, anchor })
     }
 
     pub fn process_group(&self) -> i32 {

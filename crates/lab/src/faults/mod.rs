@@ -82,6 +82,21 @@ pub(crate) struct Strike {
     seed: u64,
 }
 
+impl Strike {
+    /// What is left of it for a machine that learns of it this late.
+    pub fn rest_after(&self, elapsed: Duration) -> Option<Self> {
+        let mut rest = self.clone();
+        if let Some(lasts) = &mut rest.fault.lasts {
+            *lasts = lasts.checked_sub(elapsed)?;
+        }
+        // Making a disk older takes a host that runs meanwhile.
+        if let Kind::Kill { disk: disk @ Aftermath::Older } = &mut rest.fault.kind {
+            *disk = Aftermath::Kept;
+        }
+        Some(rest)
+    }
+}
+
 pub(crate) struct Director<'a> {
     world: &'a World,
     /// When the load starts and ends.
@@ -111,6 +126,9 @@ impl<'a> Director<'a> {
             if world.fleet.is_ground() && !world.fleet.place.is_alone() {
                 scope.spawn(|| director.watch_machines());
             }
+            if let Some(missed) = &world.fleet.missed {
+                director.rejoin(&missed.strikes, scope);
+            }
             while !over.is_raised() {
                 select! {
                     recv(injected) -> fault => fault.into_iter().for_each(|fault| {
@@ -130,6 +148,16 @@ impl<'a> Director<'a> {
         }
         records.sort_by_key(|record| record.number);
         records
+    }
+
+    /// The outage of a machine that rejoins ends here: its hosts are listening, and the faults in force are upon them.
+    fn rejoin<'scope>(&'scope self, in_force: &'scope [Strike], scope: &'scope Scope<'scope, '_>) {
+        for strike in in_force {
+            scope.spawn(|| self.deal(strike, None));
+        }
+        // Striking never waits.
+        self.over.sleep(WATCH_EVERY);
+        self.world.testbed.emulator.unmute();
     }
 
     fn fire_drawn(&self, firings: &[Firing]) {

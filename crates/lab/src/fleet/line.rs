@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, bounded};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,8 @@ use statite_client::ClusterKey;
 use statite_protocol::{MemberId, Notice, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
-use super::{Layout, Milestone};
+use super::{Layout, Milestone, Missed};
+use crate::clock::Clock;
 use crate::faults::Strike;
 
 const LONGEST_LINE: u64 = 4 << 20;
@@ -28,7 +29,14 @@ pub(super) enum Message {
     Welcome {
         key: ClusterKey,
         layout: Layout,
+        /// One of these two is zero.
         epoch_in: Duration,
+        epoch_ago: Duration,
+        /// Only for a lab that rejoins.
+        missed: Option<Missed>,
+    },
+    Refused {
+        why: String,
     },
     /// See [`Fleet::pass`](super::Fleet::pass).
     Reached(Milestone, Duration),
@@ -57,6 +65,13 @@ pub(super) enum Message {
     },
 }
 
+impl Message {
+    pub fn welcome(key: &ClusterKey, layout: &Layout, clock: Clock, missed: Option<Missed>) -> Self {
+        let (epoch_in, epoch_ago) = (clock.epoch.saturating_duration_since(Instant::now()), clock.now());
+        Self::Welcome { key: key.clone(), layout: layout.clone(), epoch_in, epoch_ago, missed }
+    }
+}
+
 pub(super) struct Line(BufReader<TcpStream>);
 
 /// Sends without ever waiting. Dropping it closes the line once everything is sent.
@@ -68,7 +83,7 @@ impl Line {
         Ok(Self(BufReader::new(stream)))
     }
 
-    pub fn send(&self, message: &Message) -> io::Result<()> {
+    pub fn send(&mut self, message: &Message) -> io::Result<()> {
         write(self.0.get_ref(), message)
     }
 

@@ -1,23 +1,26 @@
 //! How the machines find each other, and agree on keys, layout and the start of the sky's schedule.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use statite_client::ClusterKey;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Layout;
+use super::callers::{Caller, Callers, HELLO_TIMEOUT};
 use super::line::{Line, Message};
+use super::{Layout, Missed};
 use crate::clock::Clock;
 use crate::error::{Doing, Error};
 use crate::scenario::Scenario;
 
 /// How far apart the machines may be started.
 const PATIENCE: Duration = Duration::from_secs(180);
-const HELLO_PATIENCE: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+const CALL_EVERY: Duration = Duration::from_millis(100);
+pub(super) const DISAGREES: &str = "it has another scenario or list of machines, or two have that number; \
+    run the same command on each, with its own --machine";
 
 /// The machines that share a run, and which of them this is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,6 +115,10 @@ pub(crate) struct Meeting {
     pub clock: Clock,
     /// By the machine at the other end.
     pub(super) lines: BTreeMap<usize, Line>,
+    /// On the first machine of several.
+    pub(super) callers: Option<Callers>,
+    /// If this lab has rejoined a run that is under way.
+    pub missed: Option<Missed>,
 }
 
 impl Meeting {
@@ -122,40 +129,29 @@ impl Meeting {
         layout: Layout,
         epoch_in: Duration,
     ) -> Result<Self, Error> {
-        let lines = if place.is_alone() { BTreeMap::new() } else { Self::gather(&place, scenario)? };
+        let address = place.listen_at(place.machines[0]);
+        let callers = (!place.is_alone()).then(|| Callers::listen(address, place.fingerprint(scenario)));
+        let callers = callers.transpose().doing(format_args!("listen for machines on {address}"))?;
+        let lines = callers.as_ref().map(|callers| Self::gather(1..place.machines.len(), callers));
+        let mut lines = lines.transpose()?.unwrap_or_default();
         let (key, clock) = (ClusterKey::generate(), Clock::starting_in(epoch_in));
-        for (machine, line) in &lines {
-            let epoch_in = clock.epoch.saturating_duration_since(Instant::now());
-            let welcome = Message::Welcome { key: key.clone(), layout: layout.clone(), epoch_in };
-            line.send(&welcome).doing(format_args!("welcome machine {machine}"))?;
+        for (machine, line) in &mut lines {
+            line.send(&Message::welcome(&key, &layout, clock, None))
+                .doing(format_args!("welcome machine {machine}"))?;
         }
-        Ok(Self { place, key, layout, clock, lines })
+        Ok(Self { place, key, layout, clock, lines, callers, missed: None })
     }
 
-    fn gather(place: &Place, scenario: &Scenario) -> Result<BTreeMap<usize, Line>, Error> {
-        let address = place.listen_at(place.machines[0]);
-        let listener = TcpListener::bind(address).doing(format_args!("listen for machines on {address}"))?;
-        listener.set_nonblocking(true).doing("listen for machines")?;
+    fn gather(others: Range<usize>, callers: &Callers) -> Result<BTreeMap<usize, Line>, Error> {
         let (mut lines, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
-        let (others, ours) = (1..place.machines.len(), place.fingerprint(scenario));
         while lines.len() < others.len() {
             if Instant::now() > deadline {
                 let missing: Vec<_> = others.filter(|machine| !lines.contains_key(machine)).collect();
                 return Err(Error::failed("gather the fleet", format!("machines {missing:?} never called")));
             }
-            let Ok(mut line) = listener.accept().and_then(|(stream, _)| Line::new(stream)) else {
-                thread::sleep(LOOK_EVERY);
-                continue;
-            };
-            let Ok(Message::Hello { machine, fingerprint }) = line.receive(Some(HELLO_PATIENCE)) else {
-                continue;
-            };
-            if fingerprint != ours || !others.contains(&machine) || lines.insert(machine, line).is_some() {
-                let problem = format!(
-                    "machine {machine} has another scenario or list of machines, or two have that number; \
-                     run the same command on each, with its own --machine"
-                );
-                return Err(Error::failed("gather the fleet", problem));
+            let Some(Caller { line, machine, agrees }) = callers.next() else { continue };
+            if !agrees || !others.contains(&machine) || lines.insert(machine, line).is_some() {
+                return Err(Error::failed(format_args!("admit machine {machine}"), DISAGREES));
             }
         }
         Ok(lines)
@@ -166,17 +162,21 @@ impl Meeting {
         let (first, deadline) = (place.machines[0], Instant::now() + PATIENCE);
         let doing = format!("join the first machine, at {first}");
         let stream = loop {
-            match TcpStream::connect_timeout(&first, HELLO_PATIENCE) {
-                Err(_) if Instant::now() < deadline => thread::sleep(5 * LOOK_EVERY),
+            match TcpStream::connect_timeout(&first, HELLO_TIMEOUT) {
+                Err(_) if Instant::now() < deadline => thread::sleep(CALL_EVERY),
                 outcome => break outcome.doing(&doing)?,
             }
         };
         let mut line = Line::new(stream).doing(&doing)?;
         line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
             .doing(&doing)?;
-        let Message::Welcome { key, layout, epoch_in } = line.receive(Some(PATIENCE)).doing(&doing)? else {
-            return Err(Error::failed(doing, "it is not a lab of this version"));
-        };
-        Ok(Self { place, key, layout, clock: Clock::starting_in(epoch_in), lines: [(0, line)].into() })
+        match line.receive(Some(PATIENCE)).doing(&doing)? {
+            Message::Welcome { key, layout, epoch_in, epoch_ago, missed } => {
+                let clock = Clock::starting_in(epoch_in).earlier_by(epoch_ago);
+                Ok(Self { place, key, layout, clock, lines: [(0, line)].into(), callers: None, missed })
+            }
+            Message::Refused { why } => Err(Error::failed(doing, why)),
+            _ => Err(Error::failed(doing, "it is not a lab of this version")),
+        }
     }
 }

@@ -3,13 +3,15 @@
 //! Each machine has a lab of its own, with its share of the hosts or of the clients ([`Layout`]).
 //! Packets go between their link emulators. All else goes through the first machine: milestones,
 //! what hosts say of themselves, and the faults, which it aims and the others carry out. None of
-//! that is on a session's data path, so a machine that dies takes only its hosts with it.
+//! that is on a session's data path, so a machine that dies takes only its hosts with it, and can [`rejoin`].
 //!
 //! A run on one machine is a fleet of one, which opens no connection and passes every milestone at once.
 
+mod callers;
 mod layout;
 mod line;
 mod meeting;
+mod rejoin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -27,6 +29,7 @@ pub(crate) use self::layout::{Layout, Outlook};
 use self::line::{Line, Message, Outbox};
 pub(crate) use self::meeting::Meeting;
 pub use self::meeting::Place;
+pub(crate) use self::rejoin::Missed;
 use crate::clock::Clock;
 use crate::cluster::Watcher;
 use crate::error::{Doing, Error};
@@ -56,11 +59,14 @@ pub(crate) struct Fleet {
     pub key: ClusterKey,
     /// The faults that the first machine has aimed.
     pub strikes: Receiver<Strike>,
+    /// If this lab has rejoined a run that is under way.
+    pub missed: Option<Missed>,
     struck: Sender<Strike>,
     clock: Clock,
     hearsay: Arc<Hearsay>,
     period: Arc<Period>,
-    outboxes: BTreeMap<usize, Outbox>,
+    /// Locked before `state`, where both are.
+    outboxes: Mutex<BTreeMap<usize, Outbox>>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -73,22 +79,26 @@ struct State {
     stopped: Option<String>,
     roster: BTreeMap<u32, SessionId>,
     cpu_s: BTreeMap<usize, f64>,
+    /// When each machine last reported that.
+    heard: BTreeMap<usize, SkyTime>,
     fired: BTreeSet<usize>,
+    /// Every fault that has been aimed, and when.
+    strikes: Vec<(SkyTime, Strike)>,
 }
 
 impl Fleet {
     pub fn start(meeting: Meeting, hearsay: Arc<Hearsay>, period: Arc<Period>) -> Result<Arc<Self>, Error> {
-        let Meeting { place, key, layout, clock, lines } = meeting;
+        let Meeting { place, key, layout, clock, lines, callers, missed } = meeting;
         let doing = "talk to the other machines";
-        let outboxes = lines.iter().map(|(&machine, line)| Ok((machine, line.outbox().doing(doing)?)));
-        let (outboxes, (struck, strikes)) =
-            (outboxes.collect::<Result<_, Error>>()?, bounded(MOST_STRIKES_WAITING));
-        let (state, changed) = <_>::default();
+        let (struck, strikes) = bounded(MOST_STRIKES_WAITING);
+        let passed = missed.as_ref().map(|missed| missed.passed.clone()).unwrap_or_default();
+        let (state, (outboxes, changed)) = (Mutex::new(State { passed, ..State::default() }), <_>::default());
         let fleet = Arc::new(Self {
             place,
             layout,
             key,
             strikes,
+            missed,
             struck,
             clock,
             hearsay,
@@ -97,14 +107,24 @@ impl Fleet {
             state,
             changed,
         });
+        // No message is passed on until every line is in place.
+        let mut outboxes = fleet.outboxes.lock();
         for (machine, line) in lines {
+            outboxes.insert(machine, fleet.attach(machine, line).doing(doing)?);
+        }
+        drop(outboxes);
+        if let Some(callers) = callers {
             let fleet = Arc::downgrade(&fleet);
-            thread::Builder::new()
-                .name("fleet-in".into())
-                .spawn(move || listen(&fleet, machine, line))
-                .doing(doing)?;
+            let take_calls = move || rejoin::take_calls(&fleet, &callers);
+            thread::Builder::new().name("fleet-calls".into()).spawn(take_calls).doing(doing)?;
         }
         Ok(fleet)
+    }
+
+    fn attach(self: &Arc<Self>, machine: usize, line: Line) -> std::io::Result<Outbox> {
+        let (fleet, outbox) = (Arc::downgrade(self), line.outbox()?);
+        thread::Builder::new().name("fleet-in".into()).spawn(move || listen(&fleet, machine, line))?;
+        Ok(outbox)
     }
 
     pub fn is_first(&self) -> bool {
@@ -180,7 +200,12 @@ impl Fleet {
 
     /// Keeps the cost of a machine's hosts known even if that machine dies.
     pub fn used(&self, cpu_s: f64) {
-        self.tell(Message::Used { cpu_s });
+        self.tell(Message::Used { cpu_s: cpu_s + self.earlier_cpu_s() });
+    }
+
+    /// What this machine's hosts had used before its lab died and rejoined.
+    pub fn earlier_cpu_s(&self) -> f64 {
+        self.missed.as_ref().map_or(0.0, |missed| missed.cpu_s)
     }
 
     /// On the first machine, what each machine last said that its hosts had used.
@@ -197,10 +222,7 @@ impl Fleet {
     }
 
     fn tell(&self, message: Message) {
-        match self.outboxes.get(&0) {
-            Some(first) => first.send(&message),
-            None => self.route(0, message),
-        }
+        if self.is_first() { self.route(0, message) } else { self.outboxes.lock()[&0].send(&message) }
     }
 
     /// On the first machine: passes a message on to those whom it concerns, itself included.
@@ -218,7 +240,9 @@ impl Fleet {
                 return;
             }
             Message::Used { cpu_s } => {
-                self.state.lock().cpu_s.insert(from, cpu_s);
+                let mut state = self.state.lock();
+                state.cpu_s.insert(from, cpu_s);
+                state.heard.insert(from, self.clock.now());
                 return;
             }
             Message::Fired(fault) => {
@@ -229,10 +253,15 @@ impl Fleet {
             Message::Strike(_) => (everyone, false),
             Message::Created { .. } => (self.layout.ground, true),
             Message::Heard { .. } => (self.layout.ground, false),
-            Message::Hello { .. } | Message::Welcome { .. } => return,
+            Message::Hello { .. } | Message::Welcome { .. } | Message::Refused { .. } => return,
         };
         let concerns = |machine: usize| machine < audience && (sender_too || machine != from);
-        self.outboxes.iter().filter(|&(&to, _)| concerns(to)).for_each(|(_, outbox)| outbox.send(&message));
+        let outboxes = self.outboxes.lock();
+        if let Message::Strike(strike) = &message {
+            self.state.lock().strikes.push((self.clock.now(), strike.clone()));
+        }
+        outboxes.iter().filter(|&(&to, _)| concerns(to)).for_each(|(_, outbox)| outbox.send(&message));
+        drop(outboxes);
         if concerns(0) {
             self.heed(message);
         }
@@ -256,6 +285,7 @@ impl Fleet {
             }
             Message::Hello { .. }
             | Message::Welcome { .. }
+            | Message::Refused { .. }
             | Message::Reached(..)
             | Message::Used { .. }
             | Message::Fired(_) => {}

@@ -1,0 +1,55 @@
+//! A fleet of several "machines" on loopback, each a `statite run` of its own.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+pub const MACHINES: usize = 6;
+
+/// Ends the machine with the test, however that ends.
+pub struct Machine(pub Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn statite() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_statite"))
+}
+
+/// The addresses differ between tests, and between runs of the suite.
+pub fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let list: Vec<_> = (1..=MACHINES).map(|n| format!("127.{}.{low}.{n}:{port}", 248 + high % 7)).collect();
+    let mut command = statite();
+    command.args([
+        "run",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet.toml"),
+        "--machines",
+        &list.join(","),
+    ]);
+    command.args(["--machine", &machine.to_string(), "--out"]).arg(out.join(machine.to_string())).args(more);
+    Machine(command.stderr(Stdio::piped()).spawn().unwrap())
+}
+
+pub fn await_line(machine: &mut Machine, wanted: &str) {
+    let mut lines = BufReader::new(machine.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(
+        lines.any(|line| {
+            eprintln!("{line}");
+            line.contains(wanted)
+        }),
+        "it never said \"{wanted}\""
+    );
+}
+
+pub fn report(out: &Path, machines: impl Iterator<Item = usize>) -> (Option<i32>, Value) {
+    let directories = machines.map(|machine| out.join(machine.to_string()));
+    let status = statite().arg("report").args(directories).arg("--out").arg(out).status().unwrap();
+    (status.code(), serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap())
+}

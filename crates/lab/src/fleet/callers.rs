@@ -1,0 +1,58 @@
+//! Where the first machine takes calls from the others: to begin the run, and to rejoin it.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+
+use super::line::{Line, Message};
+
+pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// Further connections wait in the kernel's queue.
+const MOST_GREETINGS: usize = 64;
+
+pub(super) struct Caller {
+    pub line: Line,
+    pub machine: usize,
+    /// Whether it has the same scenario and list of machines.
+    pub agrees: bool,
+}
+
+pub(super) struct Callers {
+    listener: TcpListener,
+    fingerprint: u64,
+    /// Shared with a thread for each connection that has yet to say who it is, so that a silent one delays no other.
+    sender: Arc<Sender<Caller>>,
+    greeted: Receiver<Caller>,
+}
+
+impl Callers {
+    pub fn listen(address: SocketAddr, fingerprint: u64) -> io::Result<Self> {
+        let (listener, (sender, greeted)) = (TcpListener::bind(address)?, unbounded());
+        listener.set_nonblocking(true)?;
+        Ok(Self { listener, fingerprint, sender: Arc::new(sender), greeted })
+    }
+
+    /// Waits only briefly.
+    pub fn next(&self) -> Option<Caller> {
+        while Arc::strong_count(&self.sender) <= MOST_GREETINGS
+            && let Ok((stream, _)) = self.listener.accept()
+        {
+            let (sender, ours) = (self.sender.clone(), self.fingerprint);
+            let greet = move || greet(stream, ours).map(|caller| _ = sender.send(caller));
+            let _ = thread::Builder::new().name("fleet-greet".into()).spawn(greet);
+        }
+        self.greeted.recv_timeout(LOOK_EVERY).ok()
+    }
+}
+
+fn greet(stream: TcpStream, ours: u64) -> Option<Caller> {
+    let mut line = Line::new(stream).ok()?;
+    let Message::Hello { machine, fingerprint } = line.receive(Some(HELLO_TIMEOUT)).ok()? else {
+        return None;
+    };
+    Some(Caller { line, machine, agrees: fingerprint == ours })
+}

@@ -1,0 +1,86 @@
+//! A machine with hosts whose lab has died comes back by being given the same command again.
+//!
+//! The first machine tells it what it missed. Its hosts restart from whatever its disk has kept.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_sky::SkyTime;
+
+use super::callers::{Caller, Callers};
+use super::line::Message;
+use super::meeting::DISAGREES;
+use super::{Fleet, LOOK_EVERY, Milestone};
+use crate::faults::Strike;
+
+/// A lab that is alive reports every second. After this long without one, the ground has also seen the outage, and the
+/// link emulators have forgotten the old lab's clock.
+const DEAD_AFTER: Duration = Duration::from_secs(4);
+
+/// What a lab that rejoins has missed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Missed {
+    pub(super) passed: BTreeMap<Milestone, SkyTime>,
+    /// What is left of the faults that are in force.
+    pub strikes: Vec<Strike>,
+    /// What the machine's hosts had used when it was last heard.
+    pub cpu_s: f64,
+}
+
+/// On the first machine, until its fleet is dropped.
+pub(super) fn take_calls(fleet: &Weak<Fleet>, callers: &Callers) {
+    while fleet.strong_count() > 0 {
+        let Some((caller, fleet)) = callers.next().zip(fleet.upgrade()) else { continue };
+        let _ = thread::Builder::new().name("fleet-rejoin".into()).spawn(move || fleet.answer(caller));
+    }
+}
+
+impl Fleet {
+    fn answer(self: &Arc<Self>, Caller { mut line, machine, agrees }: Caller) {
+        let allowed = if agrees { self.await_death(machine) } else { Err(DISAGREES) };
+        if let Err(why) = allowed {
+            let _ = line.send(&Message::Refused { why: why.into() });
+            return;
+        }
+        // Held until the line is in place, so that each fault is either among those missed or sent afterwards.
+        let mut outboxes = self.outboxes.lock();
+        let Ok(outbox) = self.attach(machine, line) else { return };
+        outbox.send(&Message::welcome(&self.key, &self.layout, self.clock, Some(self.missed_by(machine))));
+        outboxes.insert(machine, outbox);
+    }
+
+    fn await_death(&self, machine: usize) -> Result<(), &'static str> {
+        if !(self.layout.ground..self.place.machines.len()).contains(&machine) {
+            return Err("the run has begun, and only a machine with hosts can rejoin it");
+        }
+        let called = self.clock.now();
+        loop {
+            let (state, now) = (self.state.lock(), self.clock.now());
+            let load_began = state.passed.get(&Milestone::SessionsAnswering);
+            let Some(&load_began) = load_began.filter(|_| now < self.period.end()) else {
+                return Err("a machine can rejoin only while load is offered");
+            };
+            let heard = state.heard.get(&machine).copied().unwrap_or(load_began);
+            drop(state);
+            if now > heard + DEAD_AFTER {
+                return Ok(());
+            } else if heard > called + DEAD_AFTER / 2 {
+                return Err("another lab is running as this machine");
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    fn missed_by(&self, machine: usize) -> Missed {
+        let (state, now) = (self.state.lock(), self.clock.now());
+        let rest = |(began, strike): &(SkyTime, Strike)| strike.rest_after(now.saturating_sub(*began));
+        Missed {
+            passed: state.passed.clone(),
+            strikes: state.strikes.iter().filter_map(rest).collect(),
+            cpu_s: state.cpu_s.get(&machine).copied().unwrap_or(0.0),
+        }
+    }
+}
