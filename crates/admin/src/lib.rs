@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use statite_cluster::Cluster;
-use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId};
+use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection};
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
@@ -37,8 +37,8 @@ pub enum OperatorError {
     Unreachable(ProcessId),
     #[error("no host answers; check that the cluster runs, and that this is its cluster file")]
     NoHostAnswers,
-    #[error("host {} and this credential belong to different clusters or cells ({reason})", host.number())]
-    Rejected { host: ProcessId, reason: String },
+    #[error("host {} {reason}", host.number())]
+    Rejected { host: ProcessId, reason: Rejection },
     #[error("host {} refused: {reason}", host.number())]
     Refused { host: ProcessId, reason: String },
     #[error("cannot call host {}: {cause}", host.number())]

@@ -101,11 +101,7 @@ impl Ground {
                     }
                 }
                 Event::Rejected { host, reason } => {
-                    let problem = format!(
-                        "host {} and this token belong to different clusters or cells",
-                        host.number()
-                    );
-                    self.rejection = Some(format!("{problem} ({reason})"));
+                    self.rejection = Some(format!("host {} {reason}", host.number()));
                 }
                 _ => {}
             }

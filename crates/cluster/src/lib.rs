@@ -12,7 +12,7 @@ use std::time::{Instant, SystemTime};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use statite_net::{AddressBook, Authority, Config, Credential, Plane};
+use statite_net::{AddressBook, Authority, Config, Credential, Plane, Trust};
 use statite_sky::{SiteName, Sky, SkyConfig, SkyTime};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,9 +66,13 @@ impl ClusterFile {
         fs::write(path, text).map_err(|cause| FileError::Write { path: path.to_owned(), cause })
     }
 
+    pub fn trust(&self) -> Trust {
+        self.authority.clone().into()
+    }
+
     /// The settings of an endpoint in this cluster.
     pub fn endpoint(&self, bind: SocketAddr, plane: Plane, credential: Credential) -> Config {
-        let config = Config::new(bind, plane, self.book.clone(), self.authority.clone(), credential);
+        let config = Config::new(bind, plane, self.book.clone(), self.trust(), credential);
         Config { mtu: self.mtu, ..config }
     }
 }

@@ -75,7 +75,7 @@ impl Pump {
             }
             Event::Disconnected(Peer::Host(host)) => self.fetches.disconnected(host, &mut self.endpoint, now),
             Event::Rejected { host, reason } => {
-                tracing::warn!(%host, reason, "a courier rejected us")
+                tracing::warn!(%host, %reason, "a courier rejected us")
             }
             // Only hosts may have a session's state.
             Event::Connected(peer @ (Peer::Client(_) | Peer::Operator(_))) => self.endpoint.disconnect(peer),

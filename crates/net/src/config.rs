@@ -10,8 +10,11 @@ use ring::hmac;
 use crate::address::{AddressBook, Plane};
 use crate::congestion::{Factory, Gauge};
 use crate::identity::Identity;
-use crate::keys::{Authority, Credential};
+use crate::keys::Credential;
 use crate::lanes::Lane;
+use crate::shared::Shared;
+use crate::trust::Trust;
+use crate::version::Versions;
 
 const CONNECTION_ID_BYTES: usize = 8;
 /// A handshake's first packet is padded to full size, and `quinn` gives its length 14 bits.
@@ -23,9 +26,12 @@ pub struct Config {
     /// Which of the other hosts' two ports this endpoint dials.
     pub plane: Plane,
     pub book: Arc<AddressBook>,
-    pub authority: Authority,
+    pub trust: Arc<Trust>,
     /// Only an endpoint with a host's credential accepts connections.
     pub credential: Credential,
+    /// Through this the book, the trust and the credential can be replaced later.
+    pub shared: Shared,
+    pub versions: Versions,
     /// The largest IP packet that every path carries, at least 1,280. It is not probed, and no
     /// packet exceeds 16,000 bytes.
     pub mtu: u16,
@@ -45,15 +51,17 @@ impl Config {
         bind: SocketAddr,
         plane: Plane,
         book: impl Into<Arc<AddressBook>>,
-        authority: Authority,
+        trust: impl Into<Trust>,
         credential: Credential,
     ) -> Self {
         Self {
             bind,
             plane,
             book: book.into(),
-            authority,
+            trust: Arc::new(trust.into()),
             credential,
+            shared: Shared::default(),
+            versions: Versions::SPOKEN,
             mtu: 1500,
             queue_bytes: 8 << 20,
             rate: 2_500_000_000 / 8,

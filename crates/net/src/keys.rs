@@ -2,21 +2,23 @@
 //!
 //! Hosts, operators and clients all prove themselves the same way: with an Ed25519 key and an X.509
 //! certificate, inside the TLS handshake. So a token is never shown to a host, and no connection is
-//! ever open with its peer still unknown. Certificates do not expire, because wall clocks may be wrong.
+//! ever open with its peer still unknown.
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, SigningKey,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use statite_sky::ProcessId;
 
+use crate::certificate::{self, Certificate, Fingerprint};
 use crate::identity::{Grant, Identity};
 
 const KEY_PREFIX: &str = "statite-key.";
@@ -35,7 +37,7 @@ pub enum CredentialError {
 #[derive(Clone)]
 pub struct ClusterKey(Seed);
 
-/// The public half of a [`ClusterKey`]: the one certificate that every endpoint trusts.
+/// The public half of a [`ClusterKey`]: a certificate that endpoints trust.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Authority(pub(crate) CertificateDer<'static>);
 
@@ -45,8 +47,7 @@ pub struct Authority(pub(crate) CertificateDer<'static>);
 #[derive(Clone, PartialEq, Eq)]
 pub struct Credential {
     pub(crate) seed: Seed,
-    pub(crate) certificate: CertificateDer<'static>,
-    identity: Identity,
+    pub(crate) certificate: Certificate,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -57,6 +58,10 @@ impl Seed {
     pub(crate) fn pkcs8(&self) -> PrivatePkcs8KeyDer<'static> {
         const HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
         [HEADER, &self.0].concat().into()
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> Vec<u8> {
+        self.key_pair().sign(message).expect("Ed25519 signs anything")
     }
 
     fn key_pair(&self) -> KeyPair {
@@ -76,30 +81,50 @@ impl ClusterKey {
         Authority(certificate.expect("the authority's parameters are constant").into())
     }
 
+    /// Like the next two, this never expires.
     pub fn host(&self, process: impl Into<ProcessId>) -> Credential {
-        self.issue(Identity::Host(process.into()))
+        self.issue(Identity::Host(process.into()), None)
     }
 
     pub fn operator(&self) -> Credential {
-        self.issue(Identity::Operator)
+        self.issue(Identity::Operator, None)
     }
 
     pub fn token(&self, grant: Grant) -> Credential {
-        self.issue(Identity::Client(grant))
+        self.issue(Identity::Client(grant), None)
     }
 
-    fn issue(&self, identity: Identity) -> Credential {
+    pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
+        self.certify(Seed(rand::random()), identity, expires)
+    }
+
+    /// The same key with a new certificate, so whatever revokes the old credential revokes this one too.
+    pub fn renew(&self, old: &Credential, expires: Option<SystemTime>) -> Credential {
+        self.certify(old.seed.clone(), old.identity(), expires)
+    }
+
+    /// [`Authority::has_signed`] checks it.
+    pub fn sign(&self, document: &[u8]) -> Vec<u8> {
+        self.0.sign(&document_digest(document))
+    }
+
+    fn certify(&self, seed: Seed, identity: Identity, expires: Option<SystemTime>) -> Credential {
         let mut params = CertificateParams::new([identity.dns_name()]).expect("identities are ASCII");
         params.distinguished_name = common_name("peer");
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         if let Identity::Host(_) = identity {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let seed = Seed(rand::random());
+        params.not_after = expires.map_or(params.not_after, |end| params.not_after.min(end.into()));
         let issuer = Issuer::new(authority_params(), self.0.key_pair());
         let certificate = params.signed_by(&seed.key_pair(), &issuer).expect("the parameters are valid");
-        Credential { seed, certificate: certificate.into(), identity }
+        Credential { seed, certificate: Certificate::parse(certificate.der()).expect("it was made just now") }
     }
+}
+
+/// What is signed in a document's place, so that no document can pass for a certificate.
+fn document_digest(document: &[u8]) -> [u8; 32] {
+    blake3::derive_key("statite signed document", document)
 }
 
 fn authority_params() -> CertificateParams {
@@ -117,21 +142,28 @@ fn common_name(name: &str) -> DistinguishedName {
 }
 
 impl Authority {
-    /// Whether a host would accept `credential`: this authority signed its certificate, for its key.
-    pub fn has_issued(&self, credential: &Credential) -> bool {
-        crate::tls::verify(self, credential).is_ok()
+    pub fn has_signed(&self, document: &[u8], signature: &[u8]) -> bool {
+        certificate::has_signed(&self.0, &document_digest(document), signature)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.0)
     }
 }
 
 impl Credential {
-    /// Whom the certificate names. Whether the cluster agrees shows on connecting, or by [`Authority::has_issued`].
+    /// Whom the certificate names. Whether the cluster agrees shows on connecting, or by [`Trust::check`](crate::Trust::check).
     pub fn identity(&self) -> Identity {
-        self.identity
+        self.certificate.identity
+    }
+
+    pub fn certificate(&self) -> &Certificate {
+        &self.certificate
     }
 
     /// What it opens, if it is a client's token.
     pub fn grant(&self) -> Option<Grant> {
-        match self.identity {
+        match self.identity() {
             Identity::Client(grant) => Some(grant),
             _ => None,
         }
@@ -174,8 +206,7 @@ impl FromStr for Credential {
     fn from_str(text: &str) -> Result<Self, CredentialError> {
         decode(text, CREDENTIAL_PREFIX, "a token or credential", |bytes| {
             let (seed, certificate) = bytes.split_first_chunk()?;
-            let certificate = CertificateDer::from(certificate.to_vec());
-            Some(Self { seed: Seed(*seed), identity: Identity::of(&certificate)?, certificate })
+            Some(Self { seed: Seed(*seed), certificate: Certificate::parse(certificate)? })
         })
     }
 }
@@ -194,7 +225,11 @@ impl fmt::Display for Authority {
 
 impl fmt::Display for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{CREDENTIAL_PREFIX}{}", BASE64.encode([&self.seed.0[..], &self.certificate].concat()))
+        write!(
+            f,
+            "{CREDENTIAL_PREFIX}{}",
+            BASE64.encode([&self.seed.0[..], self.certificate.bytes()].concat())
+        )
     }
 }
 
@@ -206,13 +241,13 @@ impl fmt::Debug for ClusterKey {
 
 impl fmt::Debug for Authority {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Authority({})", &blake3::hash(&self.0).to_hex()[..12])
+        write!(f, "Authority({})", self.fingerprint())
     }
 }
 
 impl fmt::Debug for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Credential({})", self.identity)
+        write!(f, "Credential({})", self.identity())
     }
 }
 
@@ -232,6 +267,8 @@ macro_rules! serde_as_text {
     )*};
 }
 
+pub(crate) use serde_as_text;
+
 serde_as_text!(ClusterKey, Authority, Credential);
 
 #[cfg(test)]
@@ -244,10 +281,20 @@ mod tests {
     #[test]
     fn an_authority_knows_its_own_credentials() {
         let key = ClusterKey::generate();
-        let (authority, own) = (key.authority(), key.operator());
-        assert!(authority.has_issued(&own));
-        assert!(!authority.has_issued(&ClusterKey::generate().operator()));
-        assert!(!authority.has_issued(&Credential { seed: Seed([1; 32]), ..own }));
+        let (trust, own) = (crate::Trust::from(key.authority()), key.operator());
+        assert!(trust.check(&own).is_ok());
+        assert!(trust.check(&ClusterKey::generate().operator()).is_err());
+        assert!(trust.check(&Credential { seed: Seed([1; 32]), ..own }).is_err());
+    }
+
+    #[test]
+    fn a_renewal_has_the_same_key_and_its_own_end() {
+        let (key, end) =
+            (ClusterKey::generate(), SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1 << 31));
+        let old = key.operator();
+        let new: Credential = key.renew(&old, Some(end)).to_string().parse().unwrap();
+        assert_eq!((old.certificate.expires, new.certificate.expires), (None, Some(end)));
+        assert_eq!(old.certificate.fingerprint, new.certificate.fingerprint);
     }
 
     #[test]

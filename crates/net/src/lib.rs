@@ -23,6 +23,8 @@
 //! This crate moves bytes between authenticated peers and knows nothing of what they mean.
 
 mod address;
+mod certificate;
+mod clocks;
 mod config;
 mod congestion;
 mod endpoint;
@@ -31,17 +33,24 @@ mod identity;
 mod keys;
 mod lanes;
 mod link;
+mod shared;
 mod socket;
 mod tls;
+mod trust;
+mod version;
 mod waker;
 
 pub use address::{AddressBook, AddressRule, HostAddress, Plane};
+pub use certificate::{Certificate, Fingerprint};
 pub use config::Config;
-pub use endpoint::{BindError, Endpoint, Event, Peer, SendError, wait_any};
+pub use endpoint::{BindError, Endpoint, Event, Peer, Rejection, SendError, wait_any};
 pub use fragments::MAX_DATAGRAM;
 pub use identity::{Grant, Identity};
 pub use keys::{Authority, ClusterKey, Credential, CredentialError};
 pub use lanes::{Lane, MAX_MESSAGE};
 pub use link::PathStats;
+pub use shared::Shared;
 pub use statite_sky::{CellId, HostId, ProcessId, SiteId, SiteName};
+pub use trust::{Invalid, Trust};
+pub use version::Versions;
 pub use waker::Waker;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId};
 use statite_sky::ProcessId;
 
+use crate::certificate::Certificate;
 use crate::congestion::Gauge;
 use crate::endpoint::{Event, Peer};
 use crate::fragments::{self, Reassembly};
@@ -21,6 +22,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBES: u32 = 60;
 /// QUIC's least packet, less the overhead of one that holds a single datagram.
 const LEAST_DATAGRAM_ROOM: usize = 1100;
+/// Begins a datagram that is for the endpoint itself. No message has this many fragments.
+const CONTROL: u8 = 0;
+const MOST_CONTROL_WAITING: usize = 8;
 
 /// What a connection has measured of its path.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,14 +46,28 @@ pub(crate) enum Stage {
         host: ProcessId,
         heard: bool,
     },
-    /// Somebody is calling us, and has proved nothing yet.
+    /// Somebody is calling us, and has not been admitted yet.
     Accepting,
     Open(Peer),
+}
+
+/// What is known of the peer once the handshake is over.
+pub(crate) struct Proof {
+    /// The newest that it has shown.
+    pub certificate: Certificate,
+    pub version: u16,
+    pub has_told_time: bool,
+    pub renewal_checked_at: Option<Instant>,
 }
 
 pub(crate) struct Link {
     pub quic: Connection,
     pub stage: Stage,
+    pub proof: Option<Proof>,
+    /// Whether our credential has been renewed since the peer last saw it.
+    pub owes_renewal: bool,
+    /// Datagrams for the endpoint itself, which it has yet to handle.
+    pub control: Vec<Bytes>,
     /// When the stage began.
     pub since: Instant,
     /// Whether losing this connection can have lost a message.
@@ -85,6 +103,9 @@ impl Link {
             address: quic.remote_address(),
             quic,
             stage,
+            proof: None,
+            owes_renewal: false,
+            control: Vec::new(),
             since: now,
             used: false,
             dirty: false,
@@ -171,9 +192,19 @@ impl Link {
         taken
     }
 
+    pub fn send_control(&mut self, message: &[u8]) {
+        if !self.stale {
+            self.urgent |= self.quic.datagrams().send([&[CONTROL], message].concat().into(), false).is_ok();
+        }
+    }
+
     pub fn next_datagram(&mut self) -> Option<Bytes> {
         loop {
-            if let Some(message) = self.reassembly.accept(self.quic.datagrams().recv()?) {
+            let datagram = self.quic.datagrams().recv()?;
+            if datagram.first() == Some(&CONTROL) {
+                self.control.truncate(MOST_CONTROL_WAITING - 1);
+                self.control.push(datagram.slice(1..));
+            } else if let Some(message) = self.reassembly.accept(datagram) {
                 self.used = true;
                 return Some(message);
             }

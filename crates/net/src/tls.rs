@@ -1,8 +1,10 @@
-//! Mutual TLS 1.3 against the cluster's one authority.
+//! Mutual TLS 1.3 against the cluster's authorities.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::Connection;
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use rustls::RootCertStore;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
@@ -10,52 +12,83 @@ use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
+use rustls::time_provider::TimeProvider;
 
-use crate::identity::Identity;
+use crate::certificate::Certificate;
+use crate::config::Config;
 use crate::keys::{Authority, Credential};
+use crate::version;
 
-const ALPN: &[u8] = b"statite/1";
+pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
 
-type Error = Box<dyn std::error::Error + Send + Sync>;
+/// A day in 1980, when every certificate is valid. TLS would judge expiry by one wall clock, so the endpoint does
+/// that itself, after the handshake.
+const TLS_TIME: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(315_532_800));
 
-pub(crate) fn dialling(authority: &Authority, own: &Credential) -> Result<Arc<QuicClientConfig>, Error> {
-    let mut config = rustls::ClientConfig::builder_with_provider(provider())
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(TLS_TIME)
+    }
+}
+
+pub(crate) fn dialling(own: &Config) -> Result<Arc<QuicClientConfig>, Error> {
+    let Credential { seed, certificate } = &own.credential;
+    let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots(authority)?)
-        .with_client_auth_cert(vec![own.certificate.clone()], own.seed.pkcs8().into())?;
-    config.alpn_protocols = vec![ALPN.to_vec()];
+        .with_root_certificates(roots(&own.trust.authorities)?)
+        .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
+    config.alpn_protocols = own.versions.alpn();
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
 }
 
-pub(crate) fn accepting(authority: &Authority, own: &Credential) -> Result<Arc<QuicServerConfig>, Error> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots(authority)?, provider()).build()?;
-    let mut config = rustls::ServerConfig::builder_with_provider(provider())
+pub(crate) fn accepting(own: &Config) -> Result<Arc<QuicServerConfig>, Error> {
+    let (Credential { seed, certificate }, roots) = (&own.credential, roots(&own.trust.authorities)?);
+    let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![own.certificate.clone()], own.seed.pkcs8().into())?;
-    config.alpn_protocols = vec![ALPN.to_vec()];
+        .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)
+        .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
+    config.alpn_protocols = own.versions.alpn();
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
 }
 
-/// The checks that a handshake would make of a caller, made without one.
-pub(crate) fn verify(authority: &Authority, credential: &Credential) -> Result<(), Error> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots(authority)?, provider()).build()?;
-    verifier.verify_client_cert(&credential.certificate, &[], UnixTime::now())?;
-    let (chain, key) = (vec![credential.certificate.clone()], credential.seed.pkcs8().into());
-    Ok(CertifiedKey::from_der(chain, key, &provider())?.keys_match()?)
+/// The check that a handshake would make of a caller's certificate, made without one.
+pub(crate) fn verify(authorities: &[Authority], certificate: &Certificate) -> Result<(), Error> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(authorities)?, provider()).build()?;
+    Ok(verifier.verify_client_cert(&certificate.der, &[], TLS_TIME).map(drop)?)
 }
 
-/// Whom a finished handshake has proved the peer to be.
-pub(crate) fn peer_identity(connection: &quinn_proto::Connection) -> Option<Identity> {
+pub(crate) fn key_matches(credential: &Credential) -> bool {
+    let (chain, key) = (vec![credential.certificate.der.clone()], credential.seed.pkcs8().into());
+    CertifiedKey::from_der(chain, key, &provider()).is_ok_and(|it| it.keys_match().is_ok())
+}
+
+/// What a finished handshake has proved the peer to hold.
+pub(crate) fn peer_certificate(connection: &Connection) -> Option<Certificate> {
     let chain = connection.crypto_session().peer_identity()?;
-    Identity::of(chain.downcast_ref::<Vec<CertificateDer<'static>>>()?.first()?)
+    Certificate::parse(chain.downcast_ref::<Vec<CertificateDer<'static>>>()?.first()?)
 }
 
-fn roots(authority: &Authority) -> Result<Arc<RootCertStore>, Error> {
+/// `None` if the two ends have no version in common.
+pub(crate) fn agreed_version(connection: &Connection) -> Option<u16> {
+    let data = connection.crypto_session().handshake_data()?;
+    version::named_by(data.downcast_ref::<HandshakeData>()?.protocol.as_ref()?)
+}
+
+/// What a renewed credential signs, to show that its holder is at one end of this very connection (as in RFC 9261).
+pub(crate) fn renewal_challenge(connection: &Connection) -> Option<[u8; 32]> {
+    let mut secret = [0; 32];
+    connection.crypto_session().export_keying_material(&mut secret, b"EXPORTER-statite-renewal", b"").ok()?;
+    Some(secret)
+}
+
+fn roots(authorities: &[Authority]) -> Result<Arc<RootCertStore>, Error> {
     let mut roots = RootCertStore::empty();
-    roots.add(authority.0.clone())?;
+    authorities.iter().try_for_each(|authority| roots.add(authority.0.clone()))?;
     Ok(Arc::new(roots))
 }
 

@@ -115,7 +115,7 @@ fn a_peer_without_a_certificate_gets_nothing() {
     roots.add(authority.unwrap().into()).unwrap();
     #[allow(deprecated, reason = "there is only one provider")]
     let mut tls = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
-    tls.alpn_protocols = vec![b"statite/1".to_vec()];
+    tls.alpn_protocols = vec![format!("statite/{}", Versions::SPOKEN.newest).into_bytes()];
     let config = quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
     let mut quic = quinn_proto::Endpoint::new(Arc::default(), None, false, None);
     let (_, mut connection) = quic.connect(Instant::now(), config, address, "h2.host.statite").unwrap();

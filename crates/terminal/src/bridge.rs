@@ -87,7 +87,7 @@ impl<'a> Bridge<'a> {
         let grant =
             token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
         // Hosts check it too, but while none can be reached a forgery would hold a headset's place.
-        if !shared.cluster.file.authority.has_issued(&token) {
+        if shared.cluster.file.trust().check(&token).is_err() {
             return Err(Code::BadToken.because("the token was not issued by this cluster").into());
         }
         let site = grant.site.to_string();

@@ -18,7 +18,7 @@ impl Live {
                 self.hear(now, from, &bytes)
             }
             Event::Rejected { host, reason } => {
-                tracing::warn!(peer = %host, reason, "a host's credential is not of this cluster and cell");
+                tracing::warn!("host {} {reason}", host.number());
             }
             Event::Disconnected(Peer::Client(grant)) => {
                 let (session, client) = named_by(grant);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{Incoming, ServerConfig};
 
 use super::Endpoint;
@@ -33,6 +34,10 @@ impl Door {
 
     pub fn config(&self) -> Arc<ServerConfig> {
         Arc::new(self.config.clone())
+    }
+
+    pub fn set_tls(&mut self, tls: Arc<QuicServerConfig>) {
+        self.config.crypto = tls;
     }
 
     pub fn deadline(&self) -> Option<Instant> {

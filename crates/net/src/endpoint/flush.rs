@@ -12,6 +12,7 @@ impl Endpoint {
     /// Runs the timers that are due and sends what may be sent. No datagram outlives this call.
     pub fn flush(&mut self) {
         let now = Instant::now();
+        self.review_if_due(now);
         self.links.touch_due(now);
         self.flush_links(now);
         // Handshakes are slow, so they come after whatever is waiting to leave.

@@ -8,18 +8,16 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, EndpointEvent, VarInt};
+use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, VarInt};
 use statite_sky::ProcessId;
 
 use super::route::Route;
-use super::{Endpoint, Event, Peer, SendError};
+use super::{Endpoint, Event, Peer, Rejection, SendError};
 use crate::address::Plane;
 use crate::congestion::Gauge;
 use crate::identity::Identity;
 use crate::lanes::Malformed;
 use crate::link::{Link, Stage};
-use crate::tls;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// The longest round trip over which a connection can be made.
@@ -50,24 +48,12 @@ impl Calling {
 
 pub(super) enum Ending {
     Lost,
-    Rejected(String),
+    Rejected(Rejection),
 }
 
 impl From<Malformed> for Ending {
     fn from(_: Malformed) -> Self {
         Self::Lost
-    }
-}
-
-impl From<ConnectionError> for Ending {
-    fn from(error: ConnectionError) -> Self {
-        let code = match &error {
-            ConnectionError::TransportError(error) => error.code,
-            ConnectionError::ConnectionClosed(close) => close.error_code,
-            _ => return Self::Lost,
-        };
-        // RFC 9001, section 4.8: these codes carry TLS alerts.
-        if (0x100..0x200).contains(&u64::from(code)) { Self::Rejected(error.to_string()) } else { Self::Lost }
     }
 }
 
@@ -144,9 +130,10 @@ impl Endpoint {
         }
     }
 
-    /// Takes a connection into use once its handshake has named the peer.
-    pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<Peer, Ending> {
-        let identity = tls::peer_identity(&self.links.get(handle).quic).filter(|&it| self.admits(it));
+    /// Takes a connection into use once its peer has been accepted.
+    pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+        let proof = self.links.get(handle).proof.as_ref();
+        let identity = proof.map(|it| it.certificate.identity).filter(|&it| self.admits(it));
         let peer = match identity.ok_or(Ending::Lost)? {
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
@@ -177,7 +164,8 @@ impl Endpoint {
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
         replaced.into_iter().for_each(|old| self.end(old, Ending::Lost, now));
         self.events.push(Event::Connected(peer));
-        Ok(peer)
+        // Data can overtake the end of the handshake, and its events have then been ignored.
+        Ok(self.links.touch(handle).accept_streams(peer, &mut self.events)?)
     }
 
     /// Cells share host numbers, so a process of another cell would pass for a host that has lost its
@@ -196,6 +184,11 @@ impl Endpoint {
     /// Discards a connection, and tells the owner if that can have cost it anything.
     pub(super) fn end(&mut self, handle: ConnectionHandle, ending: Ending, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
+        if let Ending::Rejected(reason) = &ending
+            && let Some((code, text)) = reason.close_frame()
+        {
+            self.links.get_mut(handle).quic.close(now, code, text.into());
+        }
         self.discard(handle, now);
         let peer = match stage {
             Stage::Accepting => return,
@@ -235,7 +228,7 @@ impl Endpoint {
         if link.stage == Stage::Accepting {
             self.handshakes -= 1;
         }
-        link.quic.close(now, VarInt::from_u32(0), Bytes::new());
+        link.quic.close(now, VarInt::from_u32(0), <_>::default());
         link.transmit(&mut self.socket, now);
         self.quic.handle_event(handle, EndpointEvent::drained());
     }

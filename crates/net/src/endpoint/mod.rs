@@ -1,9 +1,12 @@
 //! The endpoint as its owner sees it. The files beside this one are the steps of its loop.
 
+mod control;
 mod door;
 mod flush;
 mod lifecycle;
 mod receive;
+mod rejection;
+mod review;
 mod route;
 mod table;
 mod wait;
@@ -21,9 +24,11 @@ use statite_sky::{CellId, HostId, ProcessId};
 
 use self::door::Door;
 use self::lifecycle::Calling;
+pub use self::rejection::Rejection;
 use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
+use crate::certificate::Certificate;
 use crate::config::Config;
 use crate::fragments::MAX_DATAGRAM;
 use crate::identity::{Grant, Identity};
@@ -68,10 +73,10 @@ pub enum Event {
     /// A connection ended or could not be made, and messages in either direction may have been lost.
     /// Between two of these a lane has no gaps. The next message to a host dials it again.
     Disconnected(Peer),
-    /// The host did not accept our credential, or we did not accept its own.
+    /// The host did not accept our credential, or we did not accept its own, or it speaks another version.
     Rejected {
         host: ProcessId,
-        reason: String,
+        reason: Rejection,
     },
 }
 
@@ -111,6 +116,11 @@ pub struct Endpoint {
     links: Table,
     routes: FxHashMap<Peer, Route>,
     calling: Calling,
+    bound_at: Instant,
+    /// When connections must next be checked against the time and the trust.
+    review_at: Option<Instant>,
+    changes_seen: u64,
+    authority_removed_at: Instant,
     handshakes: usize,
     operators: u64,
     events: Vec<Event>,
@@ -124,27 +134,33 @@ impl Endpoint {
         if config.mtu < 1280 {
             return Err(BindError::Mtu(config.mtu));
         }
-        let Config { authority, credential, bind: address, .. } = &config;
+        let Config { credential, bind: address, .. } = &config;
         let identity = credential.identity();
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
         let door = match identity {
             Identity::Host(_) => {
-                let tls = tls::accepting(authority, credential).map_err(unusable)?;
+                let tls = tls::accepting(&config).map_err(unusable)?;
                 Some(Door::new(ServerConfig::with_crypto(tls)))
             }
             _ => None,
         };
         let quic_config = Arc::new(config.quic_endpoint().map_err(|_| BindError::Mtu(config.mtu))?);
         let unbound = |source| BindError::Socket { address: *address, source };
+        let (waker, bound_at) = (Waker::new().map_err(unbound)?, Instant::now());
+        config.shared.follow(waker.clone());
         Ok(Self {
             socket: Socket::bind(*address, config.packet_size()).map_err(unbound)?,
-            waker: Waker::new().map_err(unbound)?,
+            waker,
             quic: quinn_proto::Endpoint::new(quic_config, door.as_ref().map(Door::config), false, None),
-            dialling: tls::dialling(authority, credential).map_err(unusable)?,
+            dialling: tls::dialling(&config).map_err(unusable)?,
             door,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
             calling: Calling::default(),
+            bound_at,
+            review_at: None,
+            changes_seen: 0,
+            authority_removed_at: bound_at,
             handshakes: 0,
             operators: 0,
             events: Vec::new(),
@@ -271,6 +287,23 @@ impl Endpoint {
 
     pub fn path(&self, peer: impl Into<Peer>) -> Option<PathStats> {
         self.current(peer.into()).map(Link::stats)
+    }
+
+    /// The version of the protocol that is spoken with a peer that is connected.
+    pub fn version(&self, peer: impl Into<Peer>) -> Option<u16> {
+        Some(self.current(peer.into())?.proof.as_ref()?.version)
+    }
+
+    /// Everybody who is connected.
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.routes.iter().filter(|(_, route)| route.current().is_some()).map(|(&peer, _)| peer)
+    }
+
+    /// The certificate that each connection's peer has last shown.
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        let proofs =
+            self.links.handles().into_iter().filter_map(|handle| self.links.get(handle).proof.as_ref());
+        proofs.map(|proof| &proof.certificate)
     }
 
     /// How many connections exist, those still shaking hands included.

@@ -7,7 +7,7 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, Event as QuicEvent, StreamEve
 use quinn_udp::RecvMeta;
 
 use super::lifecycle::Ending;
-use super::{Endpoint, Event, Peer};
+use super::{Endpoint, Event, Peer, Rejection};
 use crate::link::Stage;
 
 /// A flood must not keep the owner from its other work.
@@ -72,12 +72,13 @@ impl Endpoint {
             let link = self.links.get_mut(handle);
             let Some(event) = link.quic.poll() else { break };
             match (event, link.stage) {
-                (QuicEvent::ConnectionLost { reason }, _) => return Err(reason.into()),
+                (QuicEvent::ConnectionLost { reason }, _) => {
+                    return Err(Rejection::behind(&reason, self.config.versions)
+                        .map_or(Ending::Lost, Ending::Rejected));
+                }
                 (QuicEvent::Connected, _) => {
-                    // Data can overtake the end of the handshake, and its events have then been ignored.
-                    let from = self.open(handle, now)?;
-                    self.links.get_mut(handle).accept_streams(from, &mut self.events)?;
-                    self.read_datagrams(handle, from);
+                    self.on_handshake(handle, now)?;
+                    self.read_datagrams(handle, now);
                 }
                 (QuicEvent::Stream(StreamEvent::Opened { .. }), Stage::Open(from)) => {
                     link.accept_streams(from, &mut self.events)?;
@@ -85,7 +86,7 @@ impl Endpoint {
                 (QuicEvent::Stream(StreamEvent::Readable { id }), Stage::Open(from)) => {
                     link.read(id, from, &mut self.events)?;
                 }
-                (QuicEvent::DatagramReceived, Stage::Open(from)) => self.read_datagrams(handle, from),
+                (QuicEvent::DatagramReceived, _) if link.proof.is_some() => self.read_datagrams(handle, now),
                 _ => {}
             }
         }
@@ -101,7 +102,16 @@ impl Endpoint {
         Ok(())
     }
 
-    fn read_datagrams(&mut self, handle: ConnectionHandle, from: Peer) {
+    fn read_datagrams(&mut self, handle: ConnectionHandle, now: Instant) {
+        let link = self.links.get_mut(handle);
+        match link.stage {
+            Stage::Open(from) => self.deliver_datagrams(handle, from),
+            _ => while link.next_datagram().is_some() {},
+        }
+        self.handle_control(handle, now);
+    }
+
+    fn deliver_datagrams(&mut self, handle: ConnectionHandle, from: Peer) {
         let link = self.links.get_mut(handle);
         self.events
             .extend(std::iter::from_fn(|| link.next_datagram()).map(|bytes| Event::Datagram { from, bytes }));

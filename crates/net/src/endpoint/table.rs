@@ -42,6 +42,10 @@ impl Table {
         (0..self.links.len()).filter(|&at| self.links[at].is_some()).map(ConnectionHandle).collect()
     }
 
+    pub fn contains(&self, handle: ConnectionHandle) -> bool {
+        self.links.get(handle.0).is_some_and(Option::is_some)
+    }
+
     pub fn get(&self, handle: ConnectionHandle) -> &Link {
         self.links[handle.0].as_deref().expect(VACANT)
     }

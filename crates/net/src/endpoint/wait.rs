@@ -38,7 +38,10 @@ impl Endpoint {
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
         let door = self.door.as_ref().and_then(Door::deadline);
-        [self.links.next_deadline(), self.calling.due, door, undelivered].into_iter().flatten().min()
+        [self.links.next_deadline(), self.calling.due, self.review_at, door, undelivered]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

@@ -1,0 +1,98 @@
+//! The public half of a credential, and what it says.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use data_encoding::HEXLOWER;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::identity::Identity;
+
+/// The year 3000. A certificate that lasts beyond it never expires.
+const NEVER: Duration = Duration::from_secs(32_503_680_000);
+
+/// A certificate that has been read. Whether anybody trusts it is for a [`Trust`](crate::Trust) to say.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Certificate {
+    pub(crate) der: CertificateDer<'static>,
+    pub identity: Identity,
+    /// Of its holder's key, so it is the same after a renewal.
+    pub fingerprint: Fingerprint,
+    pub expires: Option<SystemTime>,
+}
+
+/// Names a key, in 32 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fingerprint([u8; 16]);
+
+impl Certificate {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let der = CertificateDer::from(bytes.to_vec());
+        let parsed = webpki::EndEntityCert::try_from(&der).ok()?;
+        let fingerprint = Fingerprint::of(&parsed.subject_public_key_info());
+        // The library shows a certificate's end only when it complains that the end has passed.
+        let (never, usage) = (UnixTime::since_unix_epoch(NEVER), webpki::KeyUsage::client_auth());
+        let expires = match parsed.verify_for_usage(&[], &[], &[], never, usage, None, None) {
+            Err(webpki::Error::CertExpired { not_after, .. }) => {
+                Some(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs()))
+            }
+            _ => None,
+        };
+        Some(Self { identity: Identity::of(&der)?, fingerprint, expires, der })
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.der
+    }
+
+    pub fn has_expired(&self, now: SystemTime) -> bool {
+        self.expires.is_some_and(|end| end <= now)
+    }
+
+    /// Whether its holder has signed `message`.
+    pub(crate) fn has_signed(&self, message: &[u8], signature: &[u8]) -> bool {
+        has_signed(&self.der, message, signature)
+    }
+}
+
+pub(crate) fn has_signed(certificate: &CertificateDer<'_>, message: &[u8], signature: &[u8]) -> bool {
+    webpki::EndEntityCert::try_from(certificate)
+        .is_ok_and(|it| it.verify_signature(webpki::ring::ED25519, message, signature).is_ok())
+}
+
+impl Fingerprint {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl FromStr for Fingerprint {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = HEXLOWER.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+        bytes.map(Self).ok_or("a fingerprint has 32 hexadecimal digits")
+    }
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&HEXLOWER.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Debug for Certificate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Certificate({}, {})", self.identity, self.fingerprint)
+    }
+}
+
+crate::keys::serde_as_text!(Fingerprint);

@@ -1,0 +1,133 @@
+//! What two endpoints say to each other about credentials. These are datagrams, so a question is repeated until it
+//! has been answered.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use quinn_proto::ConnectionHandle;
+use serde::{Deserialize, Serialize};
+
+use super::Endpoint;
+use crate::certificate::Certificate;
+use crate::clocks::{Reading, Report};
+use crate::identity::Identity;
+use crate::tls;
+
+/// An answer that took longer may have waited in a frozen process, and says too little about the time.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A renewal takes two signature checks on the owner's thread, so a peer gets only so many.
+const LEAST_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+enum Control {
+    /// With the asker's uptime, which is sent back.
+    WhatTime(Duration),
+    Time {
+        asked: Duration,
+        clock: SystemTime,
+        agreed: Option<SystemTime>,
+    },
+    /// The sender's new certificate, and its key's signature of this connection's challenge.
+    Renew {
+        certificate: Vec<u8>,
+        signature: Vec<u8>,
+    },
+    /// With the hash of the certificate that was accepted.
+    Renewed([u8; 32]),
+}
+
+impl Endpoint {
+    pub(super) fn ask_time(&mut self, handle: ConnectionHandle, now: Instant) {
+        self.send_control(handle, &Control::WhatTime(now - self.bound_at));
+    }
+
+    pub(super) fn present_renewal(&mut self, handle: ConnectionHandle) {
+        let Some(challenge) = tls::renewal_challenge(&self.links.get(handle).quic) else { return };
+        let own = &self.config.credential;
+        let (certificate, signature) = (own.certificate.bytes().to_vec(), own.seed.sign(&challenge));
+        self.send_control(handle, &Control::Renew { certificate, signature });
+    }
+
+    pub(super) fn handle_control(&mut self, handle: ConnectionHandle, now: Instant) {
+        for bytes in std::mem::take(&mut self.links.get_mut(handle).control) {
+            match postcard::from_bytes(&bytes) {
+                Ok(Control::WhatTime(asked)) => {
+                    let (clock, agreed) =
+                        (self.config.shared.own_clock().time, self.config.shared.agreed_time());
+                    self.send_control(handle, &Control::Time { asked, clock, agreed });
+                }
+                Ok(Control::Time { asked, clock, agreed }) => {
+                    let round_trip = self.bound_at.elapsed().checked_sub(asked);
+                    if round_trip.is_some_and(|it| it <= LONGEST_ROUND_TRIP) {
+                        self.on_time(handle, clock, agreed);
+                    }
+                }
+                Ok(Control::Renew { certificate, signature }) => {
+                    self.on_renewal(handle, &certificate, &signature, now)
+                }
+                Ok(Control::Renewed(hash))
+                    if blake3::hash(self.config.credential.certificate.bytes()) == hash =>
+                {
+                    self.links.get_mut(handle).owes_renewal = false;
+                }
+                Ok(Control::Renewed(_)) | Err(_) => {}
+            }
+        }
+    }
+
+    fn on_time(&mut self, handle: ConnectionHandle, clock: SystemTime, agreed: Option<SystemTime>) {
+        let Some(host) =
+            self.links.get(handle).proof.as_ref().and_then(|it| self.other_clock(&it.certificate))
+        else {
+            return;
+        };
+        // Later arithmetic must not overflow.
+        if clock.max(agreed.unwrap_or(clock)) > SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 40) {
+            return;
+        }
+        let proof = self.links.get_mut(handle).proof.as_mut().expect("it was there just now");
+        proof.has_told_time = true;
+        let (certificate, at) = (proof.certificate.clone(), Instant::now());
+        let reading = |time| Reading { time, at };
+        self.config.shared.hear_time(Report {
+            host,
+            certificate,
+            clock: reading(clock),
+            agreed: agreed.map(reading),
+        });
+    }
+
+    /// The host that holds a certificate, unless that shares our clock. Nobody else's clock counts.
+    pub(super) fn other_clock(&self, certificate: &Certificate) -> Option<statite_sky::HostId> {
+        match (self.config.credential.identity(), certificate.identity) {
+            (Identity::Host(own), Identity::Host(other)) if own.host == other.host => None,
+            (_, Identity::Host(other)) => Some(other.host),
+            _ => None,
+        }
+    }
+
+    fn on_renewal(&mut self, handle: ConnectionHandle, certificate: &[u8], signature: &[u8], now: Instant) {
+        let (link, trust) = (self.links.get_mut(handle), &self.config.trust);
+        let Some(proof) = &mut link.proof else { return };
+        if proof.renewal_checked_at.is_some_and(|at| now < at + LEAST_RENEWAL_INTERVAL) {
+            return;
+        }
+        proof.renewal_checked_at = Some(now);
+        let is_proved = |new: &Certificate| {
+            new.identity == proof.certificate.identity
+                && trust.has_issued(new)
+                && tls::renewal_challenge(&link.quic).is_some_and(|it| new.has_signed(&it, signature))
+        };
+        if let Some(new) = Certificate::parse(certificate).filter(is_proved) {
+            proof.certificate = new;
+            self.review_by(now);
+            self.send_control(handle, &Control::Renewed(blake3::hash(certificate).into()));
+        }
+    }
+
+    fn send_control(&mut self, handle: ConnectionHandle, message: &Control) {
+        // Only a clock that is set before 1970 cannot be encoded, and it is no loss.
+        if let Ok(bytes) = postcard::to_stdvec(message) {
+            self.links.touch(handle).send_control(&bytes);
+        }
+    }
+}

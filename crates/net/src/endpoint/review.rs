@@ -1,0 +1,164 @@
+//! Whether the peer of a connection may use it.
+//!
+//! TLS shows only that an authority issued the peer's certificate. The rest is checked here: when the handshake ends,
+//! when the certificate does, and whenever the time, the trust or a credential changes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::ConnectionHandle;
+
+use super::lifecycle::Ending;
+use super::{Endpoint, Rejection};
+use crate::address::Plane;
+use crate::config::Config;
+use crate::link::{Link, Proof, Stage};
+use crate::tls;
+use crate::trust::Invalid;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// How long a verdict waits for clocks to agree. After that a host is taken to be alone, and goes by its estimate.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(PartialEq)]
+enum Verdict {
+    Admit,
+    /// The connection stays, but carries nothing of its owner's.
+    Wait,
+}
+
+impl Endpoint {
+    pub(super) fn on_handshake(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+        let link = self.links.get_mut(handle);
+        let certificate = tls::peer_certificate(&link.quic).ok_or(Ending::Lost)?;
+        let Some(version) = tls::agreed_version(&link.quic) else {
+            let mismatch = Rejection::Version { theirs: String::new(), ours: self.config.versions };
+            // A caller waits to be told what the host speaks.
+            return if link.stage == Stage::Accepting { Err(Ending::Rejected(mismatch)) } else { Ok(()) };
+        };
+        // The handshake was checked against the authorities of its beginning.
+        if link.since <= self.authority_removed_at && !self.config.trust.has_issued(&certificate) {
+            return Err(invalid(Invalid::UnknownAuthority));
+        }
+        link.proof = Some(Proof { certificate, version, has_told_time: false, renewal_checked_at: None });
+        self.review_link(handle, now)
+    }
+
+    pub(super) fn review_by(&mut self, at: Instant) {
+        self.review_at = Some(self.review_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    pub(super) fn review_if_due(&mut self, now: Instant) {
+        let changes = self.config.shared.changes();
+        if std::mem::replace(&mut self.changes_seen, changes) != changes {
+            self.take_updates(now);
+            self.review_by(now);
+        }
+        if self.review_at.take_if(|at| *at <= now).is_some() {
+            self.end_links_if(now, |endpoint, handle| endpoint.review_link(handle, now).err());
+        }
+    }
+
+    fn review_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+        let link = self.links.get(handle);
+        let Some(proof) = &link.proof else { return Ok(()) };
+        let (verdict, asks_time) = (self.judge(link, proof, now)?, self.wants_time_from(proof));
+        let (is_open, renews) = (matches!(link.stage, Stage::Open(_)), link.owes_renewal);
+        let left =
+            proof.certificate.expires.and_then(|end| end.duration_since(self.config.shared.time()).ok());
+        if let Some(end) = left.and_then(|left| now.checked_add(left)) {
+            self.review_by(end);
+        }
+        if asks_time || renews || verdict == Verdict::Wait {
+            self.review_by(now + ASK_AGAIN_AFTER);
+        }
+        if asks_time {
+            self.ask_time(handle, now);
+        }
+        if renews {
+            self.present_renewal(handle);
+        }
+        if verdict == Verdict::Admit && !is_open { self.open(handle, now) } else { Ok(()) }
+    }
+
+    fn judge(&self, link: &Link, proof: &Proof, now: Instant) -> Result<Verdict, Ending> {
+        let (shared, certificate) = (&self.config.shared, &proof.certificate);
+        if self.config.trust.has_revoked(certificate) {
+            return Err(invalid(Invalid::Revoked));
+        }
+        let Some(end) = certificate.expires else { return Ok(Verdict::Admit) };
+        let may_wait = shared.agreed_time().is_none() && !matches!(link.stage, Stage::Open(_));
+        let is_starting_host = self.door.is_some() && now < self.bound_at + AGREEMENT_TIMEOUT;
+        match certificate.has_expired(shared.time()) {
+            true if may_wait && now < link.since + AGREEMENT_TIMEOUT => Ok(Verdict::Wait),
+            true => Err(invalid(Invalid::Expired(end))),
+            false if may_wait && is_starting_host => Ok(Verdict::Wait),
+            false => Ok(Verdict::Admit),
+        }
+    }
+
+    /// A host asks every host once, so that it knows the time before the first token that expires comes.
+    fn wants_time_from(&self, proof: &Proof) -> bool {
+        let (is_host, expires) = (self.door.is_some(), proof.certificate.expires.is_some());
+        let is_unsure = || self.config.shared.agreed_time().is_none();
+        self.other_clock(&proof.certificate).is_some()
+            && ((is_host && self.config.plane == Plane::Live && !proof.has_told_time)
+                || (expires && is_unsure()))
+    }
+
+    fn take_updates(&mut self, now: Instant) {
+        let (updates, mut new) = (self.config.shared.updates(), self.config.clone());
+        if let Some((book, trust)) = updates.cluster {
+            (new.book, new.trust) = (book, trust);
+        }
+        new.credential = updates
+            .credential
+            .filter(|it| it.identity() == new.credential.identity())
+            .unwrap_or(new.credential);
+        let is_renewed = new.credential != self.config.credential;
+        if (is_renewed || new.trust.authorities != self.config.trust.authorities)
+            && let Err(error) = self.configure_tls(&new)
+        {
+            return tracing::error!(%error, "cannot use the new credential or authorities, so the old ones stay");
+        }
+        let old = std::mem::replace(&mut self.config, new);
+        if is_renewed {
+            self.links
+                .handles()
+                .into_iter()
+                .for_each(|handle| self.links.get_mut(handle).owes_renewal = true);
+        }
+        if old.trust.authorities.iter().any(|it| !self.config.trust.authorities.contains(it)) {
+            self.authority_removed_at = now;
+            let trust = Arc::clone(&self.config.trust);
+            self.end_links_if(now, |endpoint, handle| {
+                let proof = endpoint.links.get(handle).proof.as_ref()?;
+                (!trust.has_issued(&proof.certificate)).then(|| invalid(Invalid::UnknownAuthority))
+            });
+        }
+    }
+
+    fn configure_tls(&mut self, config: &Config) -> Result<(), tls::Error> {
+        let dialling = tls::dialling(config)?;
+        if let Some(door) = &mut self.door {
+            door.set_tls(tls::accepting(config)?);
+        }
+        self.dialling = dialling;
+        Ok(())
+    }
+
+    fn end_links_if(&mut self, now: Instant, ending: impl Fn(&mut Self, ConnectionHandle) -> Option<Ending>) {
+        for handle in self.links.handles() {
+            // Opening one connection can close others.
+            if self.links.contains(handle)
+                && let Some(ending) = ending(self, handle)
+            {
+                self.end(handle, ending, now);
+            }
+        }
+    }
+}
+
+fn invalid(why: Invalid) -> Ending {
+    Ending::Rejected(Rejection::PeerCredential(why))
+}

@@ -1,0 +1,42 @@
+//! Which version of the protocol a connection speaks. It is the newest that both ends offer as an ALPN name.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Offered last by everybody. A handshake that fails cannot say what the other end speaks, so ends with no version in
+/// common finish theirs under this name, and the host then says which it has.
+pub(crate) const NONE_IN_COMMON: &[u8] = b"statite/none";
+
+/// A range of protocol versions, with both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: u16,
+    pub newest: u16,
+}
+
+impl Versions {
+    /// What this build speaks. A release that changes any message raises `newest`, and goes on speaking the version
+    /// before to peers that need it, so that hosts can be upgraded one at a time.
+    pub const SPOKEN: Self = Self { oldest: 2, newest: 2 };
+
+    /// In order of preference.
+    pub(crate) fn alpn(self) -> Vec<Vec<u8>> {
+        let names =
+            (self.oldest..=self.newest).rev().map(|version| format!("statite/{version}").into_bytes());
+        names.chain([NONE_IN_COMMON.to_vec()]).collect()
+    }
+}
+
+pub(crate) fn named_by(alpn: &[u8]) -> Option<u16> {
+    str::from_utf8(alpn.strip_prefix(b"statite/")?).ok()?.parse().ok()
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(f, "{newest}"),
+            Self { oldest, newest } => write!(f, "{oldest} to {newest}"),
+        }
+    }
+}
