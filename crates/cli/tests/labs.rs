@@ -1,4 +1,4 @@
-//! What the labs of a fleet do among themselves: they measure the bare path, and take a lost machine back.
+//! What the labs of a fleet do among themselves: they keep strangers out, measure the bare path, and take a lost machine back.
 
 mod machines;
 
@@ -8,6 +8,25 @@ use std::process::Command;
 use serde_json::Value;
 
 use self::machines::{MACHINES, Machine, await_line, report, start};
+
+#[test]
+fn a_lab_with_another_secret_gets_nothing_and_hinders_nothing() {
+    let out = tempfile::tempdir().unwrap();
+    let sets = ["--set=fleet.outages=[]", "--set=faults=[]", "--set=expect={timing=false}", "--duration=3s"];
+    let mut machines = vec![start(7500, 0, out.path(), &sets)];
+    let file = out.path().join("secret");
+    for (secret, complaint) in
+        [("short", "32"), ("long enough, and not what the others know", "another secret")]
+    {
+        std::fs::write(&file, secret).unwrap();
+        let mut stranger =
+            start(7500, 3, out.path(), &[&sets[..], &["--secret-file", file.to_str().unwrap()]].concat());
+        await_line(&mut stranger, complaint);
+        assert_eq!(stranger.0.wait().unwrap().code(), Some(2));
+    }
+    machines.extend((1..MACHINES).map(|machine| start(7500, machine, out.path(), &sets)));
+    machines.iter_mut().for_each(|machine| assert_eq!(machine.0.wait().unwrap().code(), Some(0)));
+}
 
 #[test]
 fn the_bare_path_is_measured_before_the_load_and_under_it() {

@@ -74,7 +74,7 @@ fn start(machines: usize, live_threads: Option<usize>) -> Result<Vec<Emulator>, 
         (0..machines).map(|index| ([127, 0, 0, 1], 7410 + 2 * index as u16).into()).collect();
     let homes: Vec<usize> = (0..HOSTS as usize).map(|host| host % machines).collect();
     let emulators = (0..machines).map(|this| {
-        let fleet = (machines > 1).then(|| Fleet::new(list.clone(), this, homes.clone()));
+        let fleet = (machines > 1).then(|| Fleet::new(list.clone(), this, homes.clone(), [0; 32]));
         Emulator::start(sky.clone(), Settings { fleet, ..settings.clone() })
     });
     let emulators = emulators.collect::<Result<_, _>>()?;

@@ -67,18 +67,21 @@ pub struct Fleet {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards its delay.
     pub linger: Duration,
+    /// The same on every machine, and secret. A datagram that was not sealed with it is dropped as a stray.
+    pub key: [u8; 32],
     /// Send nothing to other machines until [`Emulator::unmute`](crate::Emulator::unmute).
     pub muted: bool,
 }
 
 impl Fleet {
-    pub fn new(machines: Vec<SocketAddr>, this: usize, host_machines: Vec<usize>) -> Self {
+    pub fn new(machines: Vec<SocketAddr>, this: usize, host_machines: Vec<usize>, key: [u8; 32]) -> Self {
         Self {
             machines,
             this,
             host_machines,
             datagram_bytes: 59_000,
             linger: Duration::from_micros(500),
+            key,
             muted: false,
         }
     }

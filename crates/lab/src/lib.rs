@@ -47,6 +47,6 @@ pub use clock::Clock;
 pub use cluster::Usage;
 pub use error::Error;
 pub use faults::FaultRecord;
-pub use fleet::Place;
+pub use fleet::{Place, Secret};
 pub use lab::{Handle, Lab, Options};
 pub use rig::{Processor, Rig};

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use miette::IntoDiagnostic;
+use miette::{IntoDiagnostic, WrapErr, miette};
 use statite_lab::report::Share;
-use statite_lab::{Lab, Options, Place};
+use statite_lab::{Lab, Options, Place, Secret};
 
 use crate::exit::{self, COULD_NOT_RUN};
 use crate::progress::{self, Detail};
@@ -20,7 +20,7 @@ Examples:
   statite run scenarios/farm.toml --out out/farm
   statite run scenarios/faults.toml --out out/faults --seed 2
   statite run scenarios/smoke.toml --out out/smoke --duration 30s --set load.state_mib=64 --record
-  statite run scenarios/fleet.toml --out out/fleet --machines ash,birch,cedar,elm --machine 2"
+  statite run scenarios/fleet.toml --out out/fleet --machines ash,birch,cedar,elm --machine 2 --secret-file secret"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -42,12 +42,41 @@ pub struct Args {
     /// This machine's place in the list, from zero
     #[arg(long, value_name = "N", requires = "machines")]
     machine: Option<usize>,
+    /// A file with the secret by which the machines know each other: the same 32 random characters or
+    /// more on all of them. Without it, the secret is taken from STATITE_FLEET_SECRET
+    #[arg(long, value_name = "FILE", requires = "machines")]
+    secret_file: Option<PathBuf>,
+}
+
+impl Args {
+    fn secret(&self) -> miette::Result<Secret> {
+        let text = match &self.secret_file {
+            Some(path) => std::fs::read_to_string(path)
+                .into_diagnostic()
+                .wrap_err_with(|| format!("cannot read {}", path.display()))?,
+            None => std::env::var(Secret::VARIABLE).map_err(|_| {
+                let help = format!(
+                    "make one with `openssl rand -hex 32`, and give it to each with --secret-file or in {}",
+                    Secret::VARIABLE
+                );
+                miette!(help = help, "the machines of a fleet need a secret in common")
+            })?,
+        };
+        Ok(text.parse()?)
+    }
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
-    let place = args.machine.map(|this| Place::new(&args.machines, this)).transpose()?;
+    let place = match args.machine {
+        Some(this) => Some(Place::new(&args.machines, this, args.secret()?)?),
+        None => None,
+    };
+    if place.is_some() {
+        let lead = scenario.fleet.bare_path_lead.as_secs();
+        eprintln!("Meeting the other machines. A new run then measures their bare path for {lead} s.");
+    }
     let overloads = statite_dryrun::overloads(&scenario).into_diagnostic()?;
     let options = Options { record: args.record, place, overloads, ..Options::new(name, &args.out)? };
     let detail = if args.verbose { Detail::Handovers } else { Detail::Incidents };

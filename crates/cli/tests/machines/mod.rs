@@ -34,6 +34,9 @@ pub fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
         &list.join(","),
     ]);
     command.args(["--machine", &machine.to_string(), "--out"]).arg(out.join(machine.to_string())).args(more);
+    // Errors are not wrapped, so that a phrase stays on one line.
+    command.env("NO_GRAPHICS", "1");
+    command.env("STATITE_FLEET_SECRET", "what the machines of these tests know each other by");
     Machine(command.stderr(Stdio::piped()).spawn().unwrap())
 }
 

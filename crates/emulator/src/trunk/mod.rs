@@ -176,12 +176,14 @@ impl Trunks {
         if self.muted.load(Relaxed) {
             return;
         }
+        wire::seal(&mut outbound.datagram, &self.fleet.key);
         // A failure shows at the peer as a gap in the numbers, like any other real loss.
         _ = self.senders[lane as usize].send_to(&outbound.datagram, address(&self.fleet, machine, lane));
     }
 
     /// Returns the trains in a datagram with their times on our clock, or `None` if it is not of this run.
     pub fn unpack(&self, lane: Lane, datagram: &[u8], arrived: Nanos) -> Option<Vec<Consignment>> {
+        let datagram = wire::unseal(datagram, &self.fleet.key)?;
         let (header, items) = wire::parse(datagram).filter(|(header, _)| header.seed == self.seed)?;
         let to_local =
             self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);

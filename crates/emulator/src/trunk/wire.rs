@@ -1,4 +1,6 @@
-//! A trunk datagram: a header, then items until it ends. All of it is `postcard`.
+//! A trunk datagram: a header, then items until it ends. All of that is `postcard`, and a keyed hash of it follows.
+//!
+//! Nothing is encrypted here, since the packets inside are QUIC's.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,8 +8,9 @@ use crate::LinkId;
 use crate::address::Endpoint;
 use crate::clock::Nanos;
 
-/// No header is longer.
-pub(super) const HEADER_ROOM: usize = 56;
+const TAG_BYTES: usize = blake3::OUT_LEN;
+/// No header is longer, with the hash.
+pub(super) const HEADER_ROOM: usize = 56 + TAG_BYTES;
 /// No item is longer, leaving out a train's bytes.
 pub(super) const ITEM_ROOM: usize = 40;
 
@@ -45,6 +48,16 @@ fn as_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::
 
 pub(super) fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, buffer).expect("writing to memory cannot fail");
+}
+
+pub(super) fn seal(datagram: &mut Vec<u8>, key: &[u8; 32]) {
+    datagram.extend(blake3::keyed_hash(key, datagram).as_bytes());
+}
+
+/// Returns what was sealed, if it was with this key.
+pub(super) fn unseal<'a>(datagram: &'a [u8], key: &[u8; 32]) -> Option<&'a [u8]> {
+    let (sealed, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+    (blake3::keyed_hash(key, sealed) == *tag).then_some(sealed)
 }
 
 /// The items stop at the first that is malformed.

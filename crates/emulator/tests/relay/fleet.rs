@@ -7,6 +7,8 @@ use statite_sky::{HostId, SkyConfig, Topology};
 use crate::faults::from_host;
 use crate::world::*;
 
+const KEY: [u8; 32] = [7; 32];
+
 /// Three machines on loopback, started apart so that their clocks differ. The terminals are on
 /// machine 0, host 0 on machine 1, and the other hosts on machine 2. The second cell is all on machine 0.
 fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
@@ -18,7 +20,7 @@ fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
         std::thread::sleep(ms(70));
         let fleet = Fleet {
             datagram_bytes: 9_000,
-            ..Fleet::new(machines.clone(), this, [[1, 2, 2, 2, 2], [0; 5]].concat())
+            ..Fleet::new(machines.clone(), this, [[1, 2, 2, 2, 2], [0; 5]].concat(), KEY)
         };
         start(sky, Settings { fleet: Some(fleet), ..base.clone() })
     });
@@ -49,6 +51,22 @@ fn packets_cross_machines_in_order_and_no_sooner_than_light() {
     record.merge(second.finish());
     assert_eq!((record.packets_delivered, record.drops.stray), (62, 1));
     assert_eq!(record.trunk.round_trips_ms.len(), 3);
+}
+
+#[test]
+fn a_relay_with_another_key_is_not_heard() {
+    let ([ground, first, second], machines) = fleet(&sky(), 20);
+    drop((ground, second));
+    let fleet = Fleet::new(machines, 2, [[1, 2, 2, 2, 2], [0; 5]].concat(), [8; 32]);
+    let impostor = start(&sky(), Settings { fleet: Some(fleet), cells: 2, ..settings() });
+    let (a, b) = (Socket::live(&first, 0), Socket::live(&impostor, 1));
+    b.send(0, [1]);
+    let began = Instant::now();
+    while first.record().drops.stray == 0 {
+        assert!(began.elapsed() < ms(20_000), "nothing was dropped");
+        std::thread::sleep(ms(20));
+    }
+    assert!(a.rest().is_empty());
 }
 
 #[test]

@@ -181,6 +181,7 @@ fn emulation(
         host_machines: fleet.layout.processes.clone(),
         datagram_bytes: scenario.fleet.datagram_bytes,
         linger: millis(scenario.fleet.linger_ms),
+        key: fleet.key_for("trunks"),
         muted: fleet.missed.is_some(),
     };
     let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());

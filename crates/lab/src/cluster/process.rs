@@ -21,6 +21,7 @@ use statite_sky::ProcessId;
 
 use super::scratch::HostDisk;
 use super::usage::{self, Usage};
+use crate::fleet::Secret;
 use crate::rig::wire::{self, Conditions, Order, Report, Setup, Trap};
 
 /// Hears from every host's process, on that process's watching thread.
@@ -105,6 +106,7 @@ impl HostProcess {
         let child = Command::new(program)
             .args(["host", "--rig"])
             .arg(config)
+            .env_remove(Secret::VARIABLE)
             .stdin(OwnedFd::from(theirs))
             .stdout(output.try_clone()?)
             .stderr(output)

@@ -1,4 +1,6 @@
 //! Where the first machine takes calls from the others: to begin the run, and to rejoin it.
+//!
+//! A connection without the fleet's secret is closed, and affects nothing.
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -8,11 +10,12 @@ use std::{io, thread};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 
 use super::line::{Line, Message};
+use super::secure::{Secret, Side};
 
-pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Further connections wait in the kernel's queue.
-const MOST_GREETINGS: usize = 64;
+const MOST_GREETINGS: usize = 256;
 
 pub(super) struct Caller {
     pub line: Line,
@@ -23,6 +26,7 @@ pub(super) struct Caller {
 
 pub(super) struct Callers {
     listener: TcpListener,
+    secret: Secret,
     fingerprint: u64,
     /// Shared with a thread for each connection that has yet to say who it is, so that a silent one delays no other.
     sender: Arc<Sender<Caller>>,
@@ -30,10 +34,10 @@ pub(super) struct Callers {
 }
 
 impl Callers {
-    pub fn listen(address: SocketAddr, fingerprint: u64) -> io::Result<Self> {
+    pub fn listen(address: SocketAddr, secret: Secret, fingerprint: u64) -> io::Result<Self> {
         let (listener, (sender, greeted)) = (TcpListener::bind(address)?, unbounded());
         listener.set_nonblocking(true)?;
-        Ok(Self { listener, fingerprint, sender: Arc::new(sender), greeted })
+        Ok(Self { listener, secret, fingerprint, sender: Arc::new(sender), greeted })
     }
 
     /// Waits only briefly.
@@ -41,17 +45,17 @@ impl Callers {
         while Arc::strong_count(&self.sender) <= MOST_GREETINGS
             && let Ok((stream, _)) = self.listener.accept()
         {
-            let (sender, ours) = (self.sender.clone(), self.fingerprint);
-            let greet = move || greet(stream, ours).map(|caller| _ = sender.send(caller));
+            let (sender, secret, ours) = (self.sender.clone(), self.secret.clone(), self.fingerprint);
+            let greet = move || greet(stream, &secret, ours).map(|caller| _ = sender.send(caller));
             let _ = thread::Builder::new().name("fleet-greet".into()).spawn(greet);
         }
         self.greeted.recv_timeout(LOOK_EVERY).ok()
     }
 }
 
-fn greet(stream: TcpStream, ours: u64) -> Option<Caller> {
-    let mut line = Line::new(stream).ok()?;
-    let Message::Hello { machine, fingerprint } = line.receive(Some(HELLO_TIMEOUT)).ok()? else {
+fn greet(stream: TcpStream, secret: &Secret, ours: u64) -> Option<Caller> {
+    let mut line = Line::open(stream, secret, Side::Answers, HELLO_TIMEOUT).ok()?;
+    let Message::Hello { machine, fingerprint } = line.receive(HELLO_TIMEOUT).ok()? else {
         return None;
     };
     Some(Caller { line, machine, agrees: fingerprint == ours })

@@ -1,7 +1,7 @@
-//! A TCP connection between the first machine's lab and another's: one line of JSON for each message.
+//! A [secure](super::secure) connection between the first machine's lab and another's: one line of JSON for each message.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use statite_client::ClusterKey;
 use statite_protocol::{MemberId, Notice, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
+use super::secure::{self, Reader, Secret, Side, Writer};
 use super::{Layout, Milestone, Missed};
 use crate::clock::Clock;
 use crate::faults::Strike;
@@ -72,37 +73,48 @@ impl Message {
     }
 }
 
-pub(super) struct Line(BufReader<TcpStream>);
+pub(super) struct Line {
+    inbox: Inbox,
+    writer: Writer,
+}
+
+pub(super) struct Inbox(BufReader<Reader>);
 
 /// Sends without ever waiting. Dropping it closes the line once everything is sent.
 pub(super) struct Outbox(Sender<Message>);
 
 impl Line {
-    pub fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self(BufReader::new(stream)))
+    pub fn open(stream: TcpStream, secret: &Secret, side: Side, timeout: Duration) -> io::Result<Self> {
+        let (reader, writer) = secure::handshake(stream, secret, side, timeout)?;
+        Ok(Self { inbox: Inbox(BufReader::new(reader)), writer })
     }
 
     pub fn send(&mut self, message: &Message) -> io::Result<()> {
-        write(self.0.get_ref(), message)
+        write(&mut self.writer, message)
     }
 
-    pub fn receive(&mut self, patience: Option<Duration>) -> io::Result<Message> {
-        self.0.get_ref().set_read_timeout(patience)?;
+    pub fn receive(&mut self, timeout: Duration) -> io::Result<Message> {
+        self.inbox.receive(Some(timeout))
+    }
+
+    pub fn split(self) -> io::Result<(Inbox, Outbox)> {
+        let (Self { inbox, mut writer }, (outbox, messages)) = (self, bounded(BACKLOG));
+        let send = move || messages.iter().try_for_each(|message| write(&mut writer, &message));
+        thread::Builder::new().name("fleet-out".into()).spawn(send)?;
+        Ok((inbox, Outbox(outbox)))
+    }
+}
+
+impl Inbox {
+    pub fn receive(&mut self, timeout: Option<Duration>) -> io::Result<Message> {
+        self.0.get_ref().set_timeout(timeout)?;
         let mut line = String::new();
-        match (&mut self.0).take(LONGEST_LINE).read_line(&mut line)? {
-            0 => Err(io::Error::other("its lab has ended")),
-            _ => Ok(serde_json::from_str(&line)?),
+        match (&mut self.0).take(LONGEST_LINE).read_line(&mut line) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                Err(io::Error::other("its lab has ended"))
+            }
+            outcome => outcome.and_then(|_| Ok(serde_json::from_str(&line)?)),
         }
-    }
-
-    pub fn outbox(&self) -> io::Result<Outbox> {
-        let (stream, (outbox, messages)) = (self.0.get_ref().try_clone()?, bounded(BACKLOG));
-        thread::Builder::new().name("fleet-out".into()).spawn(move || {
-            let _ = messages.iter().try_for_each(|message| write(&stream, &message));
-            let _ = stream.shutdown(Shutdown::Both);
-        })?;
-        Ok(Outbox(outbox))
     }
 }
 
@@ -112,8 +124,8 @@ impl Outbox {
     }
 }
 
-fn write(mut stream: &TcpStream, message: &Message) -> io::Result<()> {
+fn write(writer: &mut Writer, message: &Message) -> io::Result<()> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');
-    stream.write_all(&line)
+    writer.send(&line)
 }

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use statite_client::ClusterKey;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::callers::{Caller, Callers, HELLO_TIMEOUT};
+use super::callers::{Caller, Callers};
 use super::line::{Line, Message};
+use super::secure::{Secret, Side};
 use super::{Layout, Missed};
 use crate::clock::Clock;
 use crate::error::{Doing, Error};
@@ -18,23 +19,25 @@ use crate::scenario::Scenario;
 
 /// How far apart the machines may be started.
 const PATIENCE: Duration = Duration::from_secs(180);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_millis(100);
 pub(super) const DISAGREES: &str = "it has another scenario or list of machines, or two have that number; \
     run the same command on each, with its own --machine";
 
 /// The machines that share a run, and which of them this is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Place {
     /// Each uses this port and the next two.
     pub(crate) machines: Vec<SocketAddr>,
     pub(crate) this: usize,
+    secret: Secret,
 }
 
 impl Place {
     pub const DEFAULT_PORT: u16 = 7420;
 
     /// Each name is `HOST` or `HOST:PORT`.
-    pub fn new(names: &[String], this: usize) -> Result<Self, Error> {
+    pub fn new(names: &[String], this: usize, secret: Secret) -> Result<Self, Error> {
         let resolve = |name: &String| {
             let full =
                 if name.contains(':') { name.clone() } else { format!("{name}:{}", Self::DEFAULT_PORT) };
@@ -49,11 +52,11 @@ impl Place {
                 format!("this is machine {this} of {count}; list at least two, and count from zero");
             return Err(Error::failed("share the run", problem));
         }
-        Ok(Self { machines: names.iter().map(resolve).collect::<Result<_, _>>()?, this })
+        Ok(Self { machines: names.iter().map(resolve).collect::<Result<_, _>>()?, this, secret })
     }
 
     pub(crate) fn alone() -> Self {
-        Self { machines: vec![(Ipv4Addr::LOCALHOST, 0).into()], this: 0 }
+        Self { machines: vec![(Ipv4Addr::LOCALHOST, 0).into()], this: 0, secret: Secret::random() }
     }
 
     pub(crate) fn is_alone(&self) -> bool {
@@ -130,7 +133,8 @@ impl Meeting {
         epoch_in: Duration,
     ) -> Result<Self, Error> {
         let address = place.listen_at(place.machines[0]);
-        let callers = (!place.is_alone()).then(|| Callers::listen(address, place.fingerprint(scenario)));
+        let callers = (!place.is_alone())
+            .then(|| Callers::listen(address, place.secret.clone(), place.fingerprint(scenario)));
         let callers = callers.transpose().doing(format_args!("listen for machines on {address}"))?;
         let lines = callers.as_ref().map(|callers| Self::gather(1..place.machines.len(), callers));
         let mut lines = lines.transpose()?.unwrap_or_default();
@@ -162,15 +166,17 @@ impl Meeting {
         let (first, deadline) = (place.machines[0], Instant::now() + PATIENCE);
         let doing = format!("join the first machine, at {first}");
         let stream = loop {
-            match TcpStream::connect_timeout(&first, HELLO_TIMEOUT) {
+            match TcpStream::connect_timeout(&first, CONNECT_TIMEOUT) {
                 Err(_) if Instant::now() < deadline => thread::sleep(CALL_EVERY),
                 outcome => break outcome.doing(&doing)?,
             }
         };
-        let mut line = Line::new(stream).doing(&doing)?;
+        let mut line = Line::open(stream, &place.secret, Side::Calls, PATIENCE).map_err(|error| {
+            Error::failed(&doing, format!("it has another secret, or is not a lab of this version ({error})"))
+        })?;
         line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
             .doing(&doing)?;
-        match line.receive(Some(PATIENCE)).doing(&doing)? {
+        match line.receive(PATIENCE).doing(&doing)? {
             Message::Welcome { key, layout, epoch_in, epoch_ago, missed } => {
                 let clock = Clock::starting_in(epoch_in).earlier_by(epoch_ago);
                 Ok(Self { place, key, layout, clock, lines: [(0, line)].into(), callers: None, missed })

@@ -12,6 +12,7 @@ mod layout;
 mod line;
 mod meeting;
 mod rejoin;
+mod secure;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -26,10 +27,11 @@ use statite_protocol::{MemberId, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
 pub(crate) use self::layout::{Layout, Outlook};
-use self::line::{Line, Message, Outbox};
+use self::line::{Inbox, Line, Message, Outbox};
 pub(crate) use self::meeting::Meeting;
 pub use self::meeting::Place;
 pub(crate) use self::rejoin::Missed;
+pub use self::secure::Secret;
 use crate::clock::Clock;
 use crate::cluster::Watcher;
 use crate::error::{Doing, Error};
@@ -122,8 +124,8 @@ impl Fleet {
     }
 
     fn attach(self: &Arc<Self>, machine: usize, line: Line) -> std::io::Result<Outbox> {
-        let (fleet, outbox) = (Arc::downgrade(self), line.outbox()?);
-        thread::Builder::new().name("fleet-in".into()).spawn(move || listen(&fleet, machine, line))?;
+        let (fleet, (inbox, outbox)) = (Arc::downgrade(self), line.split()?);
+        thread::Builder::new().name("fleet-in".into()).spawn(move || listen(&fleet, machine, inbox))?;
         Ok(outbox)
     }
 
@@ -309,9 +311,9 @@ impl Fleet {
     }
 }
 
-fn listen(fleet: &Weak<Fleet>, machine: usize, mut line: Line) {
+fn listen(fleet: &Weak<Fleet>, machine: usize, mut inbox: Inbox) {
     loop {
-        let received = line.receive(None);
+        let received = inbox.receive(None);
         let Some(fleet) = fleet.upgrade() else { return };
         match received {
             Ok(message) if fleet.is_first() => fleet.route(machine, message),
