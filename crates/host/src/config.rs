@@ -94,6 +94,11 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub round_interval: Duration,
+    /// A second voter gets and syncs each entry at once, like the nearest, if its round trip is less than this much
+    /// longer. It then hides the nearest one's stalls. Zero saves processor time, and lets those stalls show.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub prompt_within: Duration,
     /// How long entries gather before they are sent to a follower that no client is waiting on.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -209,6 +214,7 @@ impl Tuning {
                 base_disk_bytes: bytes(limits.base_disk_mib),
             },
             datagram_bytes: self.datagram_bytes,
+            prompt_within: self.prompt_within,
             gather_interval: self.gather_interval,
             replay_interval: self.replay_interval,
             sync_patience: self.sync_patience,
@@ -231,6 +237,7 @@ impl Default for Tuning {
         Self {
             datagram_bytes: usual.datagram_bytes,
             round_interval: Duration::ZERO,
+            prompt_within: usual.prompt_within,
             gather_interval: usual.gather_interval,
             replay_interval: usual.replay_interval,
             sync_patience: usual.sync_patience,

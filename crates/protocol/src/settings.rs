@@ -23,6 +23,9 @@ pub struct Settings {
     pub datagram_bytes: usize,
     /// A batch of turns stops once it has recorded and emitted this much, so that entries stay small.
     pub entry_bytes: usize,
+    /// A second voter gets and syncs each entry at once, like the nearest, if its round trip is less than this much
+    /// longer. It then hides the nearest one's stalls. Zero saves processor time, and lets those stalls show.
+    pub prompt_within: Duration,
     /// How long entries gather before they are sent to a follower that no client is waiting on.
     pub gather_interval: Duration,
     /// How long entries gather before a projection replays them, unless a fence is near.
@@ -55,6 +58,7 @@ impl Default for Settings {
             limits: Limits::default(),
             datagram_bytes: 1380,
             entry_bytes: 256 << 10,
+            prompt_within: Duration::from_millis(5),
             gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
             sync_patience: Duration::from_millis(3),

@@ -222,7 +222,7 @@ impl Seat {
             }
             (None, _) => Duration::ZERO,
         };
-        let unhurried = self.source.as_mut().map_or(&[][..], |source| source.unhurried(ctx.now, consensus));
+        let unhurried = self.source.as_ref().map_or(&[][..], Source::unhurried);
         self.member.consensus.flush(ctx, patience, unhurried);
         exit
     }

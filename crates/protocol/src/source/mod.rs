@@ -28,7 +28,7 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Consensus, Member, Upkeep, Urgency};
+use crate::member::{Member, Upkeep, Urgency};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
     ClientId, Closure, Ending, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer, SessionId,
@@ -246,8 +246,8 @@ impl Source {
     }
 
     /// The followers that clients do not wait on, and will not soon.
-    pub fn unhurried(&mut self, now: Time, consensus: &Consensus) -> &[MemberId] {
-        if self.roster.is_hurried(now, consensus) { &[] } else { &self.unhurried }
+    pub fn unhurried(&self) -> &[MemberId] {
+        &self.unhurried
     }
 
     /// Inputs that were received and not run, for the successor.
@@ -316,7 +316,6 @@ impl Source {
 
     fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
         self.roster.observe(ctx.now, &member.consensus);
-        self.roster.choose_nearest(ctx.now, member.consensus.crew(), self.placement.standby());
         let load =
             self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
         // A slow host in range serves better than a fast one out of it.
@@ -340,8 +339,8 @@ impl Source {
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
-        let prompt = self.roster.nearest().filter(|_| is_settled).map(|(nearest, _)| nearest);
-        self.unhurried = crew.members().filter(|&it| prompt.is_some_and(|prompt| it != prompt)).collect();
+        let is_prompt = |member| self.roster.is_prompt(member, crew, ctx.host.settings.prompt_within);
+        self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);
@@ -356,7 +355,6 @@ impl Source {
         }
         let trim_through = self.roster.trim_point(member);
         let hot_followers = self.roster.hot_hosts(ctx.now);
-        let nearest = self.roster.nearest().map(|(nearest, _)| nearest);
         let crew = member.consensus.crew();
         let serving_since = self.service.as_ref().and_then(Service::serving_since);
         let is_steady = load != Load::CatchingUp
@@ -385,6 +383,7 @@ impl Source {
                 None => Duty::Standby,
             };
             let is_near = matches!(duty, Duty::Successor { near: true, .. });
+            let is_prompt = self.roster.is_prompt(follower, crew, ctx.host.settings.prompt_within);
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
             let mut donors: Vec<_> = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
@@ -402,7 +401,7 @@ impl Source {
                 term: self.term,
                 stamp: ctx.now,
                 duty,
-                paces_commit: is_near || crew.is_joint() || nearest.is_none_or(|nearest| nearest == follower),
+                paces_commit: is_near || crew.is_joint() || is_prompt,
                 trim_through,
                 donors: self.placement.rank_donors(follower.host(), donors),
                 seed_within,

@@ -13,13 +13,6 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 const ROLL_CALL: Duration = Duration::from_millis(300);
 /// A report counts as current for this long after it came.
 const FRESH: Duration = Duration::from_millis(150);
-/// How much farther the prompt follower may be than the nearest, if it is the standby, and if it is prompt already.
-const STANDBY_FAVOUR: Duration = Duration::from_micros(600);
-const INCUMBENT_FAVOUR: Duration = Duration::from_micros(300);
-/// A commit is late once it has taken this much longer than the prompt follower's round trip.
-const LATE_AFTER: Duration = Duration::from_millis(3);
-/// Every voter then gets its entries at once, for this long.
-const HURRY_FOR: Duration = Duration::from_millis(100);
 /// A copy with this load cannot be relied on to keep up.
 const TOO_SLOW: f32 = 0.97;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
@@ -118,9 +111,6 @@ impl Follower {
 pub(super) struct Roster {
     followers: BTreeMap<MemberId, Follower>,
     nearest: Option<(MemberId, Duration)>,
-    /// An entry that is not committed yet, and when it was the last.
-    uncommitted: Option<(Index, Time)>,
-    hurry_until: Time,
     /// When the followers were last looked at.
     observed: Time,
     /// Where the log of a member that was lost and removed ends, and until when that matters.
@@ -165,35 +155,14 @@ impl Roster {
             }
             (follower.matched, follower.streaming) = (matched, streaming);
         }
-    }
 
-    /// Chooses the one voter that gets each entry at once. Of two that are about as near, the standby is in range and
-    /// so has other sessions' inputs to wake for, and a host's sessions agree on it and share their packets to it.
-    pub fn choose_nearest(&mut self, now: Time, crew: &Crew, standby: Option<HostId>) {
         let voters =
             self.iter().filter(|&(member, follower)| crew.voters.contains(&member) && follower.keeps_up(now));
         let round_trips = voters.filter_map(|(member, follower)| Some((member, follower.round_trip?)));
+        // The favour for the incumbent keeps two equally near followers from taking turns.
         let incumbent = self.nearest.map(|(member, _)| member);
-        self.nearest = round_trips.min_by_key(|&(member, trip)| {
-            let favour = STANDBY_FAVOUR * u32::from(Some(member.host()) == standby)
-                + INCUMBENT_FAVOUR * u32::from(Some(member) == incumbent);
-            trip.saturating_sub(favour)
-        });
-    }
-
-    /// Whether a commit has lately been late, so that the other voter should not be kept waiting either.
-    pub fn is_hurried(&mut self, now: Time, consensus: &Consensus) -> bool {
-        let (committed, end) = (consensus.committed(), consensus.end().index);
-        self.uncommitted.take_if(|(index, _)| *index <= committed);
-        if committed < end
-            && let Some((_, round_trip)) = self.nearest
-        {
-            let &mut (_, since) = self.uncommitted.get_or_insert((end, now));
-            if now.since(since) > round_trip + LATE_AFTER {
-                self.hurry_until = now + HURRY_FOR;
-            }
-        }
-        now < self.hurry_until
+        self.nearest = round_trips
+            .min_by_key(|&(member, trip)| if Some(member) == incumbent { trip * 9 / 10 } else { trip });
     }
 
     pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
@@ -229,6 +198,16 @@ impl Roster {
     /// The voter that sets the commit latency, and the round trip to it.
     pub fn nearest(&self) -> Option<(MemberId, Duration)> {
         self.nearest
+    }
+
+    /// Whether this follower should get and sync each entry at once.
+    ///
+    /// A commit needs only the nearest voter. But a second whose round trip is `within` so much of that one's hides
+    /// its short stalls. Turning to the second once a commit is late would not: that takes another round trip.
+    pub fn is_prompt(&self, member: MemberId, crew: &Crew, within: Duration) -> bool {
+        let (Some((nearest, least)), Some(follower)) = (self.nearest, self.get(member)) else { return true };
+        let is_near = follower.round_trip.is_none_or(|trip| trip.saturating_sub(least) < within);
+        member == nearest || (is_near && crew.voters.contains(&member))
     }
 
     pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {

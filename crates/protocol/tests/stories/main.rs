@@ -20,4 +20,5 @@ mod owners;
 mod recovery;
 mod slow_hosts;
 mod stage;
+mod stalls;
 mod tokens;
