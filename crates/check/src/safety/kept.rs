@@ -5,6 +5,7 @@
 
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal, Seq};
+use statite_sky::SkyTime;
 
 use super::standing::Standing;
 use crate::violation::{Check, require};
@@ -15,6 +16,7 @@ pub(super) struct Kept {
     offered: Seq,
     acknowledged: Seq,
     receipts: Seq,
+    last_receipt_at: SkyTime,
 }
 
 impl Kept {
@@ -34,7 +36,8 @@ impl Kept {
         Ok(())
     }
 
-    pub fn receipt(&mut self, input: Seq) -> Check {
+    pub fn receipt(&mut self, at: SkyTime, input: Seq) -> Check {
+        self.last_receipt_at = at;
         let last = std::mem::replace(&mut self.receipts, input);
         require!(input == last.next(), "the session ran input {input} after input {last}");
         require!(input <= self.offered, "the session ran input {input} before it was offered");
@@ -55,11 +58,18 @@ impl Kept {
         Ok(())
     }
 
-    pub fn finish(&self, standing: Standing, coverage: &mut Coverage) -> Check {
+    /// An acknowledgement can overtake its receipts, so a record that ends during a backlog fails here too.
+    /// The message gives what tells that from receipts that had stopped.
+    pub fn finish(&self, end: SkyTime, standing: Standing, coverage: &mut Coverage) -> Check {
         let Self { acknowledged, receipts, .. } = *self;
         coverage.sampled(Promise::AcknowledgedMeansKept, acknowledged.min(receipts).0);
         standing.owes(Promise::AcknowledgedMeansKept, acknowledged.beyond(receipts), coverage, || {
-            format!("inputs were acknowledged to {acknowledged}, but receipts end at {receipts}")
+            format!(
+                "inputs were acknowledged to {acknowledged}, but receipts end at {receipts}, {:.1?} before the \
+                 record does; {} more inputs were waiting for acknowledgement",
+                end.saturating_sub(self.last_receipt_at),
+                self.offered.beyond(acknowledged),
+            )
         })
     }
 }

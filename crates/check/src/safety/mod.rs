@@ -99,7 +99,7 @@ impl<O: Oracle> Safety<O> {
                 note(Promise::OneValue, client.values.arrived("output", output, payload));
                 note(Promise::Order, client.order.delivered(output));
                 if let Some(input) = receipt_for {
-                    note(Promise::AcknowledgedMeansKept, client.kept.receipt(input));
+                    note(Promise::AcknowledgedMeansKept, client.kept.receipt(at, input));
                     note(Promise::HonestRefusal, client.refusal.receipt(input));
                 }
             }
@@ -133,7 +133,7 @@ impl<O: Oracle> Safety<O> {
         let coverage = &mut self.coverage;
         for client in self.clients.values() {
             coverage.sampled(Promise::Order, client.order.count());
-            note(Promise::AcknowledgedMeansKept, client.kept.finish(standing(client), coverage));
+            note(Promise::AcknowledgedMeansKept, client.kept.finish(self.latest, standing(client), coverage));
         }
         // One client that is not refused shows that the session could send its effects. But the
         // never-moved run needs the outputs of every client.

@@ -52,6 +52,24 @@ fn a_closed_session_must_have_delivered_everything() {
 }
 
 #[test]
+fn a_record_that_ends_ahead_of_its_receipts_fails_and_says_how_long_they_had_stopped() {
+    let message = |receipts_stop: u64| {
+        let verdict = Story::new().stalled(29_000..30_999).tampered(|at, event| match event {
+            Event::Delivered { output, .. } => at <= ms(receipts_stop) && *output <= Seq(2_950),
+            Event::Acknowledged { through, .. } | Event::Arrived { acknowledged: through, .. } => {
+                *through <= Seq(2_960)
+            }
+            _ => true,
+        });
+        verdict.violations.into_iter().find(|it| it.promise == AcknowledgedMeansKept).unwrap().what
+    };
+    let backlog = "before the record does; 40 more inputs were waiting for acknowledgement";
+    let start = "inputs were acknowledged to 2960, but receipts end at";
+    assert_eq!(message(31_000), format!("{start} 2950, 1.0ms {backlog}"));
+    assert_eq!(message(29_000), format!("{start} 2898, 2.0s {backlog}"));
+}
+
+#[test]
 fn what_a_refused_session_still_owes_is_never_reported_as_kept() {
     let unchecked = |lacks: fn(Duration, &Event) -> bool, promise| {
         let verdict = stops(Reason::Recovering, lacks);

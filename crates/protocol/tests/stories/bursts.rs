@@ -3,7 +3,7 @@
 use statite_protocol::wire::Reason;
 use statite_protocol::{ClientId, Event, Removal};
 
-use crate::stage::{HOP, Stage};
+use crate::stage::{Disk, HOP, Stage};
 
 fn inputs_run(stage: &mut Stage) -> usize {
     stage.history().iter().filter(|(event, _)| matches!(event, Event::Input { .. })).count()
@@ -20,6 +20,25 @@ fn a_burst_while_the_followers_stall_waits_for_its_sender() {
     stage.stall_followers(false);
     stage.expect_exact_service(pid);
     assert_eq!(stage.processes[pid].refusals, []);
+}
+
+/// Each datagram carries the whole acknowledgement, and only as many outputs as fit. So whoever stops listening
+/// during a backlog may have acknowledgements without outputs. Those outputs are as safe as any.
+#[test]
+fn outputs_that_an_acknowledgement_has_overtaken_survive_the_source_and_its_disk() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    let earlier = stage.processes[pid].outputs.len();
+    stage.send_many(pid, "input", 2000);
+    stage.run_until("an acknowledgement is far ahead", |stage| {
+        stage.lose_after_first_datagram();
+        let process = &stage.processes[pid];
+        process.acknowledged >= process.outputs.len() - earlier + 100
+    });
+    assert_eq!(stage.processes[pid].refusal(), None);
+    stage.restart_with(0, Disk::default());
+    stage.run_until("another host serves", |stage| stage.source().is_some());
+    stage.expect_exact_service(pid);
 }
 
 /// Each sender keeps within its own limit, and the listener's link is no faster than one of theirs.

@@ -192,6 +192,12 @@ impl Stage {
         assert!(process.outputs.starts_with(&outputs), "the outputs are of another history");
     }
 
+    /// Of the datagrams that are on their way to processes, only the first will arrive.
+    pub fn lose_after_first_datagram(&mut self) {
+        let mut is_first = true;
+        self.in_flight.retain(|(_, it)| !matches!(it, Packet::To(..)) || std::mem::take(&mut is_first));
+    }
+
     /// A host knows only the token, so each process that holds it may hear what was meant for another.
     pub(super) fn deliver(&mut self, from: usize, client: ClientId, message: &HostMessage) {
         let now = self.time();
