@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
     Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Notice, Order, Position, SessionId,
@@ -38,6 +39,7 @@ pub(crate) struct Host {
     pub draining: bool,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
+    pub sync_times: SyncTimes,
     /// The successor and the size of each session that this host leads, and when it last said so.
     departures: BTreeMap<SessionId, (HostId, u64, Time)>,
     /// Until when the sending of old log to followers is booked.
@@ -60,6 +62,7 @@ impl Host {
             settings,
             draining: false,
             replicas: 0,
+            sync_times: SyncTimes::default(),
             departures: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
@@ -79,6 +82,13 @@ impl Host {
     pub fn random(&mut self) -> u64 {
         self.random = self.random.wrapping_add(1);
         xxhash_rust::xxh3::xxh3_64_with_seed(&self.random.to_le_bytes(), u64::from(self.id.0))
+    }
+
+    /// Call it just before [`drain`](Self::drain).
+    pub fn time_writes(&mut self, now: Time) {
+        if !self.writes.is_empty() {
+            self.sync_times.submitted(now, self.ticket);
+        }
     }
 
     /// Hands over everything to be done, with the writes of all sessions as one batch.

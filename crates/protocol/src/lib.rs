@@ -21,6 +21,7 @@ mod restore;
 mod settings;
 mod source;
 mod stream;
+mod sync_times;
 pub mod wire;
 
 pub use statite_sky::{HostId, SiteId, SiteName};

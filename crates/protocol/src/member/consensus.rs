@@ -66,6 +66,7 @@ pub(crate) struct Consensus {
     unsynced_bytes: usize,
     held: VecDeque<(Ticket, pb::Message)>,
     gathering: Gathering,
+    last_followed: Option<MemberId>,
     /// The newest and the committed crew, as the papers on disk have them.
     on_paper: Option<(Position, Position)>,
     tombstone: Option<Tombstone>,
@@ -100,6 +101,7 @@ impl Consensus {
             unsynced_bytes: 0,
             held,
             gathering,
+            last_followed: None,
             on_paper: None,
             tombstone: None,
         };
@@ -134,6 +136,11 @@ impl Consensus {
 
     pub fn leader(&self) -> Option<MemberId> {
         (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id))
+    }
+
+    /// The latest leader that this member has heard from, even if it has since given that one up.
+    pub fn last_followed(&self) -> Option<MemberId> {
+        self.last_followed
     }
 
     pub fn is_leader(&self) -> bool {
@@ -211,6 +218,7 @@ impl Consensus {
         let Some(stamp) = stamp.filter(|_| term == self.term()) else { return };
         if is_from_leader(kind) && self.leader() == Some(from) {
             self.lease.heard_leader(ctx.now, term, stamp);
+            self.last_followed = Some(from);
         } else if is_echo(kind) && self.is_leader() && self.crew().contains(from) {
             self.lease.echoed(ctx.now, from, stamp);
         }

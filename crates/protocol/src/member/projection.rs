@@ -24,6 +24,8 @@ const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 /// How long a copy that clients are waiting for is watched, before it is judged. The log stands still meanwhile, so
 /// its backlog looks endless.
 const URGENT_TRIAL: Duration = Duration::from_millis(300);
+/// Such a copy leaps rather than replay for longer than this.
+const LONGEST_AWAITED_REPLAY: Duration = Duration::from_millis(500);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 /// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
@@ -297,6 +299,9 @@ impl Projection {
             CatchUp::Either if self.origin == Origin::Fetch => {
                 let replay_needs = at_load.min(forecast.replay_needs);
                 forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(forecast.behind / 4 * 3)
+            }
+            CatchUp::Either if is_awaited && forecast.replay_needs > LONGEST_AWAITED_REPLAY => {
+                forecast.behind > LEAST_BACKLOG
             }
             CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };

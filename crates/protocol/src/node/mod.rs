@@ -84,6 +84,7 @@ impl Node {
                 return self.on_client(now, session, client, message);
             }
             Input::Synced(ticket) => {
+                self.host.sync_times.synced(now, ticket);
                 self.unsynced_tombstone.take_if(|written| *written <= ticket);
                 for (&session, seat) in &mut self.seats {
                     if seat.member.consensus.on_synced(&mut self.host.at(now, session), ticket) {
@@ -149,6 +150,7 @@ impl Node {
                 Finding::NoMajority | Finding::Lost => {}
             }
         }
+        self.host.time_writes(now);
         self.host.drain(actions);
     }
 

@@ -155,6 +155,7 @@ impl Seat {
             clients: member.visitors().keys().copied().collect(),
             unserved: member.hears_complaint(),
             draining: ctx.host.draining,
+            slow_disk_for: ctx.host.sync_times.slow_for(ctx.now),
         };
         ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
         self.brief = Some(brief);

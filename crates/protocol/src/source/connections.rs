@@ -17,6 +17,9 @@ use crate::{Account, ClientId, Clients, Closure, Ending, Event, Holder, Ledger, 
 const MOST_CONNECTED: usize = 16;
 /// A client that has been silent for this long while the session was served is logged as away.
 const AWAY_AFTER: Duration = Duration::from_secs(2);
+/// In a full session a goodbye frees a place at once. But it takes this much silence too, if another process has
+/// tried that token, since the goodbye may be that one's.
+const SHARED_AWAY_AFTER: Duration = Duration::from_millis(250);
 /// A prompt client with this much unconfirmed holds up every turn, or others could get it removed.
 const SHARED_BRAKE: usize = 16 << 20;
 
@@ -139,8 +142,9 @@ impl Connections {
         self.follow_ledger(ctx.now, clients, visitors);
         let is_crowded = self.gates.len() + self.claims.len() >= MOST_CONNECTED;
         let is_away = |client, gate: &Gate| {
-            !visitors.contains_key(&client)
-                && (is_crowded || ctx.now.since(gate.heard_at.max(since)) > AWAY_AFTER)
+            let silence = ctx.now.since(gate.heard_at.max(since));
+            let has_left = !gate.is_shared || silence > SHARED_AWAY_AFTER;
+            !visitors.contains_key(&client) && ((is_crowded && has_left) || silence > AWAY_AFTER)
         };
         self.let_go(clients, is_away);
 
@@ -219,6 +223,7 @@ impl Connections {
         if self.claims.contains_key(&client) {
             return Ok(());
         }
+        self.gates.entry(client).and_modify(|gate| gate.is_shared |= gate.holder != hello.holder);
         let gate = self.gates.get(&client);
         check(hello, ledger, client, gate)?;
         if gate.is_none() && self.gates.len() + self.claims.len() >= MOST_CONNECTED {

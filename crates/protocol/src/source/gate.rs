@@ -25,6 +25,8 @@ pub(super) struct Gate {
     pub admitted: bool,
     /// It has repeated an input with other bytes than were run.
     pub out_of_step: bool,
+    /// Another process has said hello with its token.
+    pub is_shared: bool,
     pub heard_at: Time,
     /// See [`Emit::since`].
     since: Time,
@@ -52,6 +54,7 @@ impl Gate {
             holder: account.holder,
             admitted: false,
             out_of_step: false,
+            is_shared: false,
             heard_at: now,
             since: now,
             halted: false,

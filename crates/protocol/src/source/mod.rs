@@ -42,6 +42,10 @@ const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
 const CAN_WAIT: Duration = Duration::from_secs(4);
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
+/// Replacing a follower costs a base, so a disk that is slow for less than this is waited for.
+const SLOW_DISK_FOR: Duration = Duration::from_secs(5);
+/// The crew is a disk short until a voter has its base, whatever the sky says that it will be needed for.
+const VOTER_BASE_WITHIN: Duration = Duration::from_secs(10);
 /// A closed session stays this long, so that clients can collect its last outputs.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -51,6 +55,8 @@ pub(crate) struct Source {
     /// The end of the log when this term began, or when its last service was lost. Nothing is emitted from an
     /// earlier ledger, which may lack inputs that have been run and that the present service never saw.
     inherited: Index,
+    /// The source whose silence led to this one's election.
+    predecessor: Option<MemberId>,
     roster: Roster,
     placement: Placement,
     reshaper: Reshaper,
@@ -85,6 +91,7 @@ impl Source {
             term,
             since: ctx.now,
             inherited: member.consensus.end().index - 1,
+            predecessor: member.consensus.last_followed().filter(|_| after_loss),
             roster: if after_loss {
                 Roster::after_election(ctx.now, &member.consensus)
             } else {
@@ -171,6 +178,7 @@ impl Source {
     pub fn on_accept(&mut self, now: Time, from: HostId, member: MemberId) {
         if member.host() == from {
             self.roster.host_is_back_as(now, member);
+            self.placement.on_accept(now, from);
             self.reshaper.on_accept(member);
             self.review = true;
         }
@@ -322,7 +330,10 @@ impl Source {
         let is_stranded = self.is_out_of_range(ctx);
         if is_stranded {
             self.placement.forgive(Shunned::TooSlow);
+            // Clients cannot wait to see whether the last source has come back since the election.
+            self.predecessor.take().into_iter().for_each(|it| self.roster.end_roll_call(ctx.now, it));
         }
+        self.pass_over_slow_disks(ctx, is_stranded);
         if self.service.is_none() || is_stranded {
             self.roster.excuse_everything();
         } else if load == Load::CatchingUp {
@@ -347,6 +358,20 @@ impl Source {
         }
     }
 
+    /// A host whose syncs are slow is never hot, and so can neither stand by nor take over. It is kept if no other
+    /// is in range, and if this host's disk is slow too, since the others' may well be.
+    fn pass_over_slow_disks(&mut self, ctx: &mut Context, is_stranded: bool) {
+        let tolerated = if is_stranded { Duration::ZERO } else { SLOW_DISK_FOR };
+        for (member, follower) in self.roster.iter() {
+            if follower.current(ctx.now).is_some_and(|report| report.slow_disk_for > tolerated)
+                && ctx.host.sync_times.slow_for(ctx.now).is_zero()
+                && self.placement.has_alternative_to(ctx.now, [ctx.host.id, member.host()])
+            {
+                self.placement.shun(ctx, member.host(), Shunned::Stalled);
+            }
+        }
+    }
+
     /// Tells each follower what to hold, and holds itself to the same.
     fn brief(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
         let turn_rate = member.copy().map_or(0.0, |copy| copy.meter.turn_rate);
@@ -359,7 +384,8 @@ impl Source {
         let serving_since = self.service.as_ref().and_then(Service::serving_since);
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
-        let catching_up = self.service.is_some() && !is_steady;
+        // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
+        let catching_up = self.service.is_some() && !is_steady && !self.is_out_of_range(ctx);
         let is_hot = |host| hot_followers.contains(&host);
         let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
@@ -387,7 +413,10 @@ impl Source {
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
             let mut donors: Vec<_> = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
-            let seed_within = self.placement.seed_within(ctx.now, follower.host());
+            let mut seed_within = self.placement.seed_within(ctx.now, follower.host());
+            if crew.voters.contains(&follower) {
+                seed_within = seed_within.min(VOTER_BASE_WITHIN);
+            }
             let can_wait = match duty {
                 Duty::Witness => is_short_handed,
                 // It would have to replay all of the backlog that is run while its base is on the way.

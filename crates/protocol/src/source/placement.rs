@@ -25,6 +25,8 @@ const SEED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a host is passed over, and how long if trying it again would cost a base.
 const SHUN: Duration = Duration::from_secs(3);
 const SHUN_SLOW: Duration = Duration::from_secs(20);
+/// A host is taken back early only once in this long. It may answer invitations and nothing else.
+const PROBATION: Duration = Duration::from_secs(10);
 
 pub(super) struct Placement {
     advice: Option<Advice>,
@@ -32,6 +34,8 @@ pub(super) struct Placement {
     asked_at: Option<Time>,
     avoiding: Vec<HostId>,
     shunned: BTreeMap<HostId, (Shunned, Time)>,
+    /// The hosts that were taken back early, and until when they will not be again.
+    on_probation: BTreeMap<HostId, Time>,
     /// The advice on each member's donors, which is given only before it joins.
     donors: BTreeMap<HostId, Vec<HostId>>,
     request: Option<(Option<HostId>, Time)>,
@@ -48,6 +52,7 @@ impl Placement {
             asked_at: None,
             avoiding,
             shunned,
+            on_probation: BTreeMap::new(),
             donors,
             request: None,
             by_fence,
@@ -63,6 +68,26 @@ impl Placement {
 
     pub fn forgive(&mut self, reason: Shunned) {
         self.shunned.retain(|_, &mut (why, _)| why != reason);
+    }
+
+    /// The hosts that are passed over only until they answer an invitation.
+    pub fn awaited(&self) -> impl Iterator<Item = HostId> {
+        let silent = self.shunned.iter().filter(|(_, (why, _))| *why == Shunned::Silent);
+        silent.map(|(&host, _)| host).filter(|host| !self.on_probation.contains_key(host))
+    }
+
+    /// An acceptance shows that messages pass both ways, which nothing that the host says unasked would.
+    pub fn on_accept(&mut self, now: Time, host: HostId) {
+        if self.awaited().any(|awaited| awaited == host) {
+            self.shunned.remove(&host);
+            self.on_probation.insert(host, now + PROBATION);
+        }
+    }
+
+    /// Whether a host in range, other than these two, could be asked to serve.
+    pub fn has_alternative_to(&self, now: Time, hosts: [HostId; 2]) -> bool {
+        let mut in_range = self.advice.iter().flat_map(|advice| &advice.in_range).map(|&(host, _)| host);
+        in_range.any(|host| !hosts.contains(&host) && !self.is_shunned(host) && self.is_in_range(host, now))
     }
 
     pub fn is_shunned(&self, host: HostId) -> bool {
@@ -95,6 +120,7 @@ impl Placement {
     pub fn ask_if_due(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, tenure: Duration) {
         let me = ctx.host.id;
         self.shunned.retain(|_, &mut (_, until)| ctx.now < until);
+        self.on_probation.retain(|_, until| ctx.now < *until);
         self.request.take_if(|&mut (to, until)| ctx.now >= until || to == Some(me));
 
         let silent = roster.iter().filter(|(_, follower)| follower.is_missing(ctx.now));

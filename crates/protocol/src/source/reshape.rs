@@ -90,7 +90,7 @@ impl Reshaper {
         self.invite(ctx, member, roster, placement, &expected);
         let next = swap(now, member, roster, placement, &wanted)
             .or_else(|| self.dismiss(ctx, &crew, roster, placement, &expected));
-        if let Some(next) = next.or_else(|| self.enrol(&crew)) {
+        if let Some(next) = next.or_else(|| self.enrol(&crew, &expected)) {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);
         }
@@ -116,7 +116,9 @@ impl Reshaper {
             }
             !expired && missing.contains(&host)
         });
-        if now < self.resend_at {
+        let is_uninvited =
+            |host: &HostId| !self.invitations.contains_key(host) && !placement.is_shunned(*host);
+        if now < self.resend_at && !missing.iter().any(is_uninvited) {
             return;
         }
         self.resend_at = now + RESEND_INTERVAL;
@@ -137,9 +139,10 @@ impl Reshaper {
             self.invitations.entry(host).or_insert(Invitation { since: now, accepted: None });
         }
         let unanswered = self.invitations.iter().filter(|(_, invitation)| invitation.accepted.is_none());
-        // A silent member is asked too: if its host is back with an empty disk, this is how we learn.
+        // A silent host is asked too, member or not. That is how we learn that it is back, even with an empty disk.
         let silent = roster.iter().filter(|(_, follower)| follower.is_missing(now));
-        for host in unanswered.map(|(&host, _)| host).chain(silent.map(|(member, _)| member.host())) {
+        let silent = silent.map(|(member, _)| member.host()).chain(placement.awaited());
+        for host in unanswered.map(|(&host, _)| host).chain(silent) {
             let (needs, may_overwrite) = (member.needs(), member.may_overwrite());
             ctx.send(host, PeerBody::Invite { needs, crew: Box::new(crew.clone()), may_overwrite });
         }
@@ -196,9 +199,10 @@ impl Reshaper {
         Some(next)
     }
 
-    fn enrol(&mut self, crew: &Crew) -> Option<Crew> {
+    /// Each takes a commit, so the most needed goes first.
+    fn enrol(&mut self, crew: &Crew, wanted: &[HostId]) -> Option<Crew> {
         let is_new = |member: &MemberId| !crew.contains(*member) && crew.learners.len() < MAX_LEARNERS;
-        let learner = self.invitations.values().filter_map(|invitation| invitation.accepted).find(is_new)?;
+        let learner = wanted.iter().filter_map(|host| self.invitations.get(host)?.accepted).find(is_new)?;
         self.invitations.remove(&learner.host());
         let mut next = crew.clone();
         next.learners.push(learner);

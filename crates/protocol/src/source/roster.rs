@@ -124,6 +124,13 @@ impl Roster {
         Self { followers: voters.map(called).collect(), ..Self::default() }
     }
 
+    /// Counts a voter as silent from now on, unless it has reported since the election.
+    pub fn end_roll_call(&mut self, now: Time, voter: MemberId) {
+        if let Some(follower) = self.followers.get_mut(&voter).filter(|it| it.report.is_none()) {
+            follower.silent_at = follower.silent_at.min(now);
+        }
+    }
+
     pub fn get(&self, member: MemberId) -> Option<&Follower> {
         self.followers.get(&member)
     }

@@ -147,6 +147,8 @@ pub struct Report {
     /// One of them says that the source has stopped serving it.
     pub unserved: bool,
     pub draining: bool,
+    /// For how long its host's syncs have been too slow for any follower there to be hot.
+    pub slow_disk_for: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ mod lease;
 mod machine;
 mod owners;
 mod recovery;
+mod repair;
 mod slow_hosts;
 mod stage;
 mod stalls;

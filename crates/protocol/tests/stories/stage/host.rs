@@ -67,6 +67,8 @@ pub struct Host {
     pub disk: Disk,
     pub frozen: bool,
     pub disk_stalled: bool,
+    /// The disk syncs only once in this many milliseconds.
+    pub sync_interval: u128,
     pub copy_stalled: bool,
     pub courier_stalled: bool,
     /// What a turn costs here. A restart forgets it.
@@ -107,7 +109,7 @@ impl Host {
 
     /// One step of the disk's and the copy's own threads.
     pub fn work(&mut self, session: SessionId, now: Duration) {
-        if !self.disk_stalled {
+        if !self.disk_stalled && now.as_millis().is_multiple_of(self.sync_interval.max(1)) {
             for (ticket, writes) in self.unsynced.drain(..) {
                 writes.into_iter().for_each(|(_, write)| self.disk.apply(write));
                 self.inbox.push_back(Input::Synced(ticket));

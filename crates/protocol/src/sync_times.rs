@@ -1,0 +1,42 @@
+//! Tells a disk that is slow from one that has stalled once, by how long this host's log takes to sync.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{Ticket, Time};
+
+/// A follower that takes this long to acknowledge does not count as keeping up.
+const SLOW: Duration = Duration::from_millis(150);
+/// Slow syncs with less than this between them belong to one spell.
+const GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct SyncTimes {
+    /// Each unsynced batch, and when it was submitted. Members bound how much they leave unsynced.
+    pending: VecDeque<(Ticket, Time)>,
+    /// When the first slow sync of the latest spell began, and when the last ended.
+    spell: Option<(Time, Time)>,
+}
+
+impl SyncTimes {
+    pub fn submitted(&mut self, now: Time, ticket: Ticket) {
+        self.pending.push_back((ticket, now));
+    }
+
+    pub fn synced(&mut self, now: Time, through: Ticket) {
+        while let Some((_, began)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= through) {
+            if now.since(began) > SLOW {
+                self.spell = Some((self.spell_at(began).map_or(began, |(first, _)| first), now));
+            }
+        }
+    }
+
+    /// For how long syncs have been slow; zero if they are not.
+    pub fn slow_for(&self, now: Time) -> Duration {
+        self.spell_at(now).map_or(Duration::ZERO, |(first, last)| last.since(first))
+    }
+
+    fn spell_at(&self, time: Time) -> Option<(Time, Time)> {
+        self.spell.filter(|&(_, last)| time.since(last) < GAP)
+    }
+}

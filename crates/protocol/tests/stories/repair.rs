@@ -1,0 +1,139 @@
+//! How soon a crew is whole again, and serving, after a fault. Times are the stage's milliseconds.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use statite_protocol::wire::{Brief, MemberMessage, PeerBody};
+use statite_protocol::{HostId, Notice, Shunned, Start};
+
+use crate::stage::{Disk, Fate, Stage};
+
+fn time_until(stage: &mut Stage, what: &str, happened: impl FnMut(&mut Stage) -> bool) -> u64 {
+    let began = stage.now;
+    stage.run_until(what, happened);
+    println!("{} ms until {what}", stage.now - began);
+    stage.now - began
+}
+
+/// Host 3 has just replaced host 2, which the sky still prefers.
+fn replacing_host_2(fault: fn(&mut Stage)) -> Stage {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 1, 2, 3];
+    fault(&mut stage);
+    stage.run_until("host 3 has replaced host 2", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage
+}
+
+#[test]
+fn a_silent_host_is_taken_back_as_soon_as_it_answers() {
+    type Act = fn(&mut Stage);
+    let faults: [(Act, Act); 3] = [
+        (|stage| stage.kill(2), |stage| stage.start(2)),
+        (|stage| stage.kill(2), |stage| stage.restart_with(2, Disk::default())),
+        (|stage| stage.isolate(2), Stage::heal),
+    ];
+    for (fault, end) in faults {
+        let mut stage = replacing_host_2(fault);
+        end(&mut stage);
+        let took = time_until(&mut stage, "host 2 votes", |stage| stage.voters(0) == Some(vec![0, 1, 2]));
+        assert!(took < 500, "{took} ms");
+        stage.expect_service();
+    }
+}
+
+/// Were it taken back every time, no other host would keep the place for long enough to get a base.
+#[test]
+fn a_host_that_answers_only_invitations_is_taken_back_early_only_once() {
+    let mut stage = replacing_host_2(|stage| {
+        stage.meddle(|from, _, body| match body {
+            PeerBody::Member { .. } if from == 2 => Fate::Lose,
+            _ => Fate::Deliver,
+        })
+    });
+    stage.run(4000);
+    let silent = Notice::PassedOver { host: HostId(2), why: Shunned::Silent };
+    assert_eq!(stage.notices.iter().filter(|(_, notice)| *notice == silent).count(), 2);
+}
+
+/// Simulator seed 9305001. The winner of the election is out of range, and no other member can serve.
+#[test]
+fn a_source_that_cannot_serve_does_not_wait_for_the_one_that_it_replaced() {
+    let mut stage = Stage::serving();
+    (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], vec![1, 2]);
+    stage.run(500);
+    stage.kill(0);
+    stage.run_until("another host leads", |stage| stage.source().is_some());
+    let took = time_until(&mut stage, "host 3 is a member", |stage| stage.status(3).is_some());
+    assert!(took < 150, "{took} ms");
+    stage.expect_service();
+}
+
+/// Simulator seed 9405393. Its log never stops growing, but it is never hot either.
+#[test]
+fn a_host_whose_disk_stays_slow_is_replaced_unless_no_other_would_do_better() {
+    let is_replaced = |lasts, slow: &[usize], out_of_range: &[usize]| {
+        let mut stage = Stage::serving();
+        (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], out_of_range.to_vec());
+        slow.iter().for_each(|&host| stage.hosts[host].sync_interval = 400);
+        stage.run(lasts);
+        stage.voters(0) == Some(vec![0, 2, 3])
+    };
+    assert!(is_replaced(7000, &[1], &[]));
+    assert!(!is_replaced(4000, &[1], &[]), "a short spell costs no base");
+    assert!(!is_replaced(7000, &[1], &[2, 3, 4, 5]), "it is the only other host in range");
+    assert!(!is_replaced(7000, &[0, 1], &[]), "the source's own disk is as slow");
+}
+
+/// Simulator seed 9309967. Hosts know only the token of a connection that has closed.
+#[test]
+fn a_client_keeps_its_place_in_a_full_session_when_another_process_with_its_token_leaves() {
+    let mut stage = Stage::without_clients();
+    let pids: Vec<_> = (1..=16).map(|client| stage.join(client)).collect();
+    let waiting = stage.open(17, Start::Fresh);
+    stage.send(pids[0], "input");
+    stage.settle(pids[0]);
+    let twin = stage.open(1, Start::Fresh);
+    stage.final_refusal(twin);
+    for _ in 0..20 {
+        stage.say_goodbye(twin);
+        stage.run(130);
+    }
+    assert!(!stage.processes[waiting].admitted);
+}
+
+/// What the source last told `host` in the next half second.
+fn next_brief(stage: &mut Stage, host: usize) -> Brief {
+    let latest = Rc::new(RefCell::new(None));
+    let seen = latest.clone();
+    stage.meddle(move |_, to, body| {
+        if let (true, PeerBody::Member { message: MemberMessage::Brief(brief), .. }) = (to == host, body) {
+            seen.replace(Some(brief.clone()));
+        }
+        Fate::Deliver
+    });
+    stage.run(500);
+    latest.take().expect("the source briefs every member")
+}
+
+/// Simulator seed 9161997. No follower fetches changed pages while its source says that it is catching up.
+#[test]
+fn a_source_that_has_set_does_not_say_that_it_is_working_off_a_backlog() {
+    let mut stage = Stage::serving();
+    stage.out_of_range = vec![0, 1, 2];
+    stage.kill(0);
+    stage.run_until("another host leads", |stage| stage.source().is_some());
+    let follower = 3 - stage.source().unwrap();
+    assert!(!next_brief(&mut stage, follower).catching_up);
+}
+
+/// Simulator seed 40008496.
+#[test]
+fn a_voter_without_a_base_does_not_wait_until_the_sky_needs_it() {
+    let mut stage = Stage::serving();
+    (stage.wanted, stage.notice_period) = (vec![0, 1, 3], Duration::from_secs(60));
+    stage.hosts[3].courier_stalled = true;
+    stage.kill(2);
+    stage.run_until("host 3 votes", |stage| stage.voters(3) == Some(vec![0, 1, 3]));
+    assert!(next_brief(&mut stage, 3).seed_within <= Duration::from_secs(10));
+}
