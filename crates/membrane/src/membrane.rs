@@ -68,6 +68,12 @@ impl Membrane {
         }
     }
 
+    /// Trades what belongs to the host and not to the app's state, with an instance that this one replaces.
+    pub fn trade_host_side(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.bindings, &mut other.bindings);
+        std::mem::swap(&mut self.pace, &mut other.pace);
+    }
+
     pub fn grants(&self, capability: Capability) -> bool {
         self.bundle.manifest().capabilities.grants(capability)
     }

@@ -8,7 +8,7 @@ use wasmtime::{Memory, Store, UpdateDeadline};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Bindings, Capability, Cut, Finish, Image, ImageError, PAGE, Program,
+    Bindings, Capability, Cut, Finish, Image, ImageError, PAGE, Program, SystemBindings,
     clock::{PULSE, PULSE_INTERVAL, Pace},
     cut::Cuts,
     failure::{Failure, explain},
@@ -37,6 +37,7 @@ pub struct Wasm {
     cuts: Cuts,
     stack: Stack,
     broken: bool,
+    checkpoint: Option<Image>,
     _ticker: Ticker,
 }
 
@@ -95,6 +96,7 @@ impl Wasm {
                 cuts: Cuts::default(),
                 stack,
                 broken: false,
+                checkpoint: None,
                 _ticker: ticker,
             })
         };
@@ -286,6 +288,26 @@ impl App for Wasm {
             }
             Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } => {}
         }
+    }
+
+    fn checkpoint(&mut self) -> bool {
+        // The old one goes first, so that there are never three memories.
+        self.checkpoint = None;
+        self.checkpoint = self.image().ok();
+        self.checkpoint.is_some()
+    }
+
+    /// Memory cannot shrink, so this takes a new instance. Cuts of the old one are abandoned.
+    fn roll_back(&mut self) -> bool {
+        let restore = |image| Self::restore(&self.program, image, Box::new(SystemBindings::default())).ok();
+        let Some(mut earlier) = self.checkpoint.take().and_then(restore) else { return false };
+        earlier.store.get_mut().data_mut().trade_host_side(self.store.get_mut().data_mut());
+        *self = earlier;
+        true
+    }
+
+    fn drop_checkpoint(&mut self) {
+        self.checkpoint = None;
     }
 
     fn policy(&self) -> Policy {

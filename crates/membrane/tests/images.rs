@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use statite_membrane::{
     Bundle, Cut, Engine, Finish, Image, ImageError, PAGE, Program, SystemBindings, Wasm, page_hash,
 };
+use statite_protocol::App;
 
 fn finish(wasm: &mut Wasm, mut cut: Cut) -> Image {
     loop {
@@ -227,5 +228,28 @@ fn no_image_holds_what_a_failed_turn_left_behind() {
         assert!(matches!(wasm.finish_cut(begun_after), Finish::Failed));
         assert!(matches!(wasm.image(), Err(ImageError::TurnFailed)));
         assert!(matches!(wasm.into_image(), Err(ImageError::TurnFailed)));
+    }
+}
+
+#[test]
+fn rolling_back_undoes_a_failed_turn_even_one_that_grew_the_memory_and_keeps_the_bindings() {
+    let on_input = "(global.set $count (i64.add (global.get $count) (i64.const 1)))
+        (i64.store (i32.const 4096) (global.get $count))
+        (drop (memory.grow (i32.const 1)))
+        (drop (call $timer_set (global.get $count) (i64.const 1000000000000)))
+        (if (i64.eqz (call $argument)) (then unreachable))
+        (call $say (global.get $count)) (call $say (call $probe))";
+    let app = app("", "(memory 1) (global $count (mut i64) (i64.const 0))", on_input);
+    for engine in Engine::ALL {
+        let mut wasm = started(&app, engine);
+        assert_eq!((said(&mut wasm, 1), wasm.roll_back()), (vec![1, 7], false));
+        let before = state_hash(&wasm);
+        assert!(wasm.checkpoint());
+        let cut = wasm.begin_cut();
+        record(&mut wasm, &input(0)).unwrap_err();
+        assert!(wasm.roll_back());
+        assert_eq!(state_hash(&wasm), before);
+        assert!(matches!(wasm.finish_cut(cut), Finish::Foreign));
+        assert_eq!(said(&mut wasm, 1), [2, 7]);
     }
 }

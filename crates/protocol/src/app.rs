@@ -67,7 +67,7 @@ pub struct Effect {
     pub body: Bytes,
 }
 
-/// Why a turn did not finish. The app's state is useless afterwards.
+/// Why a turn did not finish. The app's state is useless afterwards, unless it is rolled back.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("{why}")]
 pub struct Trap {
@@ -110,6 +110,18 @@ pub trait App {
 
     /// Uses up an event without running the app: a timer is cleared, and an effect counts as answered.
     fn discard(&mut self, _event: &Event) {}
+
+    /// Sets aside a copy of the whole state, in place of any earlier one. Returns whether it could.
+    fn checkpoint(&mut self) -> bool {
+        false
+    }
+
+    /// Returns to the checkpoint, even after a trap, and uses it up. Returns whether it could.
+    fn roll_back(&mut self) -> bool {
+        false
+    }
+
+    fn drop_checkpoint(&mut self) {}
 
     fn policy(&self) -> Policy {
         Policy::default()

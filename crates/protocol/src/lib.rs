@@ -22,6 +22,7 @@ mod settings;
 mod source;
 mod stream;
 mod sync_times;
+mod undo;
 pub mod wire;
 
 pub use statite_sky::{HostId, SiteId, SiteName};

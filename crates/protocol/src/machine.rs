@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::backlog::ITEM_OVERHEAD;
+use crate::undo::Undo;
 use crate::{
     Account, App, ClientId, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Ledger, Note,
     Outcome, Position, Step, Trap, wire,
@@ -19,6 +20,8 @@ const TURNS_PER_SLICE: u64 = 256;
 /// An app that keeps setting timers which are already due must still let inputs in.
 const TIMERS_PER_BATCH: usize = 64;
 const ATTEMPTS_REMEMBERED: usize = 64;
+/// A checkpoint expires only when a batch is run, so even an idle app that holds one asks for a batch this often.
+const EXPIRY_CHECK: Duration = Duration::from_secs(1);
 
 /// What the source wants in its next log entry.
 #[derive(Clone, Debug, PartialEq)]
@@ -56,6 +59,8 @@ pub struct Ran {
     /// Events that did not fit, to be run first next time.
     pub left_over: Vec<Event>,
     pub next_timer: Option<Duration>,
+    /// A turn did not finish, and could not be undone. The copy must be thrown away.
+    pub is_spoiled: bool,
 }
 
 /// A copy that disagrees with the log. It must be thrown away.
@@ -109,6 +114,12 @@ fn contents(event: &Event) -> Digest {
     }
 }
 
+/// A timer needs no queueing, since it is still set.
+fn event_to_retry(note: &Note) -> Option<Event> {
+    let Note::Attempted { failure, .. } = note else { return None };
+    Some(failure.event.clone()).filter(|event| !matches!(event, Event::Timer { .. }))
+}
+
 impl Bookmark {
     fn forget_attempt(&mut self, event: &Event) {
         self.attempts.retain(|&(subject, ..)| subject != Subject::of(event));
@@ -124,23 +135,26 @@ pub struct Machine<A> {
     /// Must be replaced whenever the app's state is, and never otherwise.
     pub bookmark: Bookmark,
     emitted: Vec<Emission>,
-    /// The last batch left events over.
+    /// The last batch left events over, or ended in a turn that did not finish.
     stopped_short: bool,
+    undo: Undo,
 }
 
 impl<A: App> Machine<A> {
     /// A fresh instance goes with the default bookmark.
     pub fn new(app: A, bookmark: Bookmark) -> Self {
-        Self { app, bookmark, emitted: Vec::new(), stopped_short: false }
+        let undo = Undo::after_failure_at(bookmark.ledger.last_failure());
+        Self { app, bookmark, emitted: Vec::new(), stopped_short: false, undo }
     }
 
     /// Runs the timers that are due and then the batch's events.
     ///
-    /// A turn that traps ends the entry with a note, and leaves the app half changed: the caller must throw
-    /// this copy away. Projections never run that turn, so they still hold the state before it.
+    /// A turn that traps ends the entry with a note, and leaves the app half changed unless it can be
+    /// [undone](crate::undo). Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
         let Batch { position, host, events, mut notes, most_bytes, sent_ahead } = batch;
         self.note_expiries(&mut notes);
+        self.undo.expire(&mut self.app, self.bookmark.ledger.uptime);
         let may_run = !(sent_ahead && self.stopped_short);
         let mut events = events.into_iter();
         let mut outcome = Outcome { position, ..Outcome::default() };
@@ -160,6 +174,9 @@ impl<A: App> Machine<A> {
                     None => break,
                 },
             };
+            if turns.is_empty() && self.bookmark.ledger.started {
+                self.undo.prepare(&mut self.app);
+            }
             let tape_start = tape.len();
             if let Err(trap) = self.app.record(&event, &mut tape, &mut self.emitted) {
                 self.emitted.clear();
@@ -171,11 +188,18 @@ impl<A: App> Machine<A> {
             marks.push(self.bookmark.mark());
         }
 
-        self.stopped_short = !may_run || events.len() > 0;
         self.finish_entry(&notes, &mut outcome);
         let recording = Recording { turns, tape: tape.into(), notes, marks, digest: self.bookmark.digest };
-        let next_timer = self.app.next_timer().map(|(_, wait)| wait);
-        Ran { data: wire::encode(&recording), outcome, left_over: events.collect(), next_timer }
+        let data = wire::encode(&recording);
+        self.undo.on_entry(&data);
+        let unfinished = outcome.unfinished_turn();
+        let is_spoiled = unfinished.is_some() && !self.undo.roll_back(&mut self.app);
+        let retried = unfinished.filter(|_| !is_spoiled).and_then(event_to_retry);
+        let left_over: Vec<_> = retried.into_iter().chain(events).collect();
+        self.stopped_short = !may_run || !left_over.is_empty() || unfinished.is_some();
+        let timer = self.app.next_timer().map(|(_, wait)| wait);
+        let next_timer = timer.into_iter().chain(self.undo.is_held().then_some(EXPIRY_CHECK)).min();
+        Ran { data, outcome, left_over, next_timer, is_spoiled }
     }
 
     fn note_expiries(&self, notes: &mut Vec<Note>) {
@@ -217,6 +241,7 @@ impl<A: App> Machine<A> {
             return Ok(outcome);
         }
 
+        self.undo.release(&mut self.app);
         let recording: Recording = wire::decode(&entry.data).map_err(|e| diverged(e.to_string()))?;
         outcome.steps.reserve(2 * recording.turns.len() + 2);
         let mut tape = &recording.tape[..];
@@ -282,18 +307,12 @@ impl<A: App> Machine<A> {
 
     fn finish_entry(&mut self, notes: &[Note], outcome: &mut Outcome) {
         for note in notes {
+            note.discarded_event().into_iter().for_each(|event| self.app.discard(&event));
             match note {
-                // Nothing can run before the start, so a session that is resumed tries that again.
                 Note::Failed { failure, .. } if matches!(failure.event, Event::Start { .. }) => {
                     self.bookmark.forget_attempt(&failure.event)
                 }
-                Note::Failed { failure, .. } => {
-                    self.app.discard(&failure.event);
-                    self.use_up(&failure.event, outcome);
-                }
-                &Note::Answered(effect) => {
-                    self.app.discard(&Event::Answer { effect, status: 0, body: Bytes::new() })
-                }
+                Note::Failed { failure, .. } => self.use_up(&failure.event, outcome),
                 Note::Attempted { failure, host } => {
                     self.bookmark.forget_attempt(&failure.event);
                     let attempts = &mut self.bookmark.attempts;
@@ -306,5 +325,8 @@ impl<A: App> Machine<A> {
         }
         self.bookmark.ledger.apply(outcome);
         self.bookmark.position = outcome.position;
+        if outcome.unfinished_turn().is_some() && self.bookmark.ledger.started {
+            self.undo.failed_at = Some(self.bookmark.ledger.uptime);
+        }
     }
 }

@@ -102,11 +102,14 @@ pub struct Mixer {
     /// An injected fault: the next replayed turn goes wrong.
     pub glitch: bool,
     policy: Policy,
+    checkpoint: Option<(State, Duration)>,
+    /// How often the whole state has been copied, until the host has charged for that.
+    pub copies_made: u32,
 }
 
 impl Mixer {
     pub fn restore(state: State, surroundings: Surroundings, policy: Policy) -> Self {
-        Self { state, surroundings, anchor: surroundings.monotonic, glitch: false, policy }
+        Self { state, surroundings, anchor: surroundings.monotonic, policy, ..Self::default() }
     }
 
     fn clock(&self) -> Duration {
@@ -200,6 +203,19 @@ impl App for Mixer {
             Event::Answer { .. } => self.state.unanswered = self.state.unanswered.saturating_sub(1),
             _ => {}
         }
+    }
+
+    fn checkpoint(&mut self) -> bool {
+        (self.checkpoint, self.copies_made) = (Some((self.state.clone(), self.anchor)), self.copies_made + 1);
+        true
+    }
+
+    fn roll_back(&mut self) -> bool {
+        self.checkpoint.take().map(|checkpoint| (self.state, self.anchor) = checkpoint).is_some()
+    }
+
+    fn drop_checkpoint(&mut self) {
+        self.checkpoint = None;
     }
 
     fn policy(&self) -> Policy {

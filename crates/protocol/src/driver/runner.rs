@@ -51,7 +51,7 @@ impl<A: App> Runner<A> {
         let machine = self.machine.as_mut()?;
         let ran = machine.run(batch);
         let usage = measure(&machine.app, ran.outcome.turns);
-        self.machine.take_if(|_| ran.outcome.unfinished_turn().is_some());
+        self.machine.take_if(|_| ran.is_spoiled);
         Some(self.report(job, CopyReport::Ran { ran, usage }))
     }
 

@@ -94,6 +94,11 @@ impl Ledger {
         self.failed_at.len()
     }
 
+    /// The uptime at the last of those.
+    pub(crate) fn last_failure(&self) -> Option<Duration> {
+        self.failed_at.back().copied()
+    }
+
     /// Whether anything here changes as uptime passes, so that even an idle source must log it.
     pub(crate) fn depends_on_uptime(&self) -> bool {
         !self.failed_at.is_empty() || self.clients.any_is_away()

@@ -102,6 +102,20 @@ pub enum Note {
     },
 }
 
+impl Note {
+    /// The event that this note uses up without the app's hearing of it.
+    pub(crate) fn discarded_event(&self) -> Option<Event> {
+        match self {
+            // Nothing can run before the start, so a session that is resumed tries that again.
+            Self::Failed { failure, .. } if !matches!(failure.event, Event::Start { .. }) => {
+                Some(failure.event.clone())
+            }
+            &Self::Answered(effect) => Some(Event::Answer { effect, status: 0, body: Bytes::new() }),
+            _ => None,
+        }
+    }
+}
+
 /// A turn that did not finish, with all that is needed to run it again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failure {

@@ -31,8 +31,8 @@ use crate::context::Context;
 use crate::member::{Member, Upkeep, Urgency};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
-    ClientId, Closure, Ending, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer, SessionId,
-    Shunned, Term, Time, Usage,
+    ClientId, Closure, Ending, Event, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer,
+    SessionId, Shunned, Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -42,6 +42,9 @@ const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
 const CAN_WAIT: Duration = Duration::from_secs(4);
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
+/// With no other host ready, it tries again before clients are refused, and then backs off.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
 /// Replacing a follower costs a base, so a disk that is slow for less than this is waited for.
 const SLOW_DISK_FOR: Duration = Duration::from_secs(5);
 /// The crew is a disk short until a voter has its base, whatever the sky says that it will be needed for.
@@ -66,6 +69,7 @@ pub(crate) struct Source {
     service: Option<Service>,
     /// What an operator has asked for, which is logged once the service is open.
     closure: Closure,
+    turns_wait: Duration,
     turns_wait_until: Time,
     ended_at: Option<Time>,
     lingers: bool,
@@ -103,6 +107,7 @@ impl Source {
             strain: Strain::new(ctx.now),
             service: None,
             closure: Closure::Open,
+            turns_wait: Duration::ZERO,
             turns_wait_until: Time::ZERO,
             ended_at: None,
             lingers: true,
@@ -131,18 +136,20 @@ impl Source {
             return member.drop_copy(ctx);
         };
         service.on_ran(ctx.now, &mut ran);
-        let unfinished = ran.outcome.unfinished_turn().cloned();
+        let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
         member.log_turns(ctx, ran, usage);
+        // The projections are not half changed, so the session moves to one that is hot and in range, or carries on
+        // here once the copy has been built again.
+        if is_spoiled {
+            member.drop_copy(ctx);
+            self.drop_service(member);
+        }
         if let Some(note) = unfinished {
-            self.on_unfinished_turn(ctx, member, note);
+            self.on_unfinished_turn(ctx, note);
         }
     }
 
-    /// The copy is half changed. The projections are not, so the session moves to one that is hot and in range,
-    /// or carries on here once the copy has been built again.
-    fn on_unfinished_turn(&mut self, ctx: &mut Context, member: &mut Member, note: Note) {
-        member.drop_copy(ctx);
-        self.drop_service(member);
+    fn on_unfinished_turn(&mut self, ctx: &mut Context, note: Note) {
         self.review = true;
         let (failure, blamed, suspends) = match note {
             Note::Failed { failure, suspends } => (failure, true, suspends),
@@ -154,7 +161,14 @@ impl Source {
             ctx.notice(Notice::Suspended(failure.why));
         }
         if !blamed {
-            self.turns_wait_until = ctx.now + SECOND_HOST_WITHIN;
+            let is_in_range = |&host: &HostId| self.placement.is_in_range(host, ctx.now);
+            let has_second_host = self.roster.hot_hosts(ctx.now).iter().any(is_in_range);
+            // Before the first turn, no copy has anything to catch up with.
+            let has_second_host = has_second_host || matches!(failure.event, Event::Start { .. });
+            let least = if has_second_host { SECOND_HOST_WITHIN } else { FIRST_RETRY };
+            let is_repeated = ctx.now < self.turns_wait_until + LONGEST_RETRY;
+            self.turns_wait = (self.turns_wait * 4 * u32::from(is_repeated)).clamp(least, LONGEST_RETRY);
+            self.turns_wait_until = ctx.now + self.turns_wait;
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
     }
@@ -343,7 +357,7 @@ impl Source {
         for (host, why) in self.roster.unfit_hosts(ctx.now) {
             self.placement.shun(ctx, host, why);
         }
-        if load == Load::Outrun {
+        if load == Load::Outrun || ctx.now < self.turns_wait_until {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
         self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since));

@@ -265,6 +265,7 @@ impl Service {
         if ran.outcome.steps.first() == Some(&Step::Started) {
             self.serving_since = self.serving_since.and(Some(now));
         }
+        self.suspended |= matches!(ran.outcome.unfinished_turn(), Some(Note::Failed { suspends: true, .. }));
         self.next_timer = ran.next_timer.map_or(Time::NEVER, |wait| now + wait);
         self.left_over.append(&mut ran.left_over);
         if !self.is_running() {

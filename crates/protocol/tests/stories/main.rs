@@ -23,3 +23,4 @@ mod slow_hosts;
 mod stage;
 mod stalls;
 mod tokens;
+mod undo;

@@ -15,7 +15,7 @@ use crate::app::{Mixer, State, Surroundings};
 use crate::dice::{ms, us};
 use crate::world::World;
 
-/// How long a source waits for another host to try a turn that ran out of time, before it tries again itself.
+/// How long a second host is given to try a turn that ran out of time.
 const SECOND_HOST_WITHIN: Duration = ms(3_000);
 
 pub struct LiveCopy {
@@ -110,7 +110,12 @@ impl World {
     fn work(&mut self, id: HostId, session: SessionId) {
         let turn_cost = self.plan.turn_cost.div_f64(self.host(id).speed);
         let state_bytes = self.plan.state_bytes;
-        let usage = |_: &Mixer, turns: u32| Usage { busy: turn_cost * turns + us(5), state_bytes };
+        // Memory is copied at about 2 GB a second.
+        let copying = us(state_bytes / 2_000);
+        let usage = |app: &Mixer, turns: u32| Usage {
+            busy: turn_cost * turns + copying * app.copies_made + us(5),
+            state_bytes,
+        };
         loop {
             let surroundings = self.surroundings(id, session);
             let Some(copy) = self.copy(id, session).filter(|copy| copy.awaits.is_none()) else { return };
@@ -119,7 +124,7 @@ impl World {
             else {
                 return;
             };
-            (machine.app.surroundings, copy.job) = (surroundings, number);
+            (machine.app.surroundings, machine.app.copies_made, copy.job) = (surroundings, 0, number);
             let report = match order {
                 Order::Run(batch) => copy.runner.run(number, batch, usage),
                 Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),

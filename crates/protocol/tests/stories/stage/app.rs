@@ -26,6 +26,9 @@ pub struct Tally {
     pub history: Vec<(Event, bool)>,
     /// Set by the host before it runs a batch.
     pub defect: Option<Defect>,
+    /// The same: the host has the memory for a checkpoint.
+    pub has_room: bool,
+    pub checkpoint: Option<Box<Tally>>,
 }
 
 impl App for Tally {
@@ -65,6 +68,19 @@ impl App for Tally {
 
     fn discard(&mut self, event: &Event) {
         self.use_up(event, false);
+    }
+
+    fn checkpoint(&mut self) -> bool {
+        self.checkpoint = self.has_room.then(|| Box::new(Self { checkpoint: None, ..self.clone() }));
+        self.has_room
+    }
+
+    fn roll_back(&mut self) -> bool {
+        self.checkpoint.take().map(|earlier| *self = *earlier).is_some()
+    }
+
+    fn drop_checkpoint(&mut self) {
+        self.checkpoint = None;
     }
 
     fn policy(&self) -> Policy {

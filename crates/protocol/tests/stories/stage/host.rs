@@ -76,6 +76,7 @@ pub struct Host {
     /// How many milliseconds a base takes to get here once it has been cut.
     pub transfer: u64,
     pub defect: Option<Defect>,
+    pub has_room_for_checkpoints: bool,
     pub inbox: VecDeque<Input>,
     pub copy: Option<Runner<Tally>>,
     pub copy_id: CopyId,
@@ -120,7 +121,7 @@ impl Host {
             && let Some(machine) = copy.machine_mut()
             && let Some(Job { number, order }) = self.jobs.pop_front()
         {
-            machine.app.defect = self.defect;
+            (machine.app.defect, machine.app.has_room) = (self.defect, self.has_room_for_checkpoints);
             let mut busy = Duration::ZERO;
             let measure = |_: &Tally, turns| {
                 busy = self.turn_cost * turns;

@@ -1,0 +1,78 @@
+//! Lets a source keep its copy through a failed turn, if another failed shortly before.
+//!
+//! A failed turn leaves the app half changed. The first costs only a fence, since a projection holds the state before
+//! it. But the old source then needs seconds to build a copy, so failures in a row would use up every hot host in
+//! range. For a while after one, a source therefore keeps a checkpoint and the entries since. That doubles the app's
+//! memory and takes as long as copying it, which is why it is not always done.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{App, Recording, wire};
+
+/// A checkpoint is kept for this much uptime after a failure. By then the host that lost its copy has another.
+const KEPT_FOR: Duration = Duration::from_secs(5);
+/// With this much to replay after it, a new one is taken.
+const MOST_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct Undo {
+    /// The session's uptime at the last turn that did not finish, on any host.
+    pub failed_at: Option<Duration>,
+    /// While the app has a checkpoint: the encoded entries since, and their size.
+    since: Option<(Vec<Bytes>, usize)>,
+}
+
+impl Undo {
+    pub fn after_failure_at(failed_at: Option<Duration>) -> Self {
+        Self { failed_at, since: None }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Call it before an entry's first turn.
+    pub fn prepare(&mut self, app: &mut impl App) {
+        if self.failed_at.is_some() && self.since.as_ref().is_none_or(|&(_, bytes)| bytes > MOST_BYTES) {
+            self.since = app.checkpoint().then(Default::default);
+        }
+    }
+
+    pub fn expire(&mut self, app: &mut impl App, uptime: Duration) {
+        if self.failed_at.take_if(|at| uptime.saturating_sub(*at) > KEPT_FOR).is_some() {
+            self.release(app);
+        }
+    }
+
+    pub fn release(&mut self, app: &mut impl App) {
+        if self.since.take().is_some() {
+            app.drop_checkpoint();
+        }
+    }
+
+    pub fn on_entry(&mut self, data: &Bytes) {
+        if let Some((entries, bytes)) = &mut self.since {
+            entries.push(data.clone());
+            *bytes += data.len();
+        }
+    }
+
+    /// Brings the app to where a projection is after the last entry. Returns whether it could.
+    pub fn roll_back(&mut self, app: &mut impl App) -> bool {
+        let Some((entries, _)) = self.since.take() else { return false };
+        app.roll_back() && entries.iter().all(|data| redo(app, data).is_some())
+    }
+}
+
+/// The ledger has had these emissions already.
+fn redo(app: &mut impl App, data: &Bytes) -> Option<()> {
+    let recording: Recording = wire::decode(data).ok()?;
+    let mut tape = &recording.tape[..];
+    for (event, length) in &recording.turns {
+        app.replay(event, tape.split_off(..*length as usize)?, &mut Vec::new()).ok()?;
+    }
+    recording.notes.iter().filter_map(|note| note.discarded_event()).for_each(|event| app.discard(&event));
+    Some(())
+}
