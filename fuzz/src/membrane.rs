@@ -59,6 +59,7 @@ fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         notes: Vec::new(),
         most_bytes: usize::MAX,
         sent_ahead: false,
+        is_backlog: false,
     })
 }
 

@@ -144,6 +144,12 @@ pub struct Client {
     /// The most hopeful thing that a host which does not serve the session has lately said.
     rumour: Option<(Reason, Time)>,
     refusal: Option<Refusal>,
+    /// See [`Hello::behind`].
+    behind: bool,
+    /// When a source last sent anything.
+    heard_at: Time,
+    /// Whether it was holding back its inputs and their repeats when last polled.
+    is_quiet: bool,
 }
 
 impl Client {
@@ -190,6 +196,9 @@ impl Client {
             waiting: false,
             rumour: None,
             refusal: None,
+            behind: false,
+            heard_at: now,
+            is_quiet: false,
         }
     }
 
@@ -315,7 +324,9 @@ impl Client {
         if now >= self.hello_at {
             self.say_hello(now, unserved, out);
         }
-        if let Some(source) = self.source {
+        // A refused client only says hello, until a source answers that.
+        self.is_quiet = self.refusal.is_some() && now.since(self.heard_at) >= SEARCH_AFTER;
+        if let Some(source) = self.source.filter(|_| !self.is_quiet) {
             self.send_inputs(now, source, out);
         }
     }
@@ -327,7 +338,7 @@ impl Client {
         }
         let refuse_at = if self.refusal.is_none() { self.refuse_at() } else { Time::NEVER };
         let mut deadline = self.hello_at.min(refuse_at);
-        if self.source.is_some() {
+        if self.source.is_some() && !self.is_quiet {
             deadline = deadline.min(self.outbound.deadline()).min(self.inbound.report_by());
             if self.outbound.next_unsent() <= self.offered()
                 && self.outbound.has_room()
@@ -380,7 +391,7 @@ impl Client {
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
 
-        self.halted = emit.halt.is_some();
+        (self.halted, self.heard_at, self.is_quiet) = (emit.halt.is_some(), now, false);
 
         // A source that is congested drops inputs on purpose.
         let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);
@@ -431,6 +442,7 @@ impl Client {
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         if let Some((_, at)) = self.marker.take_if(|&mut (input, _)| is_answered(input)) {
             self.caught_up_at = at;
+            self.behind &= now.since(at) >= SEARCH_AFTER;
         }
         // Behind a long backlog a new input is far off, and steady progress must do. But only progress
         // that is still being made when the refusal falls due: an earlier spell may have been the last.
@@ -493,7 +505,7 @@ impl Client {
                 _ => refusal.saved_through.max(self.acknowledged),
             };
             self.events.push_back(ClientEvent::Refused(refusal.clone()));
-            self.refusal = Some(refusal);
+            (self.refusal, self.behind) = (Some(refusal), true);
         }
     }
 
@@ -506,6 +518,7 @@ impl Client {
             holder: self.holder,
             fresh: self.fresh && self.source.is_none(),
             lossy: self.loss.is_lossy(now),
+            behind: self.behind,
             term: self.term,
             acknowledged: self.acknowledged,
             outputs: self.inbound.through(),

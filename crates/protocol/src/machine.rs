@@ -35,6 +35,8 @@ pub struct Batch {
     pub most_bytes: usize,
     /// It was made before the last batch had been reported. If that one stopped short, this runs nothing.
     pub sent_ahead: bool,
+    /// It works off a reopened client's backlog, so other sessions' turns should have the processor first.
+    pub is_backlog: bool,
 }
 
 /// The data of an entry of kind [`EntryKind::Turns`].
@@ -152,7 +154,7 @@ impl<A: App> Machine<A> {
     /// A turn that traps ends the entry with a note, and leaves the app half changed unless it can be
     /// [undone](crate::undo). Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
-        let Batch { position, host, events, mut notes, most_bytes, sent_ahead } = batch;
+        let Batch { position, host, events, mut notes, most_bytes, sent_ahead, .. } = batch;
         self.note_expiries(&mut notes);
         self.undo.expire(&mut self.app, self.bookmark.ledger.uptime);
         let may_run = !(sent_ahead && self.stopped_short);

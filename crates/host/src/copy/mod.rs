@@ -18,7 +18,7 @@ use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use statite_courier::Courier;
 use statite_membrane::{Cut, Engine};
-use statite_protocol::{Blueprint, HostId, Input, Job, Order, SessionId};
+use statite_protocol::{Batch, Blueprint, HostId, Input, Job, Order, SessionId};
 use statite_store::{Bases, Bundles};
 use statite_sys::Slices;
 
@@ -194,7 +194,9 @@ impl Shared {
         let Pools { urgent, background } = &self.pools;
         let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
         let (pool, expected) = match (job, job.order()) {
-            (_, Some(Order::Replay { eager: false, .. })) => (background, expected),
+            (_, Some(Order::Replay { eager: false, .. } | Order::Run(Batch { is_backlog: true, .. }))) => {
+                (background, expected)
+            }
             (Work::Build(..) | Work::Free, _) | (_, Some(Order::Leap { .. })) => (background, Some(LONG)),
             _ => (urgent, expected),
         };

@@ -95,6 +95,21 @@ impl Connections {
         uncommitted <= BRAKE && !self.waits_for_a_client(now, committed)
     }
 
+    /// Whether some client's inputs are to be [paced](super::pacer).
+    pub fn has_backlog(&self, now: Time) -> bool {
+        self.gates.values().any(|gate| gate.is_behind(now))
+    }
+
+    pub fn is_behind(&self, now: Time, client: ClientId) -> bool {
+        self.gates.get(&client).is_some_and(|gate| gate.is_behind(now))
+    }
+
+    /// Holds those clients' inputs too, until the next [`brake`](Self::brake).
+    pub fn hold_backlogs(&mut self, now: Time) {
+        let behind = self.gates.iter().filter(|(_, gate)| gate.is_behind(now));
+        self.queue.hold_too(behind.map(|(&client, _)| client));
+    }
+
     fn waits_for_a_client(&self, now: Time, committed: &Clients) -> bool {
         self.gates
             .iter()

@@ -38,6 +38,7 @@ pub(super) struct Gate {
     known_saved: Seq,
     outbound: Outbound,
     lossy: bool,
+    behind: bool,
     queued_bytes: usize,
     confirmed: Seq,
     logged_confirmed: Seq,
@@ -63,6 +64,7 @@ impl Gate {
             known_saved: Seq(0),
             outbound: Outbound::after(confirmed),
             lossy: false,
+            behind: false,
             queued_bytes: 0,
             confirmed,
             logged_confirmed: confirmed,
@@ -82,10 +84,16 @@ impl Gate {
         self.admitted && is_recent(self.heard_at) && self.awaited.is_none_or(|(_, sent)| is_recent(sent))
     }
 
+    /// See [`Hello::behind`].
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.behind && now.since(self.heard_at) < PROMPT
+    }
+
     /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
     /// rest again. A hello that merely came late costs a few repeats.
     pub fn greet(&mut self, now: Time, hello: &Hello) {
         (self.admitted, self.heard_at, self.told, self.lossy) = (true, now, None, hello.lossy);
+        self.behind = hello.behind;
         self.known_saved = self.known_saved.max(hello.acknowledged);
         let not_repeated = hello.acknowledged.min(self.repeats_through);
         if self.inbound.through() < not_repeated {

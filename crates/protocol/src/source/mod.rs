@@ -6,6 +6,7 @@ mod connections;
 mod effects;
 mod gate;
 mod handover;
+mod pacer;
 mod placement;
 mod queue;
 mod rebuild;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use statite_sky::Advice;
 
 pub(crate) use self::handover::Handover;
+use self::pacer::Pacer;
 use self::placement::Placement;
 use self::reshape::Reshaper;
 use self::roster::Roster;
@@ -65,6 +67,7 @@ pub(crate) struct Source {
     reshaper: Reshaper,
 
     strain: Strain,
+    pacer: Pacer,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
     /// What an operator has asked for, which is logged once the service is open.
@@ -105,6 +108,7 @@ impl Source {
             reshaper: Reshaper::new(ctx.now),
 
             strain: Strain::new(ctx.now),
+            pacer: Pacer::default(),
             service: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
@@ -185,6 +189,7 @@ impl Source {
     }
 
     pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
+        self.pacer.on_round_trip(now, from, now.since(report.echo));
         self.roster.on_report(now, from, report);
         self.review = true;
     }
@@ -331,7 +336,7 @@ impl Source {
         }
         if let Some(service) = &mut self.service {
             service.close(self.closure);
-            service.run(ctx, member, in_range && ctx.now >= self.turns_wait_until);
+            service.run(ctx, member, &mut self.pacer, in_range && ctx.now >= self.turns_wait_until);
         }
         None
     }
@@ -340,6 +345,7 @@ impl Source {
         self.roster.observe(ctx.now, &member.consensus);
         let load =
             self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
+        let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
         let is_stranded = self.is_out_of_range(ctx);
         if is_stranded {

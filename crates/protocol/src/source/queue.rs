@@ -27,6 +27,10 @@ impl Queue {
         self.held = self.inputs.keys().copied().filter(|&client| must_wait(client)).collect();
     }
 
+    pub fn hold_too(&mut self, clients: impl Iterator<Item = ClientId>) {
+        self.held.extend(clients);
+    }
+
     pub fn is_held(&self, client: ClientId) -> bool {
         self.held.contains(&client)
     }

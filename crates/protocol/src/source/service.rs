@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::confirmation::Confirmation;
 use super::connections::Connections;
 use super::effects::Effects;
+use super::pacer::Pacer;
 use crate::context::Context;
 use crate::member::{Consensus, Member, Projection, Visitors};
 use crate::wire::{HostMessage, Inputs, Reason, Refusal, Resume};
@@ -18,6 +19,8 @@ use crate::{
 
 const BATCH_EVENTS: usize = 256;
 const BATCH_BYTES: usize = 64 << 10;
+/// About what an entry holds of a turn beside its input.
+const TURN_OVERHEAD: usize = 16;
 /// With a second batch waiting behind the first, a busy copy never idles while its report is on the way.
 const BATCHES_IN_FLIGHT: u64 = 2;
 /// The source stops running this far ahead of the commit.
@@ -160,7 +163,7 @@ impl Service {
     }
 
     /// Hands the copy its next batch, if there is anything to run or to note.
-    pub fn run(&mut self, ctx: &mut Context, member: &mut Member, may_run_turns: bool) {
+    pub fn run(&mut self, ctx: &mut Context, member: &mut Member, pacer: &mut Pacer, may_run_turns: bool) {
         let consensus = &member.consensus;
         let last = consensus.end().index + self.running;
         let Some(copy) = member.copy().filter(|copy| copy.is_fed_to(last)) else { return };
@@ -175,6 +178,9 @@ impl Service {
         let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
         let runs_turns =
             self.connections.brake(ctx.now, &committed.clients, copy.unreleased_weight()) && is_serving;
+        if !ctx.is_due(pacer.poll(ctx.now, runs_turns && self.connections.has_backlog(ctx.now))) {
+            self.connections.hold_backlogs(ctx.now);
+        }
         let has_events = runs_turns && self.connections.waiting() > 0;
         let may_send_ahead = self.running < BATCHES_IN_FLIGHT && self.left_over.is_empty() && has_events;
         if self.is_running() && !may_send_ahead {
@@ -192,13 +198,17 @@ impl Service {
             notes.push(Note::Served { millis: span.min(2 * UPTIME_STEP).as_millis() as u32 });
             self.uptime_logged_at = ctx.now;
         }
+        let most_bytes = if runs_turns { BATCH_BYTES.min(pacer.batch_bytes()) } else { 0 };
+        let (events, backlog_bytes) = self.take_events(ctx.now, copy.meter.turns_per_order(), most_bytes);
+        pacer.charge(ctx.now, backlog_bytes);
         let batch = Batch {
             position: Position { term: consensus.term(), index: last.next() },
             host: ctx.host.id,
-            events: if runs_turns { self.take_events(copy.meter.turns_per_order()) } else { Vec::new() },
+            events,
             notes,
             most_bytes: if runs_turns { ctx.host.settings.entry_bytes } else { 0 },
             sent_ahead: self.is_running(),
+            is_backlog: backlog_bytes > 0,
         };
         member.run(ctx, batch);
         (self.running, self.last_batch) = (self.running + 1, ctx.now);
@@ -222,21 +232,25 @@ impl Service {
         uptime.into_iter().chain(timer).fold(notes, Time::min)
     }
 
-    /// The first input of a batch waits for the last, so only a long queue is worth a `full` one.
-    fn take_events(&mut self, full: usize) -> Vec<Event> {
+    /// The first input of a batch waits for the last, so only a long queue is worth a `full` one. Also returns
+    /// what the events that are part of a paced backlog will add to the log.
+    fn take_events(&mut self, now: Time, full: usize, most_bytes: usize) -> (Vec<Event>, usize) {
         let waiting = self.connections.waiting();
         let most = if waiting > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
-        let (mut events, mut bytes) = (Vec::with_capacity(waiting.min(most)), 0);
+        let (mut events, mut bytes, mut backlog_bytes) = (Vec::with_capacity(waiting.min(most)), 0, 0);
         while events.len() < most
-            && bytes < BATCH_BYTES
+            && bytes < most_bytes
             && let Some(event) = self.connections.pop()
         {
-            if let Event::Input { payload, .. } = &event {
+            if let Event::Input { client, payload } = &event {
                 bytes += payload.len();
+                if self.connections.is_behind(now, *client) {
+                    backlog_bytes += payload.len() + TURN_OVERHEAD;
+                }
             }
             events.push(event);
         }
-        events
+        (events, backlog_bytes)
     }
 
     /// A closing session logs the service's answers without running them. It is closed when the last is in, and

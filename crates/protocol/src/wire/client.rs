@@ -38,6 +38,8 @@ pub struct Hello {
     pub unserved: bool,
     /// The link keeps losing packets, so outputs should be sent twice.
     pub lossy: bool,
+    /// It was refused, and has not yet worked off the inputs that collected. They give way to other sessions.
+    pub behind: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,7 +17,15 @@ fn fresh() -> Machine<Tally> {
 
 fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
     let position = Position { term: Term(1), index: machine.bookmark.position.index.next() };
-    Batch { position, host: HostId(0), events, notes: Vec::new(), most_bytes: usize::MAX, sent_ahead: false }
+    Batch {
+        position,
+        host: HostId(0),
+        events,
+        notes: Vec::new(),
+        most_bytes: usize::MAX,
+        sent_ahead: false,
+        is_backlog: false,
+    }
 }
 
 fn entry(ran: &Ran) -> Entry {

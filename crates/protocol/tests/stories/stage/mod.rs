@@ -7,6 +7,7 @@
 mod app;
 mod clients;
 mod host;
+mod link;
 mod operator;
 
 use std::collections::VecDeque;
@@ -22,6 +23,7 @@ pub use self::app::{Defect, EXPIRY, MIB, Tally};
 pub use self::clients::{Pid, Process};
 pub use self::host::Disk;
 use self::host::Host;
+pub use self::link::Link;
 
 /// Every link takes this many milliseconds.
 pub const HOP: u64 = 4;
@@ -63,11 +65,15 @@ pub struct Stage {
     pub deaf: Option<usize>,
     pub mute: Option<usize>,
     pub payload: &'static str,
+    /// What every message to one host must cross, beside other sessions' traffic.
+    pub link: Option<Link>,
     pub sink_away: bool,
     /// The latest term that the sink has heard from.
     pub sink_term: Term,
 
     pub acknowledged: u64,
+    /// How many messages the client has sent, hellos aside.
+    pub sent_inputs: u64,
     pub refusals: Vec<Refusal>,
     /// The longest that any input has waited for its output, in milliseconds.
     pub worst_wait: u64,
@@ -122,9 +128,11 @@ impl Stage {
             deaf: None,
             mute: None,
             payload: "input",
+            link: None,
             sink_away: false,
             sink_term: Term(0),
             acknowledged: 0,
+            sent_inputs: 0,
             refusals: Vec::new(),
             worst_wait: 0,
             emissions: Vec::new(),
@@ -264,6 +272,7 @@ impl Stage {
     fn step(&mut self) {
         self.now += 1;
         let (now, session) = (self.time(), self.charter.id());
+        self.in_flight.extend(self.link.iter_mut().flat_map(Link::carry).map(|it| (self.now + HOP, it)));
         while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
             let (to, input) = match packet {
                 Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
@@ -335,6 +344,8 @@ impl Stage {
         }
         let mut out = Vec::new();
         self.client.poll(self.time(), &mut out);
+        self.sent_inputs +=
+            out.iter().filter(|(_, it)| matches!(it, ClientMessage::Inputs(_))).count() as u64;
         self.in_flight.extend(
             out.into_iter().map(|(to, message)| (self.now + HOP, Packet::Up(to.0 as usize, message))),
         );
@@ -358,6 +369,9 @@ impl Stage {
         let host = &mut self.hosts[from];
         match action {
             Action::Send { to, message } => match (self.meddler)(from, to.0 as usize, &message.body) {
+                Fate::Deliver if self.link.as_ref().is_some_and(|link| link.to == to.0 as usize) => {
+                    self.link.iter_mut().for_each(|link| link.enqueue(from, message.clone()))
+                }
                 Fate::Deliver => {
                     self.in_flight.push_back((self.now + HOP, Packet::Peer(from, to.0 as usize, message)))
                 }

@@ -1,0 +1,149 @@
+//! How fast the backlog of a client that was refused may be run.
+//!
+//! Run flat out, a backlog takes many times its session's share of every link to a follower, and so gets other
+//! sessions refused in turn. It should take only what they leave. The sign that nothing is left is a standing queue:
+//! a follower's reports take longer to come back than they can. A live thread that is behind delays them too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{MemberId, Time};
+
+/// Bytes of input a second. The least is enough for steady progress, which keeps the client from refusing again.
+const FIRST_RATE: f64 = (2 << 20) as f64;
+const LEAST_RATE: f64 = (64 << 10) as f64;
+/// The rate is changed once in this long, which is time for a report from each follower.
+const ROUND: Duration = Duration::from_millis(50);
+/// What a round multiplies it by: at first, and on meeting a queue.
+const MOST_GROWTH: f64 = 1.5;
+const BACK_OFF: f64 = 0.7;
+/// After a queue, each round without one adds this to the growth. The longer none comes, the likelier it is that
+/// whoever caused it has gone.
+const GROWTH_STEP: f64 = 0.02;
+const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
+/// A standing queue delays this many reports in a row. A burst or a late thread does not.
+const SAMPLES: usize = 3;
+/// One report that is this much later again is enough, since the next would come too late.
+const LONG_QUEUE: Duration = Duration::from_millis(20);
+/// Routes change, so the least round trip is forgotten after between one and two of these.
+const BASELINE_LIFE: Duration = Duration::from_secs(5);
+/// A growing queue holds up the very report that would show it, so the rate does not grow while one is overdue.
+const OVERDUE: Duration = Duration::from_millis(60);
+/// A follower that has not reported for this long is lost, and says nothing about any link.
+const STALE: Duration = Duration::from_secs(1);
+/// A batch holds this long's worth at the present rate.
+const BURST: Duration = Duration::from_millis(5);
+/// However large an input is, the next follows within this, or the client would see no steady progress.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    paths: BTreeMap<MemberId, Path>,
+    /// `None` while no client has such a backlog.
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    rate: f64,
+    growth: f64,
+    next_batch: Time,
+    round_ends: Time,
+    /// Bytes run in this round.
+    used: usize,
+}
+
+struct Path {
+    latest: [Duration; SAMPLES],
+    heard_at: Time,
+    /// The least round trips of this period and the one before.
+    least: [Duration; 2],
+    period_ends: Time,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Signal {
+    Clear,
+    Unsure,
+    Queue,
+}
+
+impl Pacer {
+    pub fn on_round_trip(&mut self, now: Time, follower: MemberId, sample: Duration) {
+        self.paths.retain(|_, path| now.since(path.heard_at) < 2 * BASELINE_LIFE);
+        let new = Path { latest: [sample; SAMPLES], heard_at: now, least: [sample; 2], period_ends: now };
+        let path = self.paths.entry(follower).or_insert(new);
+        if now >= path.period_ends {
+            (path.least, path.period_ends) = ([sample, path.least[0]], now + BASELINE_LIFE);
+        }
+        path.latest.rotate_right(1);
+        (path.latest[0], path.least[0], path.heard_at) = (sample, sample.min(path.least[0]), now);
+    }
+
+    pub fn is_pacing(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// When the next batch of a backlog may be run.
+    pub fn poll(&mut self, now: Time, has_backlog: bool) -> Time {
+        if !has_backlog {
+            self.limit = None;
+            return now;
+        }
+        let first = Limit {
+            rate: FIRST_RATE,
+            growth: MOST_GROWTH,
+            next_batch: now,
+            round_ends: now + ROUND,
+            used: 0,
+        };
+        let limit = self.limit.get_or_insert(first);
+        if now >= limit.round_ends {
+            let heard = self.paths.values().filter(|path| now.since(path.heard_at) < STALE);
+            limit.end_round(now, heard.map(|path| path.signal(now)).max().unwrap_or(Signal::Unsure));
+        }
+        limit.next_batch
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        self.limit.as_ref().map_or(usize::MAX, |limit| (limit.rate * BURST.as_secs_f64()) as usize)
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        if let Some(limit) = &mut self.limit {
+            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate).min(LONGEST_WAIT);
+            (limit.next_batch, limit.used) = (limit.next_batch.max(now) + lasts, limit.used + bytes);
+        }
+    }
+}
+
+impl Limit {
+    fn end_round(&mut self, now: Time, signal: Signal) {
+        // A rate that was not used has not been shown to fit.
+        let was_used = self.used as f64 > self.rate * ROUND.as_secs_f64() / 3.0;
+        match signal {
+            Signal::Queue => (self.rate, self.growth) = ((self.rate * BACK_OFF).max(LEAST_RATE), 1.0),
+            Signal::Clear if was_used => {
+                self.growth = MOST_GROWTH.min(self.growth + GROWTH_STEP);
+                self.rate *= self.growth;
+            }
+            Signal::Clear | Signal::Unsure => {}
+        }
+        (self.round_ends, self.used) = (now + ROUND, 0);
+    }
+}
+
+impl Path {
+    fn signal(&self, now: Time) -> Signal {
+        let is_late = |sample: Duration| sample > self.least[0].min(self.least[1]) + TOLERATED_QUEUE;
+        let [newest, before, ..] = self.latest;
+        // A queue that is draining has been answered already.
+        let is_standing = self.latest.into_iter().all(is_late) || is_late(newest.saturating_sub(LONG_QUEUE));
+        if is_standing && newest + TOLERATED_QUEUE > before {
+            Signal::Queue
+        } else if is_late(newest) || now.since(self.heard_at) > OVERDUE {
+            Signal::Unsure
+        } else {
+            Signal::Clear
+        }
+    }
+}

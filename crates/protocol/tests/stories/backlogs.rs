@@ -1,0 +1,69 @@
+//! What a client that has been refused costs other sessions. It offers a megabyte a second.
+
+use crate::stage::{Link, Stage};
+
+/// The client has been unheard for five seconds. Entries reach host 2 over a link with this much to spare, and
+/// commits do not wait for them.
+fn reopening(bytes_per_ms: usize) -> Stage {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.link) = ("x".repeat(2000).leak(), Some(Link::new(2, bytes_per_ms)));
+    stage.run(500);
+    stage.out_of_range = vec![0, 1, 2, 3, 4, 5];
+    stage.run(5000);
+    assert_eq!(stage.refusals.len(), 1);
+    stage.out_of_range.clear();
+    stage.link.as_mut().unwrap().waits.clear();
+    stage
+}
+
+/// Returns how many milliseconds that took.
+fn catch_up(stage: &mut Stage) -> u64 {
+    let before = stage.acknowledged;
+    stage.run_until("the session reopens", |stage| stage.acknowledged > before);
+    let began = stage.now;
+    stage.run_until("the backlog is gone", |stage| stage.backlog() < 25);
+    assert_eq!(stage.refusals.len(), 1);
+    stage.now - began
+}
+
+#[test]
+fn a_backlog_takes_only_what_is_left_of_a_link() {
+    let mut stage = reopening(3000);
+    let took = catch_up(&mut stage);
+    let mut waits = stage.link.take().unwrap().waits;
+    waits.sort();
+    let [median, longest] = [waits[waits.len() / 2], waits[waits.len() - 1]];
+    println!("{took} ms, with a queue of {median} ms at the median and {longest} at most");
+    assert!(median <= 5 && longest < 200, "the queue was {median} ms at the median and {longest} at most");
+    assert!(took < 5000, "{took} ms, where the link allows 2,500");
+}
+
+#[test]
+fn a_backlog_is_soon_gone_where_there_is_room() {
+    let took = catch_up(&mut reopening(300_000));
+    println!("{took} ms");
+    assert!(took < 500, "{took} ms");
+}
+
+#[test]
+fn a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does() {
+    let mut stage = reopening(500);
+    stage.run(8000);
+    assert!(stage.backlog() > 2500);
+    stage.link.as_mut().unwrap().bytes_per_ms = 300_000;
+    let took = catch_up(&mut stage);
+    println!("{took} ms");
+    assert!(took < 4000, "{took} ms");
+}
+
+#[test]
+fn a_refused_client_sends_no_inputs_until_a_source_answers() {
+    let mut stage = Stage::serving();
+    (0..3).for_each(|host| stage.kill(host));
+    stage.run_until("the client is refused", |stage| !stage.refusals.is_empty());
+    let before = stage.sent_inputs;
+    stage.run(3000);
+    assert_eq!(stage.sent_inputs - before, 0);
+    (0..3).for_each(|host| stage.start(host));
+    stage.expect_service();
+}
