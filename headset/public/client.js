@@ -1,5 +1,6 @@
 const RECONNECT_MS = 200;
-const SILENCE_MS = 2000;
+const REFUSE_MS = 1800;
+const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
 const INPUT_OVERHEAD = 32;
@@ -17,6 +18,9 @@ export class Session {
     sentBytes = 0;
     window = 0;
     heardAt = 0;
+    waitingSince = performance.now();
+    unservedSince;
+    isRefused = false;
     confirming = false;
     watchdog;
     constructor(url, token, handlers, position) {
@@ -25,10 +29,7 @@ export class Session {
         this.handlers = handlers;
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.keptBytes = cost(this.position.unacknowledged);
-        this.watchdog = setInterval(() => {
-            if (this.socket && performance.now() - this.heardAt > SILENCE_MS)
-                this.reconnect();
-        }, SILENCE_MS / 8);
+        this.watchdog = setInterval(() => this.watch(), WATCH_MS);
         this.connect();
     }
     send(payload) {
@@ -38,6 +39,8 @@ export class Session {
             throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
         if (this.keptBytes >= MAX_KEPT_BYTES)
             return undefined;
+        if (this.pending === 0)
+            this.waitingSince = performance.now();
         this.keptBytes += cost([payload]);
         const kept = this.position.unacknowledged.push(new Uint8Array(payload));
         this.pump();
@@ -54,6 +57,20 @@ export class Session {
         clearInterval(this.watchdog);
         this.hangUp();
         return this.position;
+    }
+    watch() {
+        const now = performance.now();
+        if (this.socket && now - this.heardAt >= REFUSE_MS)
+            this.reconnect();
+        if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
+            this.isRefused = true;
+            const message = "the terminal was lost, and the session has not served this client since";
+            this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
+        }
+    }
+    onService() {
+        this.isRefused = false;
+        this.handlers.serving?.();
     }
     connect() {
         if (this.closed)
@@ -83,6 +100,7 @@ export class Session {
         this.sent = this.sentBytes = this.window = 0;
     }
     reconnect() {
+        this.unservedSince ??= this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt;
         this.hangUp();
         setTimeout(() => this.connect(), RECONNECT_MS);
         this.handlers.disconnected?.();
@@ -100,7 +118,9 @@ export class Session {
                     this.term = message.term;
                     this.handlers.moved?.(message.host, message.term);
                 }
-                return this.handlers.serving?.();
+                if (this.pending === 0)
+                    this.unservedSince = undefined;
+                return this.onService();
             case "acknowledged":
                 return this.onAcknowledged(message.through);
             case "failed":
@@ -110,9 +130,10 @@ export class Session {
             case "refused":
                 if (!message.can_reopen)
                     this.close();
+                [this.isRefused, this.unservedSince] = [true, undefined];
                 return this.handlers.refused?.(message);
             case "reopened":
-                return this.handlers.serving?.();
+                return this.onService();
             case "error":
                 if (message.code === "unavailable")
                     return this.reconnect();
@@ -126,6 +147,10 @@ export class Session {
         this.keptBytes -= cost(saved);
         this.sentBytes -= cost(saved);
         this.sent -= saved.length;
+        const wasUnserved = this.unservedSince !== undefined;
+        [this.waitingSince, this.unservedSince] = [performance.now(), undefined];
+        if (wasUnserved && this.isRefused)
+            this.onService();
         this.pump();
         this.handlers.acknowledged?.(through);
     }

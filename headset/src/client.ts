@@ -2,7 +2,9 @@
 // them until they are acknowledged, reconnects by itself, and delivers outputs once and in order.
 
 const RECONNECT_MS = 200;
-const SILENCE_MS = 2000;
+/** A terminal that is silent for this long is lost. A client that has lost one, and has had no service for as long, reports a refusal itself. */
+const REFUSE_MS = 1800;
+const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
 /** What the window charges for an input beside its bytes. */
@@ -72,6 +74,11 @@ export class Session {
   private sentBytes = 0;
   private window = 0;
   private heardAt = 0;
+  /** Since when inputs have waited without an acknowledgement. */
+  private waitingSince = performance.now();
+  /** Since when there has been no service, if a terminal was lost meanwhile. The next one cannot know that. */
+  private unservedSince: number | undefined;
+  private isRefused = false;
   private confirming = false;
   private readonly watchdog: ReturnType<typeof setInterval>;
 
@@ -83,9 +90,7 @@ export class Session {
   ) {
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.keptBytes = cost(this.position.unacknowledged);
-    this.watchdog = setInterval(() => {
-      if (this.socket && performance.now() - this.heardAt > SILENCE_MS) this.reconnect();
-    }, SILENCE_MS / 8);
+    this.watchdog = setInterval(() => this.watch(), WATCH_MS);
     this.connect();
   }
 
@@ -94,6 +99,7 @@ export class Session {
     if (this.closed) throw new Error("the session is closed");
     if (payload.length > MAX_PAYLOAD) throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
     if (this.keptBytes >= MAX_KEPT_BYTES) return undefined;
+    if (this.pending === 0) this.waitingSince = performance.now();
     this.keptBytes += cost([payload]);
     // A copy, since an input that is sent again must have the same bytes.
     const kept = this.position.unacknowledged.push(new Uint8Array(payload));
@@ -115,6 +121,21 @@ export class Session {
     clearInterval(this.watchdog);
     this.hangUp();
     return this.position;
+  }
+
+  private watch(): void {
+    const now = performance.now();
+    if (this.socket && now - this.heardAt >= REFUSE_MS) this.reconnect();
+    if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
+      this.isRefused = true;
+      const message = "the terminal was lost, and the session has not served this client since";
+      this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
+    }
+  }
+
+  private onService(): void {
+    this.isRefused = false;
+    this.handlers.serving?.();
   }
 
   private connect(): void {
@@ -144,6 +165,7 @@ export class Session {
   }
 
   private reconnect(): void {
+    this.unservedSince ??= this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt;
     this.hangUp();
     setTimeout(() => this.connect(), RECONNECT_MS);
     this.handlers.disconnected?.();
@@ -162,7 +184,8 @@ export class Session {
           this.term = message.term;
           this.handlers.moved?.(message.host, message.term);
         }
-        return this.handlers.serving?.();
+        if (this.pending === 0) this.unservedSince = undefined;
+        return this.onService();
       case "acknowledged":
         return this.onAcknowledged(message.through);
       case "failed":
@@ -171,9 +194,10 @@ export class Session {
         return this.handlers.congested?.(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
+        [this.isRefused, this.unservedSince] = [true, undefined];
         return this.handlers.refused?.(message);
       case "reopened":
-        return this.handlers.serving?.();
+        return this.onService();
       case "error":
         if (message.code === "unavailable") return this.reconnect();
         this.close();
@@ -187,6 +211,9 @@ export class Session {
     this.keptBytes -= cost(saved);
     this.sentBytes -= cost(saved);
     this.sent -= saved.length;
+    const wasUnserved = this.unservedSince !== undefined;
+    [this.waitingSince, this.unservedSince] = [performance.now(), undefined];
+    if (wasUnserved && this.isRefused) this.onService();
     this.pump();
     this.handlers.acknowledged?.(through);
   }

@@ -1,0 +1,68 @@
+// The client library alone, against scripted terminals and in virtual time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Session } from "../public/client.js";
+
+/** A session that has just been served. It offers an input every 10 ms that `run` lets pass. */
+function served(t) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const world = { socket: undefined, refusals: [], isServing: false };
+  globalThis.WebSocket = class {
+    constructor() {
+      world.socket = this;
+    }
+    send() {}
+    close() {}
+  };
+  const session = new Session("ws://terminal", "token", {
+    refused: (refusal) => ((world.isServing = false), world.refusals.push({ at: Date.now(), ...refusal })),
+    serving: () => (world.isServing = true),
+  });
+  t.after(() => session.close());
+  world.say = (message) => world.socket.onmessage?.({ data: JSON.stringify(message) });
+  world.open = () => world.say({ type: "opened", window: 1 << 20 });
+  world.serve = () => world.say({ type: "acknowledged", through: session.send(new Uint8Array(1)) });
+  world.run = (ms, each = () => world.say({ type: "alive" })) => {
+    for (let passed = 0; passed < ms; passed += 10) {
+      session.send(new Uint8Array(1));
+      t.mock.timers.tick(10);
+      each();
+    }
+  };
+  world.open();
+  world.say({ type: "moved", host: 0, term: 1 });
+  world.serve();
+  return world;
+}
+
+test("a terminal that is killed during an outage does not put off the refusal", (t) => {
+  const world = served(t);
+  world.run(1750);
+  world.socket.onclose();
+  world.run(300);
+  world.open();
+  world.run(1500);
+  assert.deepEqual(world.refusals.map(({ at, reason, saved_through }) => [at, reason, saved_through]), [[1800, "unreachable", 1]]);
+  world.say({ type: "moved", host: 1, term: 2 });
+  world.run(3000, world.serve);
+  assert.ok(world.isServing && world.refusals.length === 1);
+});
+
+test("nor does one that falls silent", (t) => {
+  const world = served(t);
+  world.run(2000, () => {});
+  assert.equal(world.refusals.length, 1);
+});
+
+test("a terminal that is soon back costs no refusal", (t) => {
+  const world = served(t);
+  world.run(3000, world.serve);
+  world.socket.onclose();
+  world.run(1000);
+  world.open();
+  world.say({ type: "moved", host: 0, term: 1 });
+  world.run(3000, world.serve);
+  assert.deepEqual(world.refusals, []);
+});
