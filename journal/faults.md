@@ -41,7 +41,7 @@ Seeds 2 and 3 were not run.
 At `c98467f`, with [scrap reused](a-scrapyard.md) and [loads reordered](recovery.md#one-copy-of-every-session-first), seed 1 **met the pause** for the first time since `57f5b54`: 9.7 ms, beside a control of 9.3. It still fails, in three ways.
 
 - **One breach of promise 11.** A host that was being seeded was killed for 1 s, and then passed over for 3 more though it was back. Its new base had had 4.5 s, in a convoy of ten, when the source was killed. Syncing each piece may have slowed that convoy.
-  The next step is to forgive a host's silence as soon as it is heard from.
+  A host is [now taken back as soon as it answers](repair.md).
 - **p99.9 was 81 ms** above the floor. After the blackout the last of ten sessions on one host reopened at 5.1 s, later than the 4.2 of the run before, though half were back in 2.9. The disk also stopped for 60 to 80 ms in each of three seconds near the end.
 - **One successor was hot 2.6 s before its source set**, and not 4. It belonged to that last session.
 

@@ -77,7 +77,7 @@ Each rule was removed in turn, and seeds 800 to 2,399 were run, as the tests run
 ## After the last fix
 
 At `3bcd52d`, 100,000 fresh seeds from 40,000,000 simulated 399 hours, and none broke a safety promise. Two failed on progress, with a voter that had no hot copy 20 s after the last fault.
-In 40098731 failing inputs were still costing copies. In 40008496 the voter was a successor whose base was being paced over 20 s. Neither is fixed.
+In 40098731 failing inputs were still costing copies. In 40008496 the voter was a successor whose base was being paced over 20 s. [Both have since been fixed](repair.md).
 
 ## What is excused, and what is left
 

@@ -59,6 +59,11 @@ fn seeds_that_once_failed_keep_every_promise() {
         let sweep = sweep_plans(Plan::without_incidents, seed..seed + 1, 1, |_| {});
         assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
     }
+    let repairs = [9_161_997, 9_305_001, 9_309_967, 9_405_393, 9_414_232, 40_008_496];
+    for seed in [9_428_428, 40_098_731, 50_010_668].into_iter().chain(repairs) {
+        let sweep = sweep(seed..seed + 1, 1, |_| {});
+        assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
+    }
 }
 
 #[test]

@@ -1,0 +1,39 @@
+# Repairing sooner
+
+A source keeps inviting a host that has fallen silent, and takes it back as soon as it accepts. While its clients have no service, it waits for nothing that it would wait for only to save a base.
+
+## The problem
+
+A silent host was passed over for 3 s, however soon it was back, and its sessions often lacked a standby meanwhile. The simulator also had eight seeds in which one fault, or none, cost a refusal or left a crew unsound.
+Each was traced, and each cause now has a story in `stories/repair.rs` or `stories/undo.rs`. Times are the stories' virtual ones.
+
+| Seed | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 9414232 | The only other host in range was being passed over, though it was back | It is invited meanwhile | It votes again after 3,150 ms | 200 ms |
+| 9305001 | The winner of an election was out of range, and waited to hear from the source that had just died | It counts that one as lost at once. An invitation leaves as soon as it is wanted, and the most needed learner is enrolled first | A host in range is a member after 438 ms | 38 ms |
+| 9161997 | A source that had set said that it was working off a backlog, which forbids its followers to leap | It no longer does, and a copy that clients wait for leaps rather than replay for over 0.5 s | | |
+| 9405393 | A successor whose syncs took up to 0.9 s was never hot, and never stalled either | It is replaced after 5 s, or at once if the source has set | Never replaced | |
+| 9309967 | Another process's goodbye cost a client its place in a full session | A token that two processes have tried must also be silent for 250 ms | | |
+| 40008496 | A voter's base was paced over 20 s | It is due within 10 s | | |
+| 9428428, 40098731 | Failing inputs used up the hot copies | [A checkpoint](undoing-a-turn.md) | | |
+
+Of 30,000 fresh seeds, one failed before these changes, on failing inputs. With all of them, none of the first 20,000 of those did, and that one was among them.
+
+## What counts as being back
+
+| Option | |
+|---|---|
+| Any message from the host | Not tried. A restarted host asks after its sessions, but one with an empty disk says nothing, and one that is cut off in one direction would be taken back again and again |
+| **Its acceptance of an invitation** | Chosen. It shows that messages pass both ways and that the host has room, and needs no new message |
+
+A host could still answer invitations and nothing else. So it is taken back early only once in 10 s.
+
+## A terminal that is killed in an outage
+
+The new terminal begins its 1.8 s afresh, and the audit saw a headset told after 3.67 s. The headset could tell the terminal how long it has waited, but a terminal that is killed at 1.75 s and takes
+0.3 s to come back is too late whatever it is told. So the headset's library now reports the refusal itself. In `headset/test/client.test.js` that case is told at 1.80 s.
+
+## Wrong guesses
+
+- **That a full session could always wait 250 ms before it gave a place away.** A story holds that a goodbye frees it at once, and for a token with one process that is right.
+- **That a turn which ran out of time could always be tried again after 0.5 s.** A session's first turn was then tried twice on one host, before any follower had reported.
