@@ -46,19 +46,26 @@ function reason({ cause, to, from, candidates, passed_over, leaps }) {
   ].join(" ");
 }
 
-function showHandovers({ stories }) {
-  replace("phases", legend([...PREPARATION, ...FENCE].map(([, name, ink]) => [name, ink])));
-  if (stories.length === 0) return replace("handovers", html("p", { class: "empty" }, "No session has moved yet."));
+const showPhases = () => replace("phases", legend([...PREPARATION, ...FENCE].map(([, name, ink]) => [name, ink])));
+
+/** The two bars of a row, each to the scale of the longest among `stories`. */
+function storyBars(stories) {
   const prepared = phaseBars(PREPARATION, stories, () => "had a copy already");
   const fenced = phaseBars(FENCE, stories, ({ from }) => (from == null ? "none: an election" : "not reported"));
+  return (story) => [prepared(story), fenced(story)];
+}
+
+function showHandovers({ stories }) {
+  showPhases();
+  if (stories.length === 0) return replace("handovers", html("p", { class: "empty" }, "No session has moved yet."));
+  const bars = storyBars(stories);
   const move = ({ from, to }) =>
     html("td", { class: "move", "data-tone": from == null ? "bad" : null }, `${from == null ? "lost" : hostName(from)} → ${hostName(to)}`);
   const cells = (story) => [
     html("td", { class: "quiet number" }, `${fixed(story.at_s)} s`),
     story.session,
     move(story),
-    prepared(story),
-    fenced(story),
+    ...bars(story),
     html("td", { class: "number pause" }, span(story.pause_ms)),
     html("td", { class: "why" }, reason(story)),
   ];

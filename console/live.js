@@ -18,12 +18,12 @@ const sessionsInScene = ({ sessions, live }) => numbered(sessions).filter(({ sit
 
 function showSessions(view) {
   const cells = ({ name, cell, number, source, successor, crew, refused, halt }) => [
-    html("td", {}, html("i", { class: "dot", style: `background: ${sessionInk(number)}` }), name),
+    html("td", { class: "wraps" }, html("i", { class: "dot", style: `background: ${sessionInk(number)}` }), name),
     ...(view.cells > 1 ? [String(cell)] : []),
     html("td", { class: "source", title: halt && `Waits for ${halt[1]}`, "data-tone": halt || refused || view.live.down.includes(source) ? "bad" : null },
       halt ? halt[0] : refused ? "refused" : hostName(source)),
     hostName(successor),
-    html("td", { class: "quiet" }, crew.length > 0 ? [...new Set(crew)].map(hostName).join(" ") : "–"),
+    html("td", { class: "quiet wraps" }, crew.length > 0 ? [...new Set(crew)].map(hostName).join(" ") : "–"),
   ];
   const columns = ["Session", ...(view.cells > 1 ? ["Cell"] : []), "Runs on", "Next", "Crew"];
   const sessions = sessionsInScene(view);

@@ -26,7 +26,7 @@ const tickLabel = (value) => (value < 1e4 ? `${+value.toPrecision(6)}` : `${valu
 function plot({ width, height, range, unit, series, logarithmic, limit, faults = [] }) {
   const frame = (...children) => svg("svg", { class: "plot", viewBox: `0 0 ${width} ${height}`, role: "img" }, children);
   const highest = greatest(series.flatMap(({ points }) => points.map(([, y]) => y)));
-  if (highest == null) return frame(svg("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "nothing measured"));
+  if (highest == null) return frame(svg("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "nothing on record"));
 
   const across = linearAxis(...range, 6);
   const up = logarithmic ? logarithmicAxis(Math.max(highest, limit ?? 0)) : linearAxis(0, highest * 1.25 || 1, 4);
@@ -39,7 +39,7 @@ function plot({ width, height, range, unit, series, logarithmic, limit, faults =
     const step = ([a, b], index) => (b == null ? "" : `${points[index - 1]?.[1] == null ? "M" : "L"}${x(a)},${y(b)}`);
     const path = points.map(step).join("");
     const dot = ([a, b, hint]) =>
-      svg("circle", { cx: x(a), cy: y(b), r: points.length > 200 ? 1.6 : 3, fill: ink }, hint && svg("title", {}, hint));
+      svg("circle", { cx: x(a), cy: y(b), r: points.length > 1500 ? 0.9 : points.length > 200 ? 1.6 : 3, fill: ink }, hint && svg("title", {}, hint));
     return [
       area && svg("path", { d: `${path}V${bottom}H${x(points[0][0])}Z`, fill: ink, opacity: 0.16 }),
       line && svg("path", { class: "line", d: path, fill: "none", stroke: ink, "stroke-width": 1.5, "stroke-linejoin": "round" }),
@@ -55,8 +55,8 @@ function plot({ width, height, range, unit, series, logarithmic, limit, faults =
     across.ticks.filter((tick) => Number.isInteger(tick) && x(tick) < right - 8)
       .map((tick) => svg("text", { x: x(tick), y: height - 3, "text-anchor": "middle" }, `${tickLabel(tick)}${unit}`)),
     faults.filter(({ at_s }) => at_s >= range[0] && at_s <= range[1]).map(faultMark),
-    limit && level(limit, { stroke: colour("quiet"), "stroke-dasharray": "4 4" }),
-    series.map(marks));
+    series.map(marks),
+    limit && level(limit, { stroke: colour("quiet"), "stroke-dasharray": "4 4" }));
 }
 
 function timePlots({ seconds, pauses, faults, limits, live }) {

@@ -87,10 +87,31 @@ function showPromises(view) {
       html("strong", {}, html("span", { class: "figure" }, figure), html("small", {}, unit)),
       html("p", {}, detail));
   replace("promises", [pausePromise, oncePromise, lossPromise, costPromise].map((promise) => card(promise(view))));
+  showViolations(view);
+}
 
+/** A line for each promise, so that many violations of one hide no other. */
+function showViolations(view) {
   const { violations } = view.report ?? view;
-  const line = ({ promise, at_s, what }) =>
-    html("p", {}, html("b", { "data-tone": "bad" }, words(promise)), at_s == null ? ": " : ` at ${fixed(at_s)} s: `, what);
+  // The console draws twice a second, and would close whatever the reader has opened.
+  const drawn = JSON.stringify([violations.length, violations.at(-1)]);
+  if (byId("violations").dataset.drawn === drawn) return;
+  byId("violations").dataset.drawn = drawn;
+
+  const nameOf = (session) => view.plans?.[session]?.[0] ?? view.sessions[session]?.name;
+  const told = ({ session, at_s, what }) => {
+    const where = [nameOf(session), at_s != null && `at ${fixed(at_s)} s`].filter(Boolean).join(" ");
+    return where ? `${where}: ${what}` : what;
+  };
+  const group = (promise) => {
+    const [first, ...others] = violations.filter((it) => it.promise === promise);
+    const line = [html("b", { "data-tone": "bad" }, words(promise)), " · ", told(first)];
+    if (others.length === 0) return html("p", {}, line);
+    return html("details", {},
+      html("summary", {}, line, html("small", {}, ` and ${fixed(others.length, 0)} more`)),
+      html("div", { class: "scroll quiet" }, others.map((it) => html("p", {}, told(it)))));
+  };
   byId("violations").hidden = violations.length === 0;
-  replace("violations", html("h2", {}, count(violations.length, "violation")), violations.slice(0, 8).map(line));
+  const promises = [...new Set(violations.map(({ promise }) => promise))];
+  replace("violations", html("h2", {}, count(violations.length, "violation")), promises.map(group));
 }

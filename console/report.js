@@ -1,28 +1,44 @@
-// A finished run: the console's cards and plots, then every promise and every figure.
+// A finished run: the console's cards and plots, its handovers, then every promise and every figure.
 
 const PROMISES = [
   ...SAFETY, "honest_refusal", "pause", "no_hiding", "abrupt_loss", "refusal_is_rare", "overhead", "catch_up", "flat_cost", "overload",
 ];
 
-function spreads(report) {
-  const bySite = Object.entries(report.pause_ms_by_site_name).map(([site, spread]) => [`pause at ${site}`, spread]);
-  const named = [
-    ["pause, ms", report.pause_ms],
-    ["switch, ms", report.switch_ms],
-    ["control, ms", report.control_ms],
-    ["bare path before the load, ms", report.bare_path?.before_load_ms],
-    ["bare path under load, ms", report.bare_path?.under_load_ms],
-    ["hop, ms", report.hop_ms],
-    ["latency, ms", report.latency_ms],
-    ["above the floor, ms", report.above_floor_ms],
-    ["resume, s", report.resume_s],
-    ["catch-up, s", report.catch_up_s],
-    ["lab: load late, ms", report.lab.load_lateness_ms],
-    ["lab: links late, ms", report.lab.emulator_lateness_ms],
-    ...(bySite.length > 1 ? bySite : []),
-  ];
+const card = (id, title, note, ...tables) =>
+  html("div", { id, class: "card" },
+    html("h2", {}, title, html("span", {}, note)),
+    html("div", { class: "scroll" }, tables.map((body) => html("table", { class: "numbers" }, body))));
+
+function spreads(named) {
   const cells = ([name, it]) => [name, fixed(it.count, 0), ...["p50", "p95", "p99", "p999", "max"].map((key) => fixed(it[key], 2))];
   return rows(["", "count", "p50", "p95", "p99", "p99.9", "max"], named.filter(([, it]) => it).map(cells));
+}
+
+const pauseFigures = (report) => spreads([
+  ["pause: the second around a move", report.pause_ms],
+  ["switch: the tenth of a second", report.switch_ms],
+  ["control: a second with no move", report.control_ms],
+  ["bare path, before the load", report.bare_path?.before_load_ms],
+  ["bare path, under load", report.bare_path?.under_load_ms],
+]);
+
+const otherFigures = (report) => spreads([
+  ["hop, ms", report.hop_ms],
+  ["latency, ms", report.latency_ms],
+  ["above the floor, ms", report.above_floor_ms],
+  ["resume, s", report.resume_s],
+  ["catch-up, s", report.catch_up_s],
+  ["lab: load late, ms", report.lab.load_lateness_ms],
+  ["lab: links late, ms", report.lab.emulator_lateness_ms],
+]);
+
+function faultRows(faults) {
+  const seconds = (time) => (time == null ? "–" : `${fixed(time)} s`);
+  const cells = ({ what, failure, at_s, healed_s, hosts, sessions }) => [
+    html("td", { class: "what", "data-tone": failure && "bad" }, what, failure && `: ${failure}`),
+    seconds(at_s), seconds(healed_s), fixed(hosts.length, 0), fixed(sessions.length, 0),
+  ];
+  return rows(["", "at", "healed", "hosts", "sessions hit"], faults.map(cells));
 }
 
 function totals({ cost_us_per_input, usage, stalls_per_session_hour, handovers }) {
@@ -45,16 +61,24 @@ function showReport(view) {
     `seed ${report.seed}`,
   ].join(" · "));
   showPromises(view);
-  showHandovers(view);
-  if (view.stories.length < view.pauses.length) replace("handovers-note", "the longest pauses; handovers.csv has all");
-  showPlots(view);
+  const faults = report.faults.list.toSorted((a, b) => a.at_s - b.at_s);
+  replace("overview",
+    card("pauses", "The pause in context", "ms of worst latency above the median", pauseFigures(report)),
+    faults.length > 0 && card("faults", "Faults", "", faultRows(faults)));
+  showBreakdown(view);
+  const pauses = view.handovers.map((it) => ({ ...it, session: view.plans[it.session][0] })).sort((a, b) => a.at_s - b.at_s);
+  showPlots({ ...view, pauses, faults: faults.filter(({ at_s }) => at_s != null) });
 
   const verdict = (promise, index) => {
     const [word, tone] = standing(view, [promise]);
     const remark = word === "missed" ? ", and not judged in this scenario" : "";
-    return row("td", [`${index + 1}. ${words(promise)}`, html("td", { "data-tone": tone }, word, remark)]);
+    // Promise 15 is judged as 4, 5 and 6 are.
+    const number = promise === "overload" ? 16 : index + 1;
+    return row("td", [`${number}. ${words(promise)}`, html("td", { "data-tone": tone }, word, remark)]);
   };
-  const card = (title, ...tables) =>
-    html("div", { class: "card scroll" }, html("h2", {}, title), tables.map((body) => html("table", { class: "numbers" }, body)));
-  replace("tables", card("Every promise", PROMISES.map(verdict)), card("Figures", spreads(report), totals(report)));
+  // A report from before a promise was made says nothing of it.
+  const known = PROMISES.filter((promise) => promise !== "overload" || report.overloads);
+  replace("tables",
+    card("verdicts", "Every promise", "", known.map(verdict)),
+    card("figures", "Other figures", "", otherFigures(report), totals(report)));
 }

@@ -11,13 +11,16 @@ const HOVER_Y = 168;
 
 const onArc = (x) => ({ x, y: 44 + (x - FARM.x) ** 2 / 2600 });
 
-function satellite({ x, y }, host, { ink, isDown, scale = 1 }) {
+const satelliteLabel = (host, isDown) => `${hostName(host)}${isDown ? " is down" : ""}`;
+
+/** `label` is where its name goes, from its centre. With null it has only a tooltip. */
+function satellite({ x, y }, host, { ink, isDown, scale = 1, label = { x: 0, y: -15 } }) {
   const tone = isDown ? colour("bad") : ink;
   return svg("g", { class: isDown ? "satellite down" : "satellite", "data-host": host, transform: `translate(${x} ${y})` },
     svg("g", { transform: `scale(${scale})` },
       svg("path", { d: "M-22-5h13v10h-13zM9-5h13v10h-13zM-15.5-5v10M15.5-5v10M-9 0h18", fill: "#14294a", stroke: tone }),
       svg("rect", { x: -6, y: -7, width: 12, height: 14, rx: 2.5, fill: tone })),
-    svg("text", { y: -8 - 7 * scale, style: `fill: ${tone}` }, hostName(host), isDown && " is down"));
+    svg(label ? "text" : "title", { ...label, style: `fill: ${tone}` }, satelliteLabel(host, isDown)));
 }
 
 function turbine(x, y, size, turn) {

@@ -12,7 +12,7 @@ returning from a real power cut. And nothing said how much of a pause was the ma
 | Option | |
 |---|---|
 | TLS, with certificates made from the secret | rustls is in the tree already, but has no pre-shared keys, and one connection cannot be split between a reading and a writing thread without a lock. Not tried |
-| **Noise `NNpsk0`, with `snow`** | Made for a shared secret, and each direction needs only a counter. It adds 17 crates to the lock file |
+| **Noise `NNpsk0`, with `snow`** | Made for a shared secret, and each direction needs only a counter. It adds 18 crates to the lock file |
 | Encrypt the emulators' datagrams too | What they carry is QUIC, so it would hide nothing |
 | **A keyed BLAKE3 hash on each datagram** | Otherwise anyone can feed an emulator false link loads, or make a dead machine seem alive. It takes 1.5 µs for 1,200 bytes, 3.7 for 4,000 and 8.4 for 59,000, at each end |
 

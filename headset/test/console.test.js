@@ -104,6 +104,8 @@ test("the demo's console follows a handover and a kill, and its report agrees", 
   assert.equal(await page.locator("#pause-plot circle").count(), report.handovers.planned + report.handovers.unplanned);
   assert.equal(await page.locator("#latency-plot .fault").count(), 1);
   assert.equal(await page.locator("#costs .line").count(), 5);
+  assert.equal(await page.locator("#handovers .pause").count(), report.handovers.planned);
+  await shows(page, "#handovers .why", /Chose h\d/);
   await screenshot(page, "report", { fullPage: true });
   assert.deepEqual(troubles, []);
 });
@@ -127,5 +129,83 @@ test("under orbits the console draws the world, and a session that an operator c
   await shows(page, "#sessions td", "No session is over this site");
   lab.kill("SIGINT");
   assert.deepEqual(await exited, [0, null]);
+  assert.deepEqual(troubles, []);
+});
+
+test("a report of 600 sessions, made again from its files, puts the worst first", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  const report = JSON.parse(await readFile(join(ROOT, "docs/results/fleet-150-cells/report.json")));
+  report.scenario.sessions.forEach((group) => (group.count *= 4));
+  Object.assign(report, { sessions: 600, cells: 11, sessions_by_cell: Array(11).fill(55) });
+  report.scenario.hosts.cells = 11;
+  const sites = Object.entries(report.pause_ms_by_site_name).sort(([, a], [, b]) => b.p95 - a.p95).map(([name]) => name);
+  // Each cell's pauses are 10 ms longer than the one before's, and one handover in a hundred is near a fault.
+  const row = (n) => [n / 5, n % 600, sites[n % 40], n % 11, 1, 2, n, n % 100 > 0, 10 * (n % 11) + n / 4000, 1].join();
+  const header = "at_s,session,site,cell,from,to,term,planned,pause_ms,switch_ms";
+  await writeFile(join(directory, "handovers.csv"), [header, ...Array.from({ length: 4000 }, (_, n) => row(n))].join("\n"));
+  await writeFile(join(directory, "report.json"), JSON.stringify(report));
+  await promisify(execFile)(STATITE, ["report", "--page", directory]);
+
+  const page = await (await launch(t)).newPage({ viewport: { width: 1440, height: 1080 } });
+  await page.goto(pathToFileURL(join(directory, "report.html")).href);
+  const texts = (selector) => page.locator(selector).allTextContents();
+  assert.deepEqual(await texts("#by-site button"), sites);
+  assert.deepEqual(await texts("#by-cell button"), Array.from({ length: 11 }, (_, n) => `cell ${10 - n}`));
+  assert.deepEqual(await texts("#kind option"), ["planned: 3,960", "near a fault: 40"]);
+  assert.equal((await texts("#handovers .pause"))[0], "101.0 ms");
+  assert.equal(await page.locator("#violations > :is(p, details)").count(), new Set(report.violations.map((it) => it.promise)).size);
+  await screenshot(page, "report-fleet", { fullPage: true });
+
+  await page.getByRole("button", { name: "cell 3" }).click();
+  await page.getByRole("button", { name: "Show more" }).click();
+  const pauses = (await texts("#handovers .pause")).map(parseFloat);
+  assert.deepEqual([pauses.length, pauses[0]], [200, 31]);
+  assert.deepEqual(pauses, pauses.toSorted((a, b) => b - a));
+});
+
+/** The view of a small lab, with the satellites and sessions of the full fleet, which would take 1,600 processes. */
+function crowd(view) {
+  const { scene } = view.live;
+  const [degree, tilt] = [Math.PI / 180, (53 * Math.PI) / 180];
+  const satellites = Array.from({ length: 1600 }, (_, host) => {
+    const [plane, along] = [Math.floor(host / 50), 7.2 * (host + host / 1600) * degree];
+    const east = Math.atan2(Math.cos(tilt) * Math.sin(along), Math.cos(along)) / degree;
+    const now = { latitude: Math.asin(Math.sin(tilt) * Math.sin(along)) / degree, longitude: ((11.25 * plane + east + 180) % 360) - 180 };
+    return { host, now, in_a_second: now };
+  });
+  const away = ({ now }, farm) =>
+    Math.hypot(now.latitude - farm.latitude, (now.longitude - farm.longitude) * Math.cos(farm.latitude * degree));
+  const nearest = scene.farms.map((farm) => satellites.toSorted((a, b) => away(a, farm) - away(b, farm)));
+  const session = (_, n) => {
+    const site = n < 120 ? scene.site : n % 40;
+    const crew = nearest[site].slice(n % 3, (n % 3) + 4).map(({ host }) => host);
+    return { name: `hollandse-kust-zuid-${n}`, site, cell: n % 11, source: crew[0], successor: crew[1], crew };
+  };
+  scene.satellites = satellites.map((it) => ({ ...it, in_range: away(it, scene.farms[scene.site]) < 7.4 }));
+  return { ...view, cells: 11, sessions: Array.from({ length: 600 }, session) };
+}
+
+test("with 40 sites under a full sky, no label covers another and every crew can be read", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  await writeFile(join(directory, "orbits.toml"), ORBITS.replace(/sites = .*/, 'site_list = "wind-farms"'));
+  const { lab, exited, page, troubles } = await watch(t, directory, ["up", "orbits.toml", "--dir", "."]);
+  await page.route("**/view*", async (route) => route.fulfill({ json: crowd(await (await route.fetch()).json()) }));
+  await page.reload();
+  await shows(page, "#sessions td", "hollandse-kust-zuid-119");
+  const source = await page.locator("#sessions .source").first().textContent();
+  await shows(page, "#map text", new RegExp(`^${source}$`));
+  await screenshot(page, "console-fleet");
+
+  const boxes = await page.evaluate(() => [...document.querySelectorAll("#map text")].map((it) => it.getBoundingClientRect().toJSON()));
+  const overlap = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+  assert.ok(boxes.length > 5);
+  assert.deepEqual(boxes.filter((a) => boxes.some((b) => overlap(a, b))), []);
+  for (const width of [1440, 1100, 900]) {
+    await page.setViewportSize({ width, height: 1080 });
+    assert.ok(await page.locator("#sky .scroll").evaluate((it) => it.scrollWidth <= it.clientWidth), `cut off at ${width}`);
+  }
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  lab.kill("SIGINT");
+  await exited;
   assert.deepEqual(troubles, []);
 });

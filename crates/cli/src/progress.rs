@@ -62,7 +62,7 @@ pub fn follow<T>(
 
 /// Adds the page to the report in `out`, prints the summary, and returns the run's exit status.
 pub fn conclude(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> miette::Result<ExitCode> {
-    console::write_report(report, out, machines)?;
+    console::write_report(out, machines)?;
     println!("The report is in {}.\n{report}", out.display());
     let cut_short = report.stopped_early && !report.passed;
     Ok(if cut_short { ExitCode::from(COULD_NOT_RUN) } else { exit::verdict(report.passed) })

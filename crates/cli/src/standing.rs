@@ -68,7 +68,7 @@ impl<'a> Standing<'a> {
             let _ = fs::remove_file(self.directory.join(file));
         }
         let report = report?;
-        console::write_report(&report, self.directory, &[self.directory])?;
+        console::write_report(self.directory, &[self.directory])?;
         Ok(exit::verdict(is_safe(&report)))
     }
 }

@@ -3,28 +3,41 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use statite_lab::report::Share;
+use statite_lab::report::{Report, Share};
 
-use crate::progress;
+use crate::{console, progress};
 
 /// Merge the results of a run on several machines, check every promise, and write the report
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 0 if every check passed, 1 if one failed, and 2 if there could be no report.
 
-Example:
-  statite report results/* --out out/fleet"
+Examples:
+  statite report results/* --out out/fleet
+  statite report --page out/farm
+  statite report --page out/fleet results/*"
 )]
 pub struct Args {
     /// Each machine's output directory. That of a machine which died may be empty or left out
-    #[arg(value_name = "DIR", required = true)]
+    #[arg(value_name = "DIR", required_unless_present = "page")]
     directories: Vec<PathBuf>,
     /// The directory for report.html, report.json and handovers.csv
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
+    /// Judge nothing, and only make report.html again from the files of the finished run in this directory.
+    /// The machines' directories, if they are given, add the plots and the hosts' reasons
+    #[arg(long, value_name = "DIR", conflicts_with = "out")]
+    page: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
+    if let Some(run) = &args.page {
+        let machines =
+            if args.directories.is_empty() { std::slice::from_ref(run) } else { &args.directories };
+        console::write_report(run, machines)?;
+        println!("The page is {}.", run.join(Report::PAGE).display());
+        return Ok(ExitCode::SUCCESS);
+    }
     let (finished, unfinished): (Vec<_>, Vec<_>) =
         args.directories.iter().partition(|directory| directory.join(Share::FILE).exists());
     for directory in unfinished {

@@ -134,11 +134,6 @@ impl Chronicle {
         }
     }
 
-    /// Replaces what the checkers said as they went with their last word.
-    pub fn settle(&mut self, handovers: &[Handover]) {
-        self.measured = handovers.iter().cloned().collect();
-    }
-
     fn set_refused(&mut self, number: u32, refused: bool) {
         let numbered = self.sessions.values_mut().filter(|session| session.number == Some(number));
         numbered.for_each(|session| session.view.refused = refused);

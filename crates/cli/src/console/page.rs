@@ -19,7 +19,7 @@ pub fn live() -> String {
 pub fn report(view: &str) -> String {
     // Names and messages must not be able to end the script.
     let view = view.replace('<', "\\u003c");
-    assemble(&format!("{SHARED}{}showReport({view});", source!("report.js")))
+    assemble(&format!("{SHARED}{}showReport({view});", source!("breakdown.js", "report.js")))
 }
 
 fn assemble(script: &str) -> String {

@@ -1,4 +1,7 @@
 //! `report.html`: the console's page with a finished run inside it.
+//!
+//! It is made from the run's files alone, so it can be made again. Only `report.json` is needed: `handovers.csv` adds
+//! the handovers, `evidence.json` the cost, and each machine's events the plots and the hosts' reasons.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -6,33 +9,118 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use statite_lab::feed::{EVENTS_FILE, Event, Stamped};
 use statite_lab::report::{Evidence, Report};
+use statite_lab::scenario::Scenario;
+use statite_protocol::{HostId, SiteId, Term};
+use statite_sky::Sky;
 
 use super::chronicle::Chronicle;
-use super::view::{Moment, Story, View};
+use super::view::{Moment, View};
 use super::{cost, page};
 
 const MOST_MOMENTS: usize = 1200;
-/// `handovers.csv` has them all.
-const MOST_STORIES: usize = 200;
+/// The hosts' account of a handover is long. It is kept for this many of the worst planned ones, and as many others.
+const MOST_STORIES: usize = 500;
+
+#[derive(Serialize)]
+struct Finished {
+    #[serde(flatten)]
+    view: View,
+    /// The name and site of each session, by number.
+    plans: Vec<(String, SiteId)>,
+    /// The worst first.
+    handovers: Vec<Row>,
+}
+
+/// Of `handovers.csv`.
+#[derive(Serialize, Deserialize)]
+struct Row {
+    at_s: f64,
+    session: usize,
+    site: String,
+    cell: Option<u16>,
+    from: HostId,
+    to: HostId,
+    #[serde(skip_serializing)]
+    term: Term,
+    planned: bool,
+    #[serde(default)]
+    excused: bool,
+    pause_ms: Option<f64>,
+    switch_ms: Option<f64>,
+    /// As the hosts tell it.
+    #[serde(skip_deserializing)]
+    story: Option<Value>,
+}
 
 /// `out` has the report's other files, and each of `machines` is one machine's output directory.
-pub fn write_report(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> Result<()> {
+pub fn write_report(out: &Path, machines: &[impl AsRef<Path>]) -> Result<()> {
     let path = out.join(Report::PAGE);
-    let written = view(report, out, machines)
-        .and_then(|view| serde_json::to_string(&view).into_diagnostic())
-        .and_then(|view| fs::write(&path, page::report(&view)).into_diagnostic());
+    let written = read_run(out, machines)
+        .and_then(|run| serde_json::to_string(&run).into_diagnostic())
+        .and_then(|run| fs::write(&path, page::report(&run)).into_diagnostic());
     written.wrap_err_with(|| format!("cannot write {}", path.display()))
 }
 
-fn view(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> Result<View> {
-    let evidence = fs::read(out.join(Evidence::FILE)).into_diagnostic()?;
-    let Evidence { findings, .. } = serde_json::from_slice(&evidence).into_diagnostic()?;
-    let sky = report.scenario.sky.build().into_diagnostic()?;
-    let chronicle = || Chronicle::new(&report.name, &report.scenario, &sky, usize::MAX);
+fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
+    // Not as a `Report`, so that one from an earlier version can be shown.
+    let mut report: Value = read_json(&out.join(Report::FILE))?;
+    let scenario = report.get_mut("scenario").map(Value::take).unwrap_or_default();
+    let scenario: Scenario =
+        serde_json::from_value(scenario).into_diagnostic().wrap_err("its scenario is not valid")?;
+    let sky = scenario.sky.build().into_diagnostic()?;
+    let plans: Vec<_> = scenario.session_plans(&sky).into_iter().map(|plan| (plan.name, plan.site)).collect();
 
-    // A handover's story spans machines, and each machine's meter counts only its own.
+    let (chronicle, seconds) = replay(report["name"].as_str().unwrap_or_default(), &scenario, &sky, machines);
+    let mut handovers = if_present(&out.join(Report::HANDOVERS), read_handovers)?;
+    add_stories(&mut handovers, &plans, &chronicle);
+    let Evidence { findings, .. } = if_present(&out.join(Evidence::FILE), read_json)?;
+    let view = View {
+        seconds,
+        costs: cost::by_handover(&findings.handovers, plans.len(), &findings.usage),
+        report: Some(report),
+        // The page takes these from `handovers`, which is the checkers' last word.
+        pauses: Vec::new(),
+        stories: Vec::new(),
+        ..chronicle.view()
+    };
+    Ok(Finished { view, plans, handovers })
+}
+
+fn if_present<T: Default>(path: &Path, read: fn(&Path) -> Result<T>) -> Result<T> {
+    if path.exists() {
+        return read(path);
+    }
+    eprintln!("There is no {}, so the page goes without it.", path.display());
+    Ok(T::default())
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read =
+        fs::read(path).into_diagnostic().and_then(|text| serde_json::from_slice(&text).into_diagnostic());
+    read.wrap_err_with(|| format!("cannot read {}", path.display()))
+}
+
+fn read_handovers(path: &Path) -> Result<Vec<Row>> {
+    let rows = csv::Reader::from_path(path).and_then(|csv| csv.into_deserialize().collect());
+    let mut rows: Vec<Row> =
+        rows.into_diagnostic().wrap_err_with(|| format!("cannot read {}", path.display()))?;
+    rows.sort_by(|a, b| b.pause_ms.unwrap_or(0.0).total_cmp(&a.pause_ms.unwrap_or(0.0)));
+    Ok(rows)
+}
+
+/// A handover's story spans machines, and each machine's meter counts only its own.
+fn replay(
+    name: &str,
+    scenario: &Scenario,
+    sky: &Sky,
+    machines: &[impl AsRef<Path>],
+) -> (Chronicle, Vec<Moment>) {
+    let chronicle = || Chronicle::new(name, scenario, sky, usize::MAX);
     let (mut events, mut series) = (Vec::new(), Vec::new());
     for directory in machines {
         let mut own = chronicle();
@@ -48,17 +136,18 @@ fn view(report: &Report, out: &Path, machines: &[impl AsRef<Path>]) -> Result<Vi
     events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     let mut whole = chronicle();
     events.into_iter().for_each(|event| whole.note(event));
-    whole.settle(&findings.handovers);
+    (whole, thin(merge(series)))
+}
 
-    let mut figures = serde_json::to_value(report).into_diagnostic()?;
-    figures["scenario"].take();
-    Ok(View {
-        seconds: thin(merge(series)),
-        stories: longest(whole.stories().collect()),
-        costs: cost::by_handover(&findings.handovers, report.sessions as usize, &findings.usage),
-        report: Some(figures),
-        ..whole.view()
-    })
+fn add_stories(handovers: &mut [Row], plans: &[(String, SiteId)], chronicle: &Chronicle) {
+    let mut stories: BTreeMap<_, _> =
+        chronicle.stories().map(|it| ((it.session, it.term), it.told)).collect();
+    for planned in [true, false] {
+        for row in handovers.iter_mut().filter(|row| row.planned == planned).take(MOST_STORIES) {
+            row.story =
+                plans.get(row.session).and_then(|(name, _)| stories.remove(&(name.clone(), row.term)));
+        }
+    }
 }
 
 /// A machine that died leaves part of its events or none, and the verdict does not rest on them.
@@ -89,12 +178,4 @@ fn merge(series: Vec<Vec<Moment>>) -> Vec<Moment> {
 fn thin(moments: Vec<Moment>) -> Vec<Moment> {
     let groups = moments.chunks(moments.len().div_ceil(MOST_MOMENTS).max(1));
     groups.filter_map(|group| group.iter().copied().reduce(Moment::worse)).collect()
-}
-
-/// Those with the longest pauses, in order of time.
-fn longest(mut stories: Vec<Story>) -> Vec<Story> {
-    stories.sort_by(|a, b| b.pause_ms.unwrap_or(0.0).total_cmp(&a.pause_ms.unwrap_or(0.0)));
-    stories.truncate(MOST_STORIES);
-    stories.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-    stories
 }

@@ -29,7 +29,7 @@ use crate::meter::ProcessPeak;
 use crate::scenario::{Scenario, SessionPlan};
 pub use crate::threads::{ThreadGroup, ThreadGroups};
 
-const FILES: [&str; 3] = ["report.json", "handovers.csv", Evidence::FILE];
+const FILES: [&str; 3] = [Report::FILE, Report::HANDOVERS, Evidence::FILE];
 
 /// All that a report is made from. It is small, and is kept as [`Evidence::FILE`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -130,6 +130,8 @@ pub struct Report {
 }
 
 impl Report {
+    pub const FILE: &str = "report.json";
+    pub const HANDOVERS: &str = "handovers.csv";
     /// The report for a browser, which the command line adds to the other files.
     pub const PAGE: &str = "report.html";
 
