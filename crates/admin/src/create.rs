@@ -1,11 +1,11 @@
 //! Putting bundles on hosts, and founding sessions.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
-use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId, SiteName};
-use statite_sky::CellId;
+use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId, SiteName, SpeedReport};
+use statite_sky::{BusyShares, CellId};
 
 use super::{Call, Callee, Operator, OperatorError, Reply, done};
 
@@ -14,6 +14,11 @@ use super::{Call, Callee, Operator, OperatorError, Reply, done};
 const MAX_CREWS: usize = 48;
 /// With this many, a choice between two equally good hosts is almost never missed.
 const SALTS: u64 = 8;
+/// How long a host may take over its first trial, and how often it is asked for the result.
+const TRIAL_WITHIN: Duration = Duration::from_secs(2);
+const TRIAL_POLL: Duration = Duration::from_millis(10);
+/// With this little to do on each of its hosts, a session would gain nothing on others.
+const LIGHT: f32 = 0.2;
 
 #[derive(Clone, Debug)]
 pub struct NewSession {
@@ -91,8 +96,9 @@ impl Operator {
         let site = self.cluster.sky.stable_name(new.site);
         let site = site.ok_or_else(|| OperatorError::NoCrew(new.site.0.to_string()))?;
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
+        let mut busy = BusyShares::default();
         for _ in 0..MAX_CREWS {
-            let Some(hosts) = self.lightest_crew(new, &avoid) else { break };
+            let Some(hosts) = self.capable_crew(new, &avoid, &mut busy) else { break };
             let reserved = self.reserve(new, hosts).map(|founders| new.charter(site, founders));
             match reserved.and_then(|mut charter| prepare(self, &mut charter).map(|()| charter)) {
                 Ok(charter) => return Ok(charter),
@@ -105,13 +111,52 @@ impl Operator {
         Err(error)
     }
 
+    /// Chooses again for as long as that brings a host that turns out slow for the session's declared needs.
+    fn capable_crew(
+        &mut self,
+        new: &NewSession,
+        avoid: &[HostId],
+        busy: &mut BusyShares,
+    ) -> Option<[HostId; 3]> {
+        loop {
+            let crew = self.lightest_crew(new, avoid, busy)?;
+            let unmeasured: Vec<_> =
+                crew.into_iter().filter(|host| new.needs.cores > 0.0 && !busy.0.contains_key(host)).collect();
+            // A host that does not answer is found out when it is asked to reserve.
+            let share = |speed: Option<SpeedReport>| speed.map_or(0.0, |it| it.busy_share(&new.needs));
+            busy.0.extend(unmeasured.iter().copied().zip(self.speeds_of(&unmeasured).into_iter().map(share)));
+            if unmeasured.iter().all(|&host| busy.of(host) < LIGHT) {
+                return Some(crew);
+            }
+        }
+    }
+
+    fn speeds_of(&mut self, hosts: &[HostId]) -> Vec<Option<SpeedReport>> {
+        let began = Instant::now();
+        loop {
+            let replies = self.call_each(hosts, &Call::Node(Request::Speed));
+            let is_pending = replies.iter().any(|reply| matches!(reply, Ok(Reply::Node(Response::Pending))));
+            if !is_pending || began.elapsed() > TRIAL_WITHIN {
+                let speed =
+                    |reply| if let Ok(Reply::Node(Response::Speed(it))) = reply { Some(it) } else { None };
+                return replies.into_iter().map(speed).collect();
+            }
+            std::thread::sleep(TRIAL_POLL);
+        }
+    }
+
     /// Of the crews that the sky likes for a few salts, the one whose source leads the least state.
     /// Sessions tend to stay with those they started beside, and salt alone deals a few large ones unevenly.
-    fn lightest_crew(&mut self, new: &NewSession, avoid: &[HostId]) -> Option<[HostId; 3]> {
+    fn lightest_crew(
+        &mut self,
+        new: &NewSession,
+        avoid: &[HostId],
+        busy: &BusyShares,
+    ) -> Option<[HostId; 3]> {
         let (sky, now) = (self.cluster.sky.clone(), self.cluster.sky_time(Instant::now()));
         let mut crews: Vec<[HostId; 3]> = Vec::new();
         for salt in (0..SALTS).map(|number| new.salt.wrapping_add(number)) {
-            let crew = sky.first_crew(new.site, salt, avoid, now)?;
+            let crew = sky.first_crew_given(busy, new.site, salt, avoid, now)?;
             if crews.iter().all(|other| other[0] != crew[0]) {
                 crews.push(crew);
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_lab::scenario::{Load, Scenario};
+use statite_protocol::Needs;
 use statite_sky::forecast::SessionDemand;
 use statite_sky::{Engine, HostId, Sky};
 
@@ -16,12 +17,22 @@ pub(crate) const STEP: Duration = Duration::from_millis(20);
 const LARGEST_INPUT: f64 = 60_000.0;
 
 pub(crate) const SYNC: Duration = Duration::from_micros(500);
+pub(crate) const TRIAL: Duration = Duration::from_millis(2);
 /// IP, UDP and QUIC, for a message that travels alone.
 pub(crate) const HEADERS: u64 = 60;
 /// The same for full packets, over their payload.
 pub(crate) const BULK_OVERHEAD: f64 = 1.045;
 /// The bytes per second at which a state is cut, saved or loaded.
 const COPY_RATE: f64 = 1e9;
+
+/// What a trial takes under this engine, over its time under Cranelift.
+pub(crate) fn trial_slowness(engine: Engine) -> f64 {
+    match engine {
+        Engine::Cranelift => 1.0,
+        Engine::Winch => 2.0,
+        Engine::Pulley => 46.0,
+    }
+}
 
 /// A payload of which only the length matters.
 pub(crate) fn zeros(length: usize) -> Bytes {
@@ -60,8 +71,19 @@ impl Costs {
     }
 
     /// What an operator tells hosts to expect.
-    pub fn declared_cores(&self) -> f32 {
-        (self.load.input_rate() * self.load.compute_us / 1e6) as f32
+    pub fn declared_needs(&self) -> Needs {
+        let cores = (self.load.input_rate() * self.load.compute_us / 1e6) as f32;
+        Needs {
+            state_bytes: self.state_bytes(),
+            cores,
+            turn_rate: 1.0 / self.step.as_secs_f32(),
+            ..Needs::default()
+        }
+    }
+
+    /// How many real inputs one stands for.
+    pub fn inputs_per_step(&self) -> f64 {
+        self.load.input_rate() * self.step.as_secs_f64()
     }
 
     pub fn input_rate(&self) -> f64 {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Charter, MemberId, Needs};
-use statite_sky::{HostId, ProcessId};
+use statite_protocol::{Charter, MemberId, SpeedReport};
+use statite_sky::{BusyShares, HostId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::client::Terminal;
@@ -37,13 +37,24 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Of the crews that the sky likes, takes the one whose source leads the least state. A host that declines is avoided.
+    /// Of the crews that the sky likes, takes the one whose source leads the least state. A host that declines is avoided,
+    /// and the choice is made again for as long as it brings a host whose speed was not known.
     fn charter(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<Charter> {
         let (sky, mut avoid) = (&self.outside.setup.sky, Vec::new());
+        let (setup, needs, mut busy) =
+            (self.outside.setup, session.costs.declared_needs(), BusyShares::default());
         loop {
-            let crews = (0..SALTS)
-                .filter_map(|n| sky.first_crew(session.site, salt.wrapping_add(n), &avoid, Duration::ZERO));
+            let crews = (0..SALTS).filter_map(|n| {
+                sky.first_crew_given(&busy, session.site, salt.wrapping_add(n), &avoid, Duration::ZERO)
+            });
             let crew = crews.min_by_key(|crew| led.get(&crew[0].in_cell(session.cell)))?;
+            let report =
+                |host| SpeedReport { speed: setup.trial(host, Duration::ZERO), corrections: Vec::new() };
+            let measured = busy.0.len();
+            busy.0.extend(crew.map(|host| (host, report(host).busy_share(&needs))));
+            if busy.0.len() > measured {
+                continue;
+            }
             match crew.map(|host| self.reserve(session, host).ok_or(host)) {
                 [Ok(first), Ok(second), Ok(third)] => {
                     return Some(Charter {
@@ -64,7 +75,7 @@ impl World<'_> {
     }
 
     fn reserve(&mut self, session: &Session, host: HostId) -> Option<MemberId> {
-        let needs = Needs { state_bytes: session.costs.state_bytes(), cores: session.costs.declared_cores() };
+        let needs = session.costs.declared_needs();
         let id = host.in_cell(session.cell);
         match self.with_process(id, |process, outside| process.operate(outside, Request::Reserve(needs)))? {
             Response::Reserved(member) => Some(member),

@@ -47,7 +47,7 @@ pub struct SessionReport {
     /// How often a host that cannot keep up with it became its source.
     pub handed_to_hopeless: u32,
     pub bases: u32,
-    /// Those whose receiver was then passed over as too slow.
+    /// Those whose receiver cannot keep up with it, or was then passed over as too slow.
     pub bases_to_slow_hosts: u32,
     /// Of bases that were given up part of the way.
     pub abandoned_bytes: u64,
@@ -161,7 +161,10 @@ impl fmt::Display for Report {
         writeln!(f, "hosts passed over          {} {passed_over:?}", passed_over.values().sum::<u32>())?;
         writeln!(f, "handed to a hopeless host  {}", self.sum(|it| it.handed_to_hopeless))?;
         let (bases, wasted) = (self.sum(|it| it.bases), self.sum(|it| it.bases_to_slow_hosts));
-        writeln!(f, "bases                      {bases}, of which {wasted} to a host then found too slow")?;
+        writeln!(
+            f,
+            "bases                      {bases}, of which {wasted} to a host that is, or was then found, too slow"
+        )?;
         let abandoned = self.sessions.iter().map(|it| it.abandoned_bytes).sum::<u64>();
         writeln!(f, "bases given up, MB         {}", abandoned / 1_000_000)?;
         writeln!(

@@ -8,9 +8,10 @@ use std::time::Duration;
 use statite_check::{Overload, Resource};
 use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Role, Scenario, Target};
 use statite_lab::sizing::demand;
+use statite_protocol::Speed;
 use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime, Topology};
 
-use crate::costs::Costs;
+use crate::costs::{Costs, trial_slowness};
 use crate::{load, processors};
 
 #[derive(Debug, thiserror::Error)]
@@ -101,13 +102,25 @@ impl Setup {
     }
 
     /// As it is at `now`, with the changes made until then.
-    pub(crate) fn busy_share(&self, session: &Session, host: HostId, now: SkyTime) -> f64 {
+    fn speed(&self, host: HostId, now: SkyTime) -> f64 {
         let speeds = self.changes.iter().filter_map(|&(at, change)| match change {
             Change::Speed(changed, speed) if changed == host && at <= now => Some((at, speed)),
             _ => None,
         });
-        let speed = speeds.max_by_key(|&(at, _)| at).map_or(self.sky.traits(host).speed, |(_, speed)| speed);
-        session.costs.busy_share(&self.scenario, &self.sky, host, speed)
+        speeds.max_by_key(|&(at, _)| at).map_or(self.sky.traits(host).speed, |(_, speed)| speed)
+    }
+
+    pub(crate) fn busy_share(&self, session: &Session, host: HostId, now: SkyTime) -> f64 {
+        session.costs.busy_share(&self.scenario, &self.sky, host, self.speed(host, now))
+    }
+
+    /// What a trial shows. As on a real host, it errs about what a code generator costs the app.
+    pub(crate) fn trial(&self, host: HostId, now: SkyTime) -> Speed {
+        let engine = self.sky.traits(host).engine;
+        let slowness = (trial_slowness(engine) / self.speed(host, now).min(1.0)) as f32;
+        let inputs = self.sessions.iter().map(|it| it.costs.inputs_per_step()).reduce(f64::min);
+        let empty_turn = self.scenario.hosts.least_turn_time(host).mul_f64(inputs.unwrap_or(1.0));
+        Speed { engine, slowness, empty_turn }
     }
 
     pub(crate) fn can_run(&self, session: &Session, host: HostId, now: SkyTime) -> bool {

@@ -100,10 +100,12 @@ impl<'a> Watch<'a> {
         is_whole: bool,
     ) {
         self.tell(now, session, format_args!("{host}: fetched {bytes} bytes, whole: {is_whole}"));
+        let is_capable = self.setup.can_run(&self.setup.sessions[session], host, now);
         let Watched { report, seeded, .. } = &mut self.sessions[session];
         if is_whole {
             report.bases += 1;
-            seeded.insert(host);
+            report.bases_to_slow_hosts += u32::from(!is_capable);
+            seeded.extend(is_capable.then_some(host));
         } else {
             report.abandoned_bytes += bytes;
         }

@@ -70,6 +70,7 @@ mod tests {
             successor_is_hot: false,
             convoy_bytes: own_bytes,
             avoid: Vec::new(),
+            busy: <_>::default(),
             pinned: None,
         };
         siblings.widen(now, SessionId([session; 16]), &mut situation);

@@ -80,7 +80,7 @@ fn logs_and_bases_are_limited_separately() {
         _ => {}
     });
     let mut reserve = |host, mib: u64| {
-        let request = Request::Reserve(Needs { state_bytes: mib << 20, cores: 0.0 });
+        let request = Request::Reserve(Needs { state_bytes: mib << 20, ..Needs::default() });
         format!("{:?}", fleet.operator.call(HostId(host), &Call::Node(request)))
     };
     // A small session needs hardly any base, but as much log as one of 16 MiB.

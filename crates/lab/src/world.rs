@@ -66,7 +66,12 @@ impl World {
         let cores = (load.input_rate() * load.compute_us / 1e6) as f32;
         let new = NewSession {
             args: app_settings(load, seed).encode(),
-            needs: Needs { state_bytes: load.state_bytes(), cores },
+            needs: Needs {
+                state_bytes: load.state_bytes(),
+                cores,
+                turn_rate: load.input_rate() as f32,
+                ..Needs::default()
+            },
             salt: seed,
             cell: self.fleet.layout.cells.get(number as usize).copied(),
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())

@@ -25,6 +25,7 @@ mod stack;
 mod state;
 mod tape;
 mod time_limit;
+mod trial;
 mod wasm;
 
 pub use abi::limits;
@@ -36,4 +37,5 @@ pub use image::{Image, ImageError, PAGE, page_hash};
 pub use load::{Program, Reason, Rejection, Summary, check};
 pub use manifest::{Capabilities, Capability, Limits, Manifest, ManifestError};
 pub use tape::{Reading, readings};
+pub use trial::Trial;
 pub use wasm::Wasm;

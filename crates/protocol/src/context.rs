@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
-    Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Notice, Order, Position, SessionId,
-    Settings, Ticket, Time, Write,
+    Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
+    Settings, SpeedReport, Ticket, Time, Write,
 };
 
 /// A source plans several times in this, for as long as it leads.
@@ -40,6 +41,9 @@ pub(crate) struct Host {
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
+    /// Its own, once it has run a trial.
+    pub speed: Option<SpeedReport>,
+    pub peer_speeds: PeerSpeeds,
     /// The successor and the size of each session that this host leads, and when it last said so.
     departures: BTreeMap<SessionId, (HostId, u64, Time)>,
     /// Until when the sending of old log to followers is booked.
@@ -63,6 +67,8 @@ impl Host {
             draining: false,
             replicas: 0,
             sync_times: SyncTimes::default(),
+            speed: None,
+            peer_speeds: PeerSpeeds::default(),
             departures: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
@@ -77,6 +83,15 @@ impl Host {
 
     pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
         Context { now, session, host: self, wake: Time::NEVER, lease: Time::NEVER }
+    }
+
+    pub fn act(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    /// The share of a core that a copy needs here.
+    pub fn busy_share(&self, needs: &Needs) -> f32 {
+        self.speed.as_ref().map_or(needs.cores, |speed| speed.busy_share(needs))
     }
 
     pub fn random(&mut self) -> u64 {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
-use crate::{Ancestor, MemberId, Position, SessionId, Term, wire};
+use crate::{Ancestor, MemberId, Position, SessionId, Term, Workload, wire};
 
 const MOST_GAPS: usize = 16;
 
@@ -37,7 +37,11 @@ impl Charter {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Needs {
     pub state_bytes: u64,
+    /// On the reference processor. See [`Speed`](crate::Speed).
     pub cores: f32,
+    /// Turns per second.
+    pub turn_rate: f32,
+    pub workload: Workload,
 }
 
 /// A session's members from one log position on.

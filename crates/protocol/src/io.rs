@@ -10,7 +10,7 @@ use statite_sky::{Advice, HostId, Situation};
 use crate::wire::{ClientMessage, Duty, HostMessage, PeerMessage};
 use crate::{
     Batch, Charter, ClientId, Crew, Digest, Divergence, Effect, Ending, Entry, Index, Ledger, Outcome,
-    Position, Ran, Seq, SessionId, Term, Ticket, Time, Write,
+    Position, Ran, Seq, SessionId, Speed, Term, Ticket, Time, Write,
 };
 
 /// Something that happened. The sender of a message has been authenticated.
@@ -58,6 +58,8 @@ pub enum Input {
         session: SessionId,
         advice: Advice,
     },
+    /// The answer to [`Action::Trial`].
+    Trial(Speed),
 }
 
 /// Something to do, at once and without blocking. Messages may be lost; nothing else may.
@@ -131,6 +133,8 @@ pub enum Action {
         session: SessionId,
         situation: Situation,
     },
+    /// Measure this host's speed. It must be answered.
+    Trial,
     Notice {
         session: SessionId,
         notice: Notice,
@@ -214,6 +218,8 @@ pub enum CopyReport {
 pub struct Usage {
     /// How long the order kept the copy busy.
     pub busy: Duration,
+    /// The part of that in which it was not waiting for a core.
+    pub running: Duration,
     pub state_bytes: u64,
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::busy::BusyShares;
 use crate::site_name::SiteName;
 
 /// A satellite, numbered from zero.
@@ -51,6 +52,8 @@ pub struct Situation {
     pub convoy_bytes: u64,
     /// Hosts that are down, too slow, draining or full. If the source is one, it must leave now.
     pub avoid: Vec<HostId>,
+    /// How hard the hosts that have been measured would have to work for it.
+    pub busy: BusyShares,
     /// An operator wants the session on this host as soon as it can be.
     pub pinned: Option<HostId>,
 }

@@ -8,6 +8,7 @@
 //! seconds of orbit time as `f64`, which runs `speedup` times faster.
 
 mod advice;
+mod busy;
 mod cells;
 mod config;
 pub mod forecast;
@@ -24,6 +25,7 @@ mod sky;
 mod written;
 
 pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
+pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
+use crate::busy::BusyShares;
 use crate::config::SkyConfig;
 use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTraits, Roster};
@@ -167,7 +168,19 @@ impl Sky {
     /// The first three members of a new session, its source first. There are none if no host is in
     /// range, or if fewer than three can reach each other.
     pub fn first_crew(&self, site: SiteId, salt: u64, avoid: &[HostId], now: SkyTime) -> Option<[HostId; 3]> {
-        self.planner(site, now)?.first_crew(self.stable_name(site)?, salt, avoid)
+        self.first_crew_given(&BusyShares::default(), site, salt, avoid, now)
+    }
+
+    /// The same, once it is known how hard some hosts would have to work for the session.
+    pub fn first_crew_given(
+        &self,
+        busy: &BusyShares,
+        site: SiteId,
+        salt: u64,
+        avoid: &[HostId],
+        now: SkyTime,
+    ) -> Option<[HostId; 3]> {
+        self.planner(site, now)?.first_crew(self.stable_name(site)?, salt, avoid, busy)
     }
 
     /// Where a session should be. It costs microseconds, except that the first question about a

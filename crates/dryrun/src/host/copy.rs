@@ -130,7 +130,8 @@ impl Process {
         // The turns that start a session and admit its client stand for no inputs.
         let usage = |app: &Counter, turns: u32| {
             let turns = if app.0 <= 2 { 0 } else { turns };
-            Usage { busy: turn * turns + LEAST_JOB, state_bytes: costs.state_bytes() }
+            let busy = turn * turns + LEAST_JOB;
+            Usage { busy, running: busy, state_bytes: costs.state_bytes() }
         };
         while let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.waits_in.is_none())
             && let Some(Job { number: job, order }) = copy.jobs.pop_front()

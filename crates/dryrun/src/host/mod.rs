@@ -23,7 +23,7 @@ use self::disk::Disk;
 pub(crate) use self::donor::Cargo;
 use self::donor::Donor;
 use self::fetch::Incoming;
-use crate::costs::{HEADERS, STEP, SYNC};
+use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
 use crate::network::StreamId;
 use crate::world::{Event, Outside};
 
@@ -207,6 +207,10 @@ impl Process {
                 );
             }
             Action::Plan { session, situation } => self.plan(outside, session, situation),
+            Action::Trial => {
+                let speed = outside.setup.trial(self.id.host, outside.now());
+                self.answer(outside, TRIAL, Input::Trial(speed));
+            }
             Action::Notice { session, notice } => {
                 outside.watch.on_notice(outside.now(), outside.numbers[&session], self.id.host, &notice)
             }

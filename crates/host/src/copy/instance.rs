@@ -57,12 +57,12 @@ impl Instance {
         let measure = |app: &Wasm, turns: u32| {
             let least = environment.least_turn_time() * turns;
             environment.wait_for_core(work.began, least);
-            governor.stretch(work, environment.speed(), least);
+            let running = governor.stretch(work, environment.speed(), least);
             let (busy, state_bytes) = (work.began.elapsed(), app.memory_len() as u64);
             counter.inc_by(turns.into());
             metrics.app_seconds.inc_by(busy.as_secs_f64());
             signs.state_bytes.store(state_bytes, Ordering::Relaxed);
-            Usage { busy, state_bytes }
+            Usage { busy, running, state_bytes }
         };
         match order {
             Order::Run(batch) => runner.run(number, batch, measure),

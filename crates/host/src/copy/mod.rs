@@ -8,6 +8,7 @@ mod donors;
 mod instance;
 mod pool;
 mod speed;
+mod trials;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::cut::Progress;
 pub(crate) use self::donors::Donors;
 use self::instance::Instance;
 use self::pool::{Pool, Task, Temper};
+use self::trials::Trials;
 use crate::environment::Environment;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
@@ -53,11 +55,18 @@ pub(crate) struct Copies {
     supplies: Arc<Supplies>,
     pools: Pools,
     donors: Arc<Donors>,
+    trials: Trials,
 }
 
 impl Copies {
     pub fn new(supplies: Supplies, donors: Arc<Donors>, spawner: &Spawner) -> Self {
-        Self { live: HashMap::new(), supplies: supplies.into(), pools: Pools::new(spawner), donors }
+        let supplies = Arc::new(supplies);
+        let trials = Trials::new(supplies.clone(), spawner);
+        Self { live: HashMap::new(), supplies, pools: Pools::new(spawner), donors, trials }
+    }
+
+    pub fn start_trial(&mut self) {
+        self.trials.start();
     }
 
     pub fn build(&mut self, blueprint: Blueprint, seed: Seed) {

@@ -33,7 +33,9 @@ impl Stopwatch {
 impl Governor {
     /// Waits until the work would have been done at `speed`, and has taken at least `least`. Time that
     /// the thread spent waiting for a core would be no longer on a slower one, and is not stretched.
-    pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) {
+    ///
+    /// Returns how long the work would have taken with a core to itself.
+    pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) -> Duration {
         let worked = thread_time().saturating_sub(work.had_run).as_secs_f64();
         let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
         self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
@@ -42,5 +44,6 @@ impl Governor {
             thread::sleep(Duration::from_secs_f64(self.owed));
             self.owed = (self.owed - lay_down.elapsed().as_secs_f64()).max(-MOST_CREDIT);
         }
+        Duration::from_secs_f64(worked + slower_by).max(least)
     }
 }

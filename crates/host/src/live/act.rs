@@ -48,6 +48,7 @@ impl Live {
                 self.siblings.widen(Instant::now(), session, &mut situation);
                 self.planner.plan(session, situation);
             }
+            Action::Trial => self.copies.start_trial(),
             Action::Notice { session, notice } => self.telemetry.notice(session, notice),
         }
         Ok(())

@@ -1,9 +1,8 @@
 //! Measures a copy: how far behind it is, what a turn costs it, and when it will have caught up.
-//! A host's speed is only ever known from here.
 
 use std::time::Duration;
 
-use crate::{Index, Outcome, Step, Time};
+use crate::{Index, Outcome, Step, Time, Usage};
 
 /// Rates are taken over at least this long.
 const WINDOW: Duration = Duration::from_millis(150);
@@ -14,8 +13,17 @@ const ORDER_TIME: Duration = Duration::from_millis(5);
 /// The size of an order to a copy that has not been timed yet.
 const FIRST_ORDER: usize = 8;
 
+/// Turns, and the processor time that they took.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Work {
+    pub turns: u32,
+    pub running: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Meter {
+    /// Since it was last taken.
+    pub work: Work,
     /// How many turns, and how many entries, would have fitted one order's time at the last one's pace.
     fitting: Option<(usize, usize)>,
     /// An entry that the copy has yet to reach, and when that entry was the log's last.
@@ -52,12 +60,16 @@ impl Meter {
         *self = Self { turn_cost: self.turn_cost, fitting: self.fitting, ..Self::default() };
     }
 
-    pub fn worked(&mut self, busy: Duration, outcomes: &[Outcome]) {
+    pub fn worked(&mut self, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
         // The first turn builds the whole state, and says nothing about the others.
         if !outcomes.iter().any(|outcome| outcome.steps.first() == Some(&Step::Started)) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             if turns > 0 {
+                self.work = Work {
+                    turns: self.work.turns.saturating_add(turns),
+                    running: self.work.running + running,
+                };
                 let fit = |count: f32| (count * ORDER_TIME.div_duration_f32(busy)).ceil() as usize;
                 self.fitting = Some((fit(turns as f32), fit(outcomes.len() as f32)));
             }

@@ -20,6 +20,7 @@ use std::time::Duration;
 pub(crate) use bases::{Bases, Urgency};
 pub(crate) use consensus::{Consensus, Papers};
 pub(crate) use damage::Damage;
+pub(crate) use meter::Work;
 pub(crate) use projection::Projection;
 
 use crate::context::{Context, Need};
@@ -110,8 +111,12 @@ impl Member {
 
     /// A source goes by its own copy.
     pub fn measure_needs(&mut self) {
-        let state_bytes = self.needs.state_bytes.max(self.copy().map_or(0, |copy| copy.state_bytes));
-        self.needs = Needs { state_bytes, ..self.measured_needs() };
+        self.needs.state_bytes = self.needs.state_bytes.max(self.copy().map_or(0, |copy| copy.state_bytes));
+    }
+
+    /// What the copy has done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        self.copy.as_mut().map(|copy| std::mem::take(&mut copy.meter.work)).unwrap_or_default()
     }
 
     pub fn visitors(&self) -> &Visitors {
@@ -146,12 +151,6 @@ impl Member {
 
     pub fn forget_absent_visitors(&mut self, now: Time) {
         self.visitors.retain(|_, visitor| now.since(visitor.at) < VISIT);
-    }
-
-    /// What the session takes here, which on a slow host is more than on its source.
-    pub fn measured_needs(&self) -> Needs {
-        let cores = self.copy.as_ref().and_then(|copy| copy.meter.load(copy.meter.turn_rate));
-        Needs { cores: cores.unwrap_or(self.needs.cores), ..self.needs }
     }
 
     /// Whether the log is known to need no confirmation, or to have had it.
@@ -275,8 +274,13 @@ impl Member {
         let donor = self.bases.donor(upkeep.donors);
         let held = self.bases.held(&self.consensus);
 
+        // A copy that cannot keep up never cuts a base, so only a fetched one lets its log be trimmed.
+        let is_outgrown = self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes);
+        let must_restart = |copy: &Projection| {
+            copy.needs_newer_base(ctx, upkeep) || (is_outgrown && copy.falls_ever_further(ctx.now, upkeep))
+        };
         if let Some(donor) = donor.filter(|_| self.bases.can_start(ctx))
-            && self.copy.as_ref().is_some_and(|copy| copy.needs_newer_base(ctx, upkeep))
+            && self.copy.as_ref().is_some_and(must_restart)
         {
             self.drop_copy(ctx);
             self.bases.fetch(ctx, donor, upkeep.urgency);
@@ -294,7 +298,7 @@ impl Member {
             self.bases.hurry(ctx, upkeep.urgency);
         }
         if self.bases.can_start(ctx)
-            && (lacking || self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes))
+            && (lacking || is_outgrown)
             && self.copy.as_ref().is_some_and(|copy| copy.is_hot(ctx.now))
         {
             self.bases.save(ctx);

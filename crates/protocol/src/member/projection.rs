@@ -41,6 +41,10 @@ const STRAINED: f32 = 0.6;
 /// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
 /// not the last. This many in a row are.
 const FUTILE_LEAPS: u32 = 3;
+/// A base that took this long has crossed a thin link, or a crowded one. So will each leap, at the cost of other bases.
+const SLOW_FETCH: Duration = Duration::from_secs(8);
+/// A copy that cannot keep up is started again no sooner than this. Its source may find a better host meanwhile.
+const LEAST_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -70,6 +74,9 @@ pub(crate) struct Projection {
     /// A leap leaves the copy about as far behind as the leap took.
     last_leap: Duration,
     futile_leaps: u32,
+    /// When the build began, and whether its base was slow to come.
+    began: Time,
+    link_is_thin: bool,
     is_strained: bool,
 }
 
@@ -96,6 +103,8 @@ impl Projection {
             cold_since: None,
             last_leap: HOT * 2,
             futile_leaps: 0,
+            began: ctx.now,
+            link_is_thin: false,
             is_strained: false,
         }
     }
@@ -192,7 +201,10 @@ impl Projection {
                 let gained = behind > self.last_leap * 5 / 4;
                 self.futile_leaps = if gained { 0 } else { self.futile_leaps + 1 };
             }
-            _ => self.cold_since = Some(now),
+            _ => {
+                self.cold_since = Some(now);
+                self.link_is_thin = self.origin == Origin::Fetch && now.since(self.began) > SLOW_FETCH;
+            }
         }
         self.phase = Phase::Running;
         (self.fed, self.done, self.released_at, self.released) = (position, position, position, ledger);
@@ -211,7 +223,7 @@ impl Projection {
     pub fn on_done(&mut self, outcomes: Vec<Outcome>, usage: Usage) {
         self.orders = self.orders.saturating_sub(1);
         self.state_bytes = usage.state_bytes;
-        self.meter.worked(usage.busy, &outcomes);
+        self.meter.worked(usage, &outcomes);
         self.done = outcomes.last().map_or(self.done, |outcome| outcome.position);
         self.unreleased_weight += outcomes.iter().map(|outcome| outcome.weight).sum::<usize>();
         self.unreleased.extend(outcomes);
@@ -277,7 +289,9 @@ impl Projection {
         self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each leap has fewer pages to fetch than the last, and so should take less time.
-        let promising = self.futile_leaps < FUTILE_LEAPS && forecast.replay_needs > self.last_leap * 2;
+        let link_is_thin = self.link_is_thin && self.cold_since.is_some();
+        let promising = self.futile_leaps < if link_is_thin { 1 } else { FUTILE_LEAPS }
+            && forecast.replay_needs > self.last_leap * 2;
         let least = if self.cold_since.is_some() { LEAST_LEAP } else { LEAST_RELAPSE };
         let is_far = forecast.behind > least && !self.is_hot(ctx.now);
         let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
@@ -294,6 +308,7 @@ impl Projection {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if !is_measured => false,
+            CatchUp::Either if link_is_thin && at_load < upkeep.urgency.within => false,
             CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
             // A backlog that built up while a base was on its way says how slow the link is.
             CatchUp::Either if self.origin == Origin::Fetch => {
@@ -323,6 +338,16 @@ impl Projection {
                 && forecast.replay_needs > upkeep.urgency.within.saturating_add(WORTH_A_BASE)
         };
         applies && is_measured && can_keep_up && self.meter.forecast.is_some_and(is_far)
+    }
+
+    /// Whether the copy is far behind, and too slow ever to make that up.
+    pub fn falls_ever_further(&self, now: Time, upkeep: &Upkeep) -> bool {
+        let is_far = self.phase == Phase::Running && self.lag(now).is_none_or(|lag| lag > LEAST_BACKLOG);
+        let has_had_its_time = now.since(self.began) > LEAST_LIFE;
+        is_far
+            && has_had_its_time
+            && !upkeep.catching_up
+            && self.meter.load(upkeep.turn_rate).is_some_and(|load| load >= 1.0)
     }
 
     /// For a copy with speed to spare, that was built from this host's own disk.

@@ -23,9 +23,9 @@ const DISK_PER_LOG: f64 = 2.0;
 impl Node {
     /// Why this host cannot take on `needs` beside what it holds and has promised, if it cannot.
     pub(super) fn shortage(&self, now: Time, needs: Needs) -> Option<&'static str> {
-        let held = self.seats.values().map(|seat| seat.member.measured_needs());
+        let held = self.seats.values().map(|seat| seat.member.needs());
         let all: Vec<_> = held.chain(self.offers.promised(now)).chain([needs]).collect();
-        let cores: f32 = all.iter().map(|needs| needs.cores).sum();
+        let cores: f32 = all.iter().map(|needs| self.host.busy_share(needs)).sum();
         let state: f64 = all.iter().map(|needs| needs.state_bytes as f64).sum();
         let largest = all.iter().map(|needs| needs.state_bytes as f64).fold(0.0, f64::max);
         let bases = state + state.min(EXTRA_BASES * largest);

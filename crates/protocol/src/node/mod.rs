@@ -11,6 +11,7 @@ mod seat;
 mod state;
 #[cfg(test)]
 mod tests;
+mod trials;
 
 use std::collections::BTreeMap;
 
@@ -18,8 +19,10 @@ use self::inquest::Finding;
 use self::offers::{Offers, Purpose};
 use self::remnant::Remnant;
 use self::seat::{Exit, Seat};
+use self::trials::Trials;
 use crate::context::{Host, Need};
 use crate::member::Papers;
+use crate::source::Source;
 use crate::wire::{
     self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
     Tombstone,
@@ -38,6 +41,7 @@ pub(crate) struct Node {
     /// The last write of a tombstone, until it is on disk.
     unsynced_tombstone: Option<Ticket>,
     offers: Offers,
+    trials: Trials,
     operator_draining: bool,
     disk_failing: bool,
 }
@@ -54,6 +58,7 @@ impl Node {
             tombstones,
             unsynced_tombstone: None,
             offers,
+            trials: Trials::default(),
             operator_draining: false,
             disk_failing: false,
         };
@@ -93,6 +98,7 @@ impl Node {
                 }
                 return;
             }
+            Input::Trial(speed) => return self.on_trial(now, speed),
             Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
             | Input::Copy(JobReport { session, .. })
@@ -151,6 +157,7 @@ impl Node {
             }
         }
         self.host.time_writes(now);
+        self.start_trial_if_due(now);
         self.host.drain(actions);
     }
 
@@ -220,6 +227,11 @@ impl Node {
                 if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
                     source.on_accept(now, sender, member);
                 }
+            }
+            PeerBody::AskSpeed => self.on_speed_asked(now, sender, session),
+            PeerBody::Speed(report) => {
+                ctx.host.peer_speeds.on_report(now, sender, *report);
+                seat.and_then(|seat| seat.source.as_mut()).into_iter().for_each(Source::review);
             }
             PeerBody::Decline => {
                 if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {

@@ -23,6 +23,7 @@ impl Node {
                 }
             },
             Request::Found(charter) => self.found(now, charter),
+            Request::Speed => return self.speed_report(now).map_or(Response::Pending, Response::Speed),
             Request::Status => return Response::Status(self.status(now)),
             Request::Move { session, to } => {
                 self.source(now, session).map(|source| source.request_move(now, to))

@@ -151,7 +151,7 @@ impl Seat {
             base: member.base().map(|base| base.index),
             has_copy: member.copy().is_some(),
             lag: member.lag(ctx.now),
-            load: member.copy().and_then(|copy| copy.meter.load(brief.turn_rate)),
+            load: member.copy().and_then(|copy| copy.meter.load(brief.lasting_rate())),
             clients: member.visitors().keys().copied().collect(),
             unserved: member.hears_complaint(),
             draining: ctx.host.draining,

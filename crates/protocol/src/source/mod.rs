@@ -1,8 +1,10 @@
 //! The member that leads. It serves the clients, keeps the crew in step with the sky, and decides
 //! when to stop for a fence.
 
+mod candidates;
 mod confirmation;
 mod connections;
+mod demand;
 mod effects;
 mod gate;
 mod handover;
@@ -22,6 +24,7 @@ use std::time::Duration;
 
 use statite_sky::Advice;
 
+use self::demand::Demand;
 pub(crate) use self::handover::Handover;
 use self::pacer::Pacer;
 use self::placement::Placement;
@@ -30,11 +33,11 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Member, Upkeep, Urgency};
+use crate::member::{Member, Upkeep, Urgency, Work};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
     ClientId, Closure, Ending, Event, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer,
-    SessionId, Shunned, Term, Time, Usage,
+    SessionId, Shunned, Speed, Term, Time, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -68,6 +71,7 @@ pub(crate) struct Source {
 
     strain: Strain,
     pacer: Pacer,
+    demand: Demand,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
     /// What an operator has asked for, which is logged once the service is open.
@@ -109,6 +113,7 @@ impl Source {
 
             strain: Strain::new(ctx.now),
             pacer: Pacer::default(),
+            demand: Demand::default(),
             service: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
@@ -192,6 +197,18 @@ impl Source {
         self.pacer.on_round_trip(now, from, now.since(report.echo));
         self.roster.on_report(now, from, report);
         self.review = true;
+    }
+
+    pub fn review(&mut self) {
+        self.review = true;
+    }
+
+    /// Takes what the copy did in the last `span`, throughout which the host had this speed.
+    pub fn on_work(&mut self, member: &mut Member, work: Work, span: Duration, speed: Speed) {
+        let mut needs = member.needs();
+        needs.workload.app.copy_from_slice(&member.consensus.charter.bundle[..8]);
+        self.demand.measure(&mut needs, work, span, speed);
+        member.set_needs(needs);
     }
 
     pub fn on_accept(&mut self, now: Time, from: HostId, member: MemberId) {
@@ -343,13 +360,18 @@ impl Source {
 
     fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
         self.roster.observe(ctx.now, &member.consensus);
-        let load =
-            self.strain.observe(ctx.now, self.service.as_ref().and_then(|service| service.backlog(member)));
+        let backlog = self.service.as_ref().and_then(|service| service.backlog(member));
+        let usual_rate = Some(member.needs().turn_rate).filter(|&rate| rate > 0.0);
+        let is_gaining =
+            member.copy().zip(usual_rate).is_some_and(|(copy, usual)| copy.meter.turn_rate > usual);
+        let load = self.strain.observe(ctx.now, backlog, is_gaining);
         let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
         let is_stranded = self.is_out_of_range(ctx);
+        self.demand.observe(Some(load).filter(|_| self.service.is_some() && !is_stranded));
         if is_stranded {
             self.placement.forgive(Shunned::TooSlow);
+            self.strain = Strain::new(ctx.now);
             // Clients cannot wait to see whether the last source has come back since the election.
             self.predecessor.take().into_iter().for_each(|it| self.roster.end_roll_call(ctx.now, it));
         }
@@ -366,7 +388,7 @@ impl Source {
         if load == Load::Outrun || ctx.now < self.turns_wait_until {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
-        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since));
+        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since), load == Load::Outrun);
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);

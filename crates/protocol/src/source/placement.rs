@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use statite_sky::{Advice, Move, Situation};
 
+use super::candidates::Candidates;
 use super::roster::Roster;
 use crate::context::Context;
 use crate::member::Member;
@@ -33,6 +34,7 @@ pub(super) struct Placement {
     advised_at: Time,
     asked_at: Option<Time>,
     avoiding: Vec<HostId>,
+    candidates: Candidates,
     shunned: BTreeMap<HostId, (Shunned, Time)>,
     /// The hosts that were taken back early, and until when they will not be again.
     on_probation: BTreeMap<HostId, Time>,
@@ -51,6 +53,7 @@ impl Placement {
             advised_at: now,
             asked_at: None,
             avoiding,
+            candidates: Candidates::default(),
             shunned,
             on_probation: BTreeMap::new(),
             donors,
@@ -60,6 +63,10 @@ impl Placement {
     }
 
     pub fn shun(&mut self, ctx: &mut Context, host: HostId, why: Shunned) {
+        // The advice has such a member only for want of a better, and its replacement would be as slow.
+        if why == Shunned::TooSlow && host != ctx.host.id && self.candidates.is_last_resort(host) {
+            return;
+        }
         let span = if why == Shunned::TooSlow && host != ctx.host.id { SHUN_SLOW } else { SHUN };
         if self.shunned.insert(host, (why, ctx.now + span)).is_none() {
             ctx.notice(Notice::PassedOver { host, why });
@@ -94,6 +101,11 @@ impl Placement {
         self.shunned.contains_key(&host)
     }
 
+    /// Whether the advice may yet turn away from `host`, on hearing how fast it is.
+    pub fn is_unmeasured(&self, host: HostId) -> bool {
+        self.candidates.is_unmeasured(host)
+    }
+
     /// Whether `host` is about to be invited, or may be as soon as its silence is forgiven.
     pub fn may_invite(&self, host: HostId) -> bool {
         match self.shunned.get(&host) {
@@ -117,7 +129,14 @@ impl Placement {
         }
     }
 
-    pub fn ask_if_due(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, tenure: Duration) {
+    pub fn ask_if_due(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        roster: &Roster,
+        tenure: Duration,
+        is_outrun: bool,
+    ) {
         let me = ctx.host.id;
         self.shunned.retain(|_, &mut (_, until)| ctx.now < until);
         self.on_probation.retain(|_, until| ctx.now < *until);
@@ -128,7 +147,8 @@ impl Placement {
         avoid.extend((ctx.host.draining || matches!(self.request, Some((None, _)))).then_some(me));
         avoid.sort();
         avoid.dedup();
-        if avoid == self.avoiding && self.asked_at.is_some_and(|asked| ctx.now < asked + ASK_INTERVAL) {
+        let has_news = avoid != self.avoiding || self.candidates.has_news(ctx);
+        if !has_news && self.asked_at.is_some_and(|asked| ctx.now < asked + ASK_INTERVAL) {
             return;
         }
         (self.avoiding, self.asked_at) = (avoid.clone(), Some(ctx.now));
@@ -143,6 +163,7 @@ impl Placement {
             successor_is_hot: successor.is_some_and(|host| roster.hot_hosts(ctx.now).contains(&host)),
             convoy_bytes: successor.map_or(0, |to| ctx.join_convoy(to, member.needs().state_bytes)),
             avoid,
+            busy: self.candidates.shares(ctx, member.needs(), roster, is_outrun),
             pinned: self.request.and_then(|(to, _)| to),
         };
         ctx.act(Action::Plan { session: ctx.session, situation });
@@ -157,6 +178,7 @@ impl Placement {
                 avoiding: self.avoiding.clone(),
             });
         }
+        self.candidates.on_advice(ctx, &advice);
         self.donors.retain(|host, _| advice.crew.contains(host));
         self.donors.extend(advice.donors.iter().cloned());
         (self.advice, self.advised_at) = (Some(advice), ctx.now);

@@ -135,7 +135,13 @@ impl Reshaper {
             self.resend_at = now;
             return;
         }
+        // A lost member is replaced without waiting to hear how fast its replacement is.
+        let can_wait = !roster.iter().any(|(_, follower)| follower.is_lost(now));
         for &host in missing.iter().filter(|&&host| !placement.is_shunned(host)) {
+            if can_wait && placement.is_unmeasured(host) {
+                self.resend_at = now + RESEND_INTERVAL / 10;
+                continue;
+            }
             self.invitations.entry(host).or_insert(Invitation { since: now, accepted: None });
         }
         let unanswered = self.invitations.iter().filter(|(_, invitation)| invitation.accepted.is_none());

@@ -14,7 +14,7 @@ const ROLL_CALL: Duration = Duration::from_millis(300);
 /// A report counts as current for this long after it came.
 const FRESH: Duration = Duration::from_millis(150);
 /// A copy with this load cannot be relied on to keep up.
-const TOO_SLOW: f32 = 0.97;
+const TOO_SLOW: f32 = statite_sky::BusyShares::HOPELESS;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
 
 /// The same while the source works off a backlog, for a copy that has never yet reached the log's end.

@@ -13,6 +13,8 @@ const SPAN: Duration = Duration::from_millis(700);
 const AFTERMATH: Duration = Duration::from_secs(1);
 /// After an outage, clients keep the queue full from their own backlog, so at first it cannot shrink.
 const INHERITED: Duration = Duration::from_secs(3);
+/// That may go on for this long, if the source is running turns faster than the session has been known to need them.
+const LONGEST_INHERITED: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Load {
@@ -23,8 +25,8 @@ pub(super) enum Load {
 }
 
 pub(super) struct Strain {
-    /// When the source took over.
-    since: Time,
+    /// When the source began to serve, until it has been seen without a backlog.
+    inherited_since: Option<Time>,
     /// When the present span began, and the longest that the queue has been in it.
     span: Option<(Time, usize)>,
     outrun: bool,
@@ -33,11 +35,15 @@ pub(super) struct Strain {
 
 impl Strain {
     pub fn new(now: Time) -> Self {
-        Self { since: now, span: None, outrun: false, catching_up_until: Time::ZERO }
+        Self { inherited_since: Some(now), span: None, outrun: false, catching_up_until: Time::ZERO }
     }
 
-    /// `backlog` is the length of the queue, if that is long and the copy is busy.
-    pub fn observe(&mut self, now: Time, backlog: Option<usize>) -> Load {
+    /// `backlog` is the length of the queue, if that is long and the copy is busy. `is_gaining` says that it runs
+    /// turns faster than the session's usual rate.
+    pub fn observe(&mut self, now: Time, backlog: Option<usize>, is_gaining: bool) -> Load {
+        let excused_for = if is_gaining { LONGEST_INHERITED } else { INHERITED };
+        self.inherited_since
+            .take_if(|since| now.since(*since) > if backlog.is_some() { excused_for } else { INHERITED });
         match backlog {
             None => (self.span, self.outrun) = (None, false),
             Some(queued) => {
@@ -45,7 +51,7 @@ impl Strain {
                 *longest = queued.max(*longest);
                 if now.since(*since) >= SPAN {
                     // Back-pressure makes a full queue rise and fall a little.
-                    self.outrun = queued * 10 > *longest * 9 && now.since(self.since) > INHERITED;
+                    self.outrun = queued * 10 > *longest * 9 && self.inherited_since.is_none();
                     self.span = Some((now, queued));
                 }
                 self.catching_up_until = now + AFTERMATH;

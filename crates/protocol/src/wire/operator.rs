@@ -7,7 +7,8 @@ use statite_sky::{HostId, SiteName};
 
 use super::{Duty, Tombstone};
 use crate::{
-    Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId, Term,
+    Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
+    SpeedReport, Term,
 };
 
 /// Every request may be repeated safely.
@@ -55,6 +56,8 @@ pub enum Request {
         session: SessionId,
         owner: Owner,
     },
+    /// Answered with `Speed`, or with `Pending` while that is being measured.
+    Speed,
 }
 
 /// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.
@@ -77,6 +80,7 @@ pub enum Response {
     Trace(Trace),
     /// Neither done nor refused yet. Ask again.
     Pending,
+    Speed(SpeedReport),
 }
 
 /// What a host has of one session.

@@ -9,7 +9,7 @@ use statite_sky::HostId;
 use super::Inputs;
 use crate::{
     Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
-    Term, Time,
+    SpeedReport, Term, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub enum PeerBody {
         to: MemberId,
         message: MemberMessage,
     },
+    /// From a source that considers this host. The answer serves all of the asker's sessions.
+    AskSpeed,
+    Speed(Box<SpeedReport>),
     /// From a source: would this host join the crew?
     Invite {
         needs: Needs,
@@ -114,6 +117,14 @@ pub struct Brief {
     pub turn_rate: f32,
     /// The source is working off a backlog, or may be about to, so that rate will not last.
     pub catching_up: bool,
+}
+
+impl Brief {
+    /// The rate that will go on once any backlog has been run. The session's usual rate may date from an idle spell.
+    pub(crate) fn lasting_rate(&self) -> f32 {
+        let usual = self.needs.turn_rate.max(self.turn_rate / 4.0);
+        if self.catching_up { usual.min(self.turn_rate) } else { self.turn_rate }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

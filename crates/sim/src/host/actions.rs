@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::wire::{self, HostMessage, PeerMessage};
 use statite_protocol::{
-    Action, Call, ClientId, HostId, Input, Notice, ServiceAnswer, SessionId, Term, Ticket, Write,
+    Action, Call, ClientId, HostId, Input, Notice, ServiceAnswer, SessionId, Speed, Term, Ticket, Write,
 };
 
 use super::HostEvent;
@@ -67,6 +67,10 @@ impl World {
             // Calls and plans keep nothing here, and every two hosts are connected.
             Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
+            Action::Trial => {
+                let speed = Speed { slowness: 1.0 / self.host(id).speed as f32, ..Speed::REFERENCE };
+                self.later(id, ms(1), HostEvent::Input(Input::Trial(speed)));
+            }
             Action::Plan { session, situation } => {
                 let advice = self.sky.advise(&situation, self.agenda.now());
                 let delay = self.dice.span(us(20), ms(2));

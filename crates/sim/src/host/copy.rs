@@ -112,9 +112,9 @@ impl World {
         let state_bytes = self.plan.state_bytes;
         // Memory is copied at about 2 GB a second.
         let copying = us(state_bytes / 2_000);
-        let usage = |app: &Mixer, turns: u32| Usage {
-            busy: turn_cost * turns + copying * app.copies_made + us(5),
-            state_bytes,
+        let usage = |app: &Mixer, turns: u32| {
+            let busy = turn_cost * turns + copying * app.copies_made + us(5);
+            Usage { busy, running: busy, state_bytes }
         };
         loop {
             let surroundings = self.surroundings(id, session);

@@ -277,6 +277,7 @@ impl<'a> Session<'a> {
             successor_is_hot: crew.successor.is_some_and(is_seeded),
             convoy_bytes: convoy_mib.map_or(0, |mib| (mib * 1_048_576.0) as u64),
             avoid: self.avoid(),
+            busy: <_>::default(),
             pinned: None,
         }
     }

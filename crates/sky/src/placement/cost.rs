@@ -1,6 +1,7 @@
 //! The prices by which placement compares its options. A hop of 3.5 ms costs as much as a base.
 
 use super::timing::Timing;
+use crate::busy::BusyShares;
 use crate::geometry::Pass;
 
 /// Seeding one more member.
@@ -49,6 +50,23 @@ pub fn shared_plane(spread_planes: bool) -> f64 {
 pub fn hop(delay_ms: f64) -> f64 {
     let near = delay_ms.min(FAR_MS).powi(3) / 11.0;
     if delay_ms < FAR_MS { near } else { near + 15.0 + 3.0 * (delay_ms - FAR_MS) }
+}
+
+/// A successor on which a copy needs this share of a core. Inputs queue there as `share / (1 - share)`, so a light session
+/// hardly minds a slow host and a heavy one goes far for a fast one. A host that cannot keep up is only better than none.
+pub fn busy(share: f32) -> f64 {
+    let is_capable = share < BusyShares::HOPELESS;
+    let share = f64::from(share.max(0.0));
+    if is_capable {
+        (12.0 * share * share / (1.0 - share)).min(OUTAGE / 2.0)
+    } else {
+        0.8 * OUTAGE + 10.0 * share.min(4.0)
+    }
+}
+
+/// The same for any member. A host that cannot keep up is no standby, but its vote is better than one that is leaving.
+pub fn busy_member(share: f32) -> f64 {
+    if share < BusyShares::HOPELESS { busy(share).min(0.8 * NO_STANDBY) } else { 0.9 * LEAVING }
 }
 
 /// Handing over from one pass to another that sets later.

@@ -70,7 +70,10 @@ impl Planner<'_> {
 
         let candidate = |host| self.candidate(situation, view, successor, host);
         let mut candidates: Vec<_> = hosts.iter().copied().filter_map(candidate).collect();
-        let lasting = || candidates.iter().filter(|c| c.reach_end > self.now + self.timing.replace);
+        let lasts = |c: &&Candidate| {
+            c.reach_end > self.now + self.timing.replace && !situation.busy.is_hopeless(c.host)
+        };
+        let lasting = || candidates.iter().filter(lasts);
         let too_few = lasting().count() < 2;
         if too_few || lasting().all(|c| c.hop_ms >= cost::FAR_MS) {
             let unseen = |host: &HostId| hosts.binary_search(host).is_err();
@@ -123,7 +126,7 @@ impl Planner<'_> {
         // Of two members that are otherwise alike, the one that has set is the one to let go.
         let spent =
             if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
-        let price = base + leaving + distance + spent;
+        let price = base + leaving + distance + spent + cost::busy_member(situation.busy.of(host));
         Some(Candidate { host, plane: self.geometry.plane(host), hop_ms, window, reach_end, price })
     }
 

@@ -18,6 +18,7 @@ use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
 use crate::advice::{Advice, HostId, Move, Situation};
+use crate::busy::BusyShares;
 use crate::geometry::{Geometry, Pass, Span};
 use crate::salt::scatter;
 use crate::site_name::SiteName;
@@ -79,8 +80,14 @@ impl Planner<'_> {
         donors.into_iter().map(|(_, donor)| donor).collect()
     }
 
-    pub fn first_crew(&self, site: SiteName, salt: u64, avoid: &[HostId]) -> Option<[HostId; 3]> {
-        self.first_sources(salt, avoid).into_iter().find_map(|source| {
+    pub fn first_crew(
+        &self,
+        site: SiteName,
+        salt: u64,
+        avoid: &[HostId],
+        busy: &BusyShares,
+    ) -> Option<[HostId; 3]> {
+        self.first_sources(salt, avoid, busy).into_iter().find_map(|source| {
             let situation = Situation {
                 site,
                 salt,
@@ -91,6 +98,7 @@ impl Planner<'_> {
                 successor_is_hot: false,
                 convoy_bytes: 0,
                 avoid: avoid.to_vec(),
+                busy: busy.clone(),
                 pinned: None,
             };
             let [second, third] = self.advise(&situation).crew.try_into().ok()?;

@@ -3,6 +3,7 @@
 use super::timetable::Entry;
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
+use crate::busy::BusyShares;
 use crate::geometry::Pass;
 use crate::salt::scatter;
 
@@ -32,11 +33,13 @@ impl Planner<'_> {
     }
 
     /// The hosts in range that a new session could start on, best first.
-    pub(super) fn first_sources(&self, salt: u64, avoid: &[HostId]) -> Vec<HostId> {
+    pub(super) fn first_sources(&self, salt: u64, avoid: &[HostId], busy: &BusyShares) -> Vec<HostId> {
         let mut sources: Vec<(f64, HostId)> = (self.timetable.entries.iter())
             .filter(|entry| entry.pass.span().contains(self.now) && !avoid.contains(&entry.pass.host))
             .map(|entry| {
-                let own = self.taste(salt, entry.pass.host) + self.brevity(entry.pass) / 2.0;
+                let own = self.taste(salt, entry.pass.host)
+                    + self.brevity(entry.pass) / 2.0
+                    + cost::busy(busy.of(entry.pass.host));
                 (entry.onward + cost::FIRST_SALT * own, entry.pass.host)
             })
             .collect();
@@ -90,13 +93,21 @@ impl Planner<'_> {
     fn escape(&self, situation: &Situation, view: &View, serving: Option<Pass>) -> Option<Handover> {
         // While the source still serves there is time to seed a near host. Otherwise clients are waiting.
         let unseeded = if serving.is_some() { 2.0 * cost::BASE } else { cost::OUTAGE };
-        let others = self.options(situation).filter(|entry| entry.pass.host != situation.source);
+        // A source that cannot keep up gains nothing by leaving for another that cannot.
+        let is_futile = |host| {
+            serving.is_some() && [situation.source, host].iter().all(|&it| situation.busy.is_hopeless(it))
+        };
+        let others = self
+            .options(situation)
+            .filter(|entry| entry.pass.host != situation.source && !is_futile(entry.pass.host));
         let to = cheapest(others.map(|Entry { pass, onward, .. }| {
             let wait = if pass.rise > self.now { 10.0 * (cost::OUTAGE + pass.rise - self.now) } else { 0.0 };
             let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
             let hop = cost::hop(view.near.hop_ms(pass.host));
             let future = onward.min(cost::OUTAGE) + self.brevity(*pass);
-            (wait + seeding + hop + future + self.bias(situation, pass.host), *pass)
+            // It is worth waiting for a base to have a host that can keep up.
+            let slow = if situation.busy.is_hopeless(pass.host) { cost::OUTAGE } else { 0.0 };
+            (wait + seeding + hop + future + slow + self.bias(situation, pass.host), *pass)
         }))?;
         match serving {
             Some(from) => (to.rise < from.set).then(|| self.at_short_notice(from, to)),
@@ -147,7 +158,7 @@ impl Planner<'_> {
     fn bias(&self, situation: &Situation, host: HostId) -> f64 {
         let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
         let advised = if situation.successor == Some(host) { cost::LOYALTY } else { 0.0 };
-        self.taste(situation.salt, host) - seeded - advised
+        self.taste(situation.salt, host) + cost::busy(situation.busy.of(host)) - seeded - advised
     }
 
     fn taste(&self, salt: u64, host: HostId) -> f64 {

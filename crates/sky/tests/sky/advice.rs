@@ -33,6 +33,7 @@ fn on(source: u32, members: [u32; 2]) -> Situation {
         successor_is_hot: false,
         convoy_bytes: 0,
         avoid: Vec::new(),
+        busy: <_>::default(),
         pinned: None,
     }
 }

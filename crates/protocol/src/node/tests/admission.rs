@@ -12,7 +12,10 @@ fn reserves<const N: usize>(limits: Limits, needs: [(f32, u64); N]) -> [bool; N]
     let mut node = Alone::empty().node;
     node.host.settings.limits = limits;
     needs.map(|(cores, state_bytes)| {
-        matches!(node.operate(ms(0), Request::Reserve(Needs { cores, state_bytes })), Response::Reserved(_))
+        matches!(
+            node.operate(ms(0), Request::Reserve(Needs { cores, state_bytes, ..Needs::default() })),
+            Response::Reserved(_)
+        )
     })
 }
 

@@ -125,7 +125,7 @@ impl Host {
             let mut busy = Duration::ZERO;
             let measure = |_: &Tally, turns| {
                 busy = self.turn_cost * turns;
-                Usage { busy, ..Usage::default() }
+                Usage { busy, running: busy, ..Usage::default() }
             };
             let report = match order {
                 Order::Run(batch) => copy.run(number, batch, measure),

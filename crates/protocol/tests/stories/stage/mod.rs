@@ -425,6 +425,8 @@ impl Stage {
                 let answer = self.call_sink(from, call);
                 self.hosts[from].inbox.push_back(Input::Service { session, term, answer });
             }
+            // A story's slow host is slow only for its app, which no trial shows.
+            Action::Trial => host.inbox.push_back(Input::Trial(Speed::REFERENCE)),
             Action::Plan { session, situation } => {
                 let advice = self.advise(&situation);
                 self.hosts[from].inbox.push_back(Input::Advice { session, advice });

@@ -1,0 +1,104 @@
+//! How hard each host would have to work for this session, which the sky weighs in its advice.
+//!
+//! Only the hosts that the advice names are asked, since they would be dialled anyway. One that turns out slow changes the
+//! advice, and the next is asked. None is invited before the advice has taken its answer into account.
+
+use std::time::Duration;
+
+use statite_sky::{Advice, BusyShares};
+
+use super::roster::Roster;
+use crate::context::Context;
+use crate::wire::PeerBody;
+use crate::{HostId, Needs};
+
+/// A host that has not answered by then is invited all the same. Its first trial has to be compiled.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// A figure stands until it is out by this factor, so that noise does not make the advice waver.
+const TOLERANCE: f32 = 1.15;
+/// From here on a host's speed may be why it is not advised, so its report must not lapse.
+const NOTABLE: f32 = 0.4;
+/// A copy that is hot is keeping up, whatever was predicted.
+const MOST_IF_HOT: f32 = 0.9;
+
+#[derive(Default)]
+pub(super) struct Candidates {
+    /// What the sky was last told.
+    shares: BusyShares,
+    /// The hosts that the latest advice names without having been told of them, and that may yet answer.
+    unmeasured: Vec<HostId>,
+    last_resorts: Vec<HostId>,
+}
+
+impl Candidates {
+    pub fn on_advice(&mut self, ctx: &mut Context, advice: &Advice) {
+        self.unmeasured.clear();
+        for &host in advice.crew.iter().chain(&advice.upcoming) {
+            let unanswered_for = ctx.host.peer_speeds.note_advised(ctx.now, host);
+            if !self.shares.0.contains_key(&host) && unanswered_for.is_none_or(|it| it < ANSWER_WITHIN) {
+                self.unmeasured.push(host);
+            }
+            ask_if_due(ctx, host);
+        }
+    }
+
+    pub fn is_unmeasured(&self, host: HostId) -> bool {
+        self.unmeasured.contains(&host)
+    }
+
+    /// Whether the sky knew that this member could not keep up, when it chose it.
+    pub fn is_last_resort(&self, host: HostId) -> bool {
+        self.last_resorts.contains(&host)
+    }
+
+    /// Whether an answer has come that the advice is waiting for.
+    pub fn has_news(&self, ctx: &Context) -> bool {
+        let is_news = |host| self.is_unmeasured(host) && !self.shares.0.contains_key(&host);
+        !self.unmeasured.is_empty() && ctx.host.peer_speeds.reports().any(|(host, _)| is_news(host))
+    }
+
+    /// What to tell the sky now. A source that `is_outrun` has shown what it is, whatever was predicted.
+    pub fn shares(
+        &mut self,
+        ctx: &mut Context,
+        needs: Needs,
+        roster: &Roster,
+        is_outrun: bool,
+    ) -> BusyShares {
+        ctx.host.peer_speeds.forget_old(ctx.now);
+        let (me, hot) = (ctx.host.id, roster.hot_hosts(ctx.now));
+        let own = ctx.host.speed.iter().map(|own| (me, own));
+        let reports: Vec<_> = ctx.host.peer_speeds.reports().chain(own).collect();
+        let shares = reports.iter().map(|&(host, report)| {
+            let share = match report.busy_share_among(&needs, reports.iter().map(|&(_, other)| other)) {
+                share if host == me && is_outrun => share.max(1.0),
+                share if hot.contains(&host) => share.min(MOST_IF_HOT),
+                share => share,
+            };
+            let still_holds = |old: &f32| {
+                (1.0 / TOLERANCE..TOLERANCE).contains(&(share / old))
+                    && (share < 1.0 || *old >= BusyShares::HOPELESS)
+                    && (share > MOST_IF_HOT || *old < BusyShares::HOPELESS)
+            };
+            (host, self.shares.0.get(&host).copied().filter(still_holds).unwrap_or(share))
+        });
+        let shares = BusyShares(shares.collect());
+        let is_a_discovery = |host| {
+            roster.iter().any(|(member, _)| member.host() == host)
+                && self.shares.0.contains_key(&host)
+                && !self.is_last_resort(host)
+        };
+        self.last_resorts =
+            shares.0.keys().copied().filter(|&it| shares.is_hopeless(it) && !is_a_discovery(it)).collect();
+        self.shares = shares;
+        let notable = self.shares.0.iter().filter(|&(&host, &share)| host != me && share >= NOTABLE);
+        notable.for_each(|(&host, _)| ask_if_due(ctx, host));
+        self.shares.clone()
+    }
+}
+
+fn ask_if_due(ctx: &mut Context, host: HostId) {
+    if ctx.host.peer_speeds.take_question(ctx.now, host) {
+        ctx.send(host, PeerBody::AskSpeed);
+    }
+}

@@ -1,0 +1,80 @@
+//! How fast a host is, and so whether it could keep up with a session that it has never run.
+//!
+//! Each host times a small fixed module under its own code generator: the trial. A source divides what its session takes
+//! by its own trial's result, and any host multiplies that by its own. Apps do not all suffer alike from a code
+//! generator or a processor, so a host that has run an app also says how far off that prediction was.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use statite_sky::Engine;
+
+use crate::Needs;
+
+/// The result of a trial. Time spent waiting for a core is no part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    pub engine: Engine,
+    /// The time that computing takes here, over the time that it takes under Cranelift on the reference processor.
+    pub slowness: f32,
+    /// What a turn that does nothing takes.
+    pub empty_turn: Duration,
+}
+
+impl Speed {
+    pub const REFERENCE: Self = Self { engine: Engine::Cranelift, slowness: 1.0, empty_turn: Duration::ZERO };
+
+    /// The share of a core that so many turns a second take, whatever they do.
+    pub(crate) fn overhead(&self, turn_rate: f32) -> f32 {
+        self.empty_turn.as_secs_f32() * turn_rate
+    }
+}
+
+/// What sessions of one app took on a host, over what its trial had predicted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Correction {
+    pub workload: Workload,
+    pub factor: f32,
+}
+
+/// An app, and the code generator under which its needs were measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Workload {
+    /// The start of its bundle's hash.
+    pub app: [u8; 8],
+    pub engine: Engine,
+}
+
+/// What a host tells those who consider it for a session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpeedReport {
+    pub speed: Speed,
+    pub corrections: Vec<Correction>,
+}
+
+impl SpeedReport {
+    /// The share of a core that a copy would need on that host.
+    pub fn busy_share(&self, needs: &Needs) -> f32 {
+        self.busy_share_among(needs, [])
+    }
+
+    /// The same, but a host that has not run the app is taken to be like those `others` that have its code generator.
+    pub(crate) fn busy_share_among<'a>(
+        &self,
+        needs: &Needs,
+        others: impl IntoIterator<Item = &'a Self>,
+    ) -> f32 {
+        let factor = self.correction(needs.workload).unwrap_or_else(|| {
+            let is_recompiled = self.speed.engine != needs.workload.engine;
+            let alike =
+                others.into_iter().filter(|other| is_recompiled && other.speed.engine == self.speed.engine);
+            // The least, since a host that is slow for a reason of its own says nothing of the others.
+            alike.filter_map(|other| other.correction(needs.workload)).reduce(f32::min).unwrap_or(1.0)
+        });
+        (needs.cores * self.speed.slowness * factor).max(self.speed.overhead(needs.turn_rate))
+    }
+
+    fn correction(&self, workload: Workload) -> Option<f32> {
+        self.corrections.iter().find(|it| it.workload == workload).map(|it| it.factor)
+    }
+}
