@@ -15,7 +15,7 @@ use statite_courier::{Base, Courier, Donor};
 use statite_membrane::Image;
 use statite_net::{AddressBook, ClusterKey, Config, Endpoint, Event, HostAddress, Plane};
 use statite_protocol::{HostId, Position, SessionId};
-use statite_sky::Route;
+use statite_sky::{Link, Route};
 use statite_store::{MemoryDisk, Store};
 
 use self::wire::{Message, ToDonor, ToReceiver, TransferId, Want};
@@ -40,6 +40,10 @@ impl Donor for OnePage {
     fn route(&self, _: HostId) -> Option<Route> {
         None
     }
+
+    fn parallel_links(&self, _: HostId) -> Vec<Link> {
+        Vec::new()
+    }
 }
 
 struct Pair {
@@ -60,7 +64,8 @@ impl Pair {
         let (store, _) =
             Store::open(disk, directory, directory, Default::default(), drop).expect("it is empty");
         let (net, bases) = (config(VICTIM, AddressBook::listing([address])), store.bases.clone());
-        let victim = Courier::start(net, Default::default(), bases, store.bundles.clone(), Arc::new(OnePage));
+        let victim =
+            Courier::start(VICTIM, net, Default::default(), bases, store.bundles.clone(), Arc::new(OnePage));
         Self { victim: victim.expect("loopback has a free port"), forger, _store: store }
     }
 
@@ -125,7 +130,7 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let ask = |want| Message::Donor(ToDonor::Ask { id, want, within }).encode();
     let waiting = Message::Donor(ToDonor::Waiting { id, consumed: 10, within, vital: true }).encode();
     let hashes = [Message::Donor(ToDonor::Hashes(id)).encode(), vec![1; 16]].concat();
-    let piece = Message::Receiver(id, ToReceiver::Piece { offset: 0, last: true }).encode();
+    let piece = Message::Receiver(id, ToReceiver::Piece { offset: 0, left: 0, last: true }).encode();
     vec![
         [ask(Want::Base(SESSION)), waiting, Message::Donor(ToDonor::Echo(1)).encode()].join(SEPARATOR),
         [ask(Want::Leap(SESSION)), hashes].join(SEPARATOR),

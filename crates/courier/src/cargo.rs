@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
 use statite_membrane::{Image, page_hash};
-use statite_protocol::{Position, SessionId};
+use statite_protocol::{HostId, Position, SessionId};
 use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BYTES, Preamble};
 use statite_sys::give_way;
 use xxhash_rust::xxh3::Xxh3;
@@ -24,6 +24,7 @@ const SCRAP_LIFE: Duration = Duration::from_secs(5);
 /// Where a donor gets what it sends.
 #[derive(Clone)]
 pub(crate) struct Stock {
+    pub host: HostId,
     pub donor: Arc<dyn Donor>,
     pub bundles: Bundles,
     /// The memory of the last cut that was sent, and until when it is kept.

@@ -23,6 +23,8 @@ pub(crate) struct Fetch {
     pieces: Sender<Arrived>,
     reception: Arc<Reception>,
     received: u64,
+    /// Pieces of a striped transfer that came before their turn, by offset, and whether each is the last.
+    early: BTreeMap<u64, (Bytes, bool)>,
     /// What the last pulse said had been consumed.
     credited: u64,
     next_pulse: Instant,
@@ -48,6 +50,7 @@ impl Fetch {
             pieces,
             reception,
             received,
+            early: BTreeMap::new(),
             credited,
             next_pulse,
             asked,
@@ -69,6 +72,19 @@ impl Fetch {
 
     fn gives_up(&self) -> Instant {
         self.heard.unwrap_or(self.asked) + SILENCE
+    }
+
+    /// Returns whether the stream has ended.
+    fn deliver_in_order(&mut self) -> bool {
+        while let Some((payload, last)) = self.early.remove(&self.received) {
+            self.received += payload.len() as u64;
+            self.deliver(Ok(payload));
+            if last {
+                self.deliver(Ok(Bytes::new()));
+                return true;
+            }
+        }
+        false
     }
 
     fn deliver(&self, arrived: Arrived) {
@@ -112,6 +128,7 @@ impl Fetches {
         (from, id): (HostId, TransferId),
         message: ToReceiver,
         payload: Bytes,
+        is_striped: bool,
         endpoint: &mut Endpoint,
         now: Instant,
     ) {
@@ -120,16 +137,18 @@ impl Fetches {
         match message {
             ToReceiver::Working => {}
             ToReceiver::Refused(why) => self.fail(id, Error::Refused(why), endpoint),
-            ToReceiver::Piece { offset, last } => {
+            ToReceiver::Piece { offset, left, last } => {
                 let in_window = offset <= fetch.credited + WINDOW;
                 let is_whole = payload.len() == PIECE || (last && payload.len() < PIECE);
-                if offset != fetch.received || !in_window || !is_whole {
+                let is_expected = offset == fetch.received || (is_striped && offset % PIECE as u64 == 0);
+                if !is_expected || !in_window || !is_whole {
                     return self.fail(id, Error::Lost, endpoint);
                 }
-                fetch.received += payload.len() as u64;
-                fetch.deliver(Ok(payload));
-                if last {
-                    fetch.deliver(Ok(Bytes::new()));
+                if offset >= fetch.received {
+                    fetch.early.insert(offset, (payload, last));
+                    *fetch.reception.bytes_left.lock() = Some(left);
+                }
+                if fetch.deliver_in_order() {
                     self.0.remove(&id);
                 }
             }

@@ -3,18 +3,21 @@
 //! The receiver always pulls. One thread, the [`pump`], owns the socket and does nothing slow. On
 //! the donor it runs [`shipments`] in the order and at the rates that the [`schedule`] gives, under
 //! each peer's [`throttle`]; on the receiver it watches over [`fetches`]. Each end of a transfer has
-//! a thread that packs or unpacks the [`cargo`] through a [`pipe`], as if it were a file.
+//! a thread that packs or unpacks the [`cargo`] through a [`pipe`], as if it were a file. Where thin links lie
+//! side by side, a transfer is cut into [`stripes`], which a [`forwarder`] at each link passes on.
 //!
 //! This crate knows nothing of crews, terms or logs.
 
 mod base;
 mod cargo;
 mod fetches;
+mod forwarder;
 mod path;
 mod pipe;
 mod pump;
 mod schedule;
 mod shipments;
+mod stripes;
 mod throttle;
 mod transport;
 mod wire;
@@ -23,7 +26,7 @@ mod wire;
 pub mod donating {
     pub use crate::pipe::Packed;
     pub use crate::shipments::{Shipments, Transport, Worker};
-    pub use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, Want};
+    pub use crate::wire::{Message, PIECE, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
 }
 
 use std::io;
@@ -38,7 +41,7 @@ use crossbeam_channel::Sender;
 use statite_membrane::Image;
 use statite_net::{BindError, Endpoint, Waker};
 use statite_protocol::{HostId, Position, SessionId};
-use statite_sky::Route;
+use statite_sky::{Link, Route};
 use statite_store::{Bases, Bundles};
 use statite_sys::{Slices, prefer};
 
@@ -61,6 +64,9 @@ pub trait Donor: Send + Sync {
 
     /// The path that packets from this host to `to` take now, if it is known.
     fn route(&self, to: HostId) -> Option<Route>;
+
+    /// The thin links over which a transfer to `to` can be striped now.
+    fn parallel_links(&self, to: HostId) -> Vec<Link>;
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,6 +142,7 @@ pub struct Courier {
 impl Courier {
     /// `net` must be for the bulk plane. An idle courier is one sleeping thread.
     pub fn start(
+        host: HostId,
         mut net: statite_net::Config,
         settings: Settings,
         bases: Bases,
@@ -148,7 +155,7 @@ impl Courier {
         let endpoint = Endpoint::bind(net)?;
         let (commands, inbox) = crossbeam_channel::unbounded();
         let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
-        let stock = cargo::Stock { donor, bundles: bundles.clone(), scrap: Arc::default() };
+        let stock = cargo::Stock { host, donor, bundles: bundles.clone(), scrap: Arc::default() };
         let body = Pump::new(endpoint, inbox, stock, shipments::Shipments::new(settings, link_rate));
         let thread = Some(spawn("courier", || body.run())?);
         let _running = Arc::new(Running { pump: pump.clone(), thread });
@@ -242,6 +249,11 @@ impl Transfer {
     /// that would only give their sessions a spare copy, however late they are.
     pub fn insist(&self) {
         self.reception.vital.store(true, Relaxed);
+    }
+
+    /// How much of the state has yet to arrive, once some has.
+    pub fn bytes_left(&self) -> Option<u64> {
+        *self.reception.bytes_left.lock()
     }
 
     /// Asks for the base in memory too. It is in time until the first bytes arrive.

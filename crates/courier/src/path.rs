@@ -83,6 +83,11 @@ impl Path {
         self.throttle.pressed = rate > self.allowance();
     }
 
+    /// Has the pace be all that the throttle allows.
+    pub fn fill(&mut self, pressed: bool) {
+        (self.needed, self.throttle.pressed) = (f64::INFINITY, pressed);
+    }
+
     /// The bytes per second at which shipments leave, unless others crowd them out.
     pub fn pace(&self) -> f64 {
         self.needed.max(LEAST_RATE).max(LEAST_SHARE * self.capacity).min(self.allowance())

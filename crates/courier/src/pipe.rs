@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use statite_net::Waker;
 use statite_store::Haste;
 use statite_sys::give_way;
@@ -73,7 +74,8 @@ impl Outlet {
 
     fn send_piece(&mut self, last: bool) -> io::Result<()> {
         give_way();
-        let head = Message::Receiver(self.id, ToReceiver::Piece { offset: self.offset, last }).encode();
+        let left = self.progress.remaining.load(Relaxed);
+        let head = Message::Receiver(self.id, ToReceiver::Piece { offset: self.offset, left, last }).encode();
         let message = [&head[..], &self.piece].concat().into();
         self.offset += self.piece.len() as u64;
         self.piece.clear();
@@ -109,6 +111,7 @@ impl Write for Outlet {
 #[derive(Default)]
 pub(crate) struct Reception {
     pub consumed: AtomicU64,
+    pub bytes_left: Mutex<Option<u64>>,
     pub keep: AtomicBool,
     pub vital: AtomicBool,
     /// Pressed once the fetch is down to its slack.

@@ -94,7 +94,19 @@ impl Pump {
                 now,
             ),
             Some((Message::Receiver(id, message), payload)) => {
-                self.fetches.handle((from, id), message, payload, endpoint, now);
+                self.fetches.handle((from, id), message, payload, false, endpoint, now);
+            }
+            Some((Message::Stripe(stripe), piece)) if stripe.receiver != self.stock.host => {
+                self.shipments.pass_on(stripe, piece, &mut Socket { endpoint, stock: &self.stock }, now);
+            }
+            Some((Message::Stripe(stripe), piece)) => {
+                if let Some((Message::Receiver(id, message), payload)) = Message::decode(&piece) {
+                    stripe.arrived().send(endpoint, stripe.donor);
+                    self.fetches.handle((stripe.donor, id), message, payload, true, endpoint, now);
+                }
+            }
+            Some((Message::LinkProbe(number), _)) => {
+                Message::Donor(ToDonor::LinkEcho(number)).send(endpoint, from)
             }
             Some((Message::Probe(number), _)) => Message::Donor(ToDonor::Echo(number)).send(endpoint, from),
             None => {

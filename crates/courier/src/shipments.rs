@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use statite_protocol::{HostId, SessionId};
-use statite_sky::Route;
+use statite_sky::{Link, Route};
 
 use crate::Settings;
+use crate::forwarder::Forwarder;
 use crate::path::Path;
 use crate::pipe::Packed;
 use crate::schedule::{self, Demand};
-use crate::wire::{Message, PIECE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+use crate::stripes::Stripes;
+use crate::wire::{Message, PIECE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
 const MAX_SHIPMENTS: usize = 4096;
 const MAX_WORKERS: usize = 32;
@@ -24,25 +26,29 @@ const MAX_CUTTING: usize = 2;
 /// A request this close to its deadline may exceed each of the limits above by as much again.
 const URGENT: Duration = Duration::from_secs(2);
 /// The transport gets no more than this at a time, so that an earlier deadline can overtake.
-const MAX_QUEUED: usize = 4 * PIECE;
+pub(crate) const MAX_QUEUED: usize = 4 * PIECE;
 /// A base is cut when those ahead of it have about this long to go, which covers the cut itself.
 const CUT_AHEAD: Duration = Duration::from_millis(250);
 /// How much lateness of the pump a shipment may make up for.
-const CATCH_UP: Duration = Duration::from_millis(2);
+pub(crate) const CATCH_UP: Duration = Duration::from_millis(2);
 
 /// A donor's copies and its socket.
 pub trait Transport {
     type Worker: Worker;
 
+    fn host(&self) -> HostId;
     /// The instant that is this long from now.
     fn deadline(&self, within: Duration) -> Instant;
     /// As [`Donor::size`](crate::Donor::size).
     fn size(&self, session: SessionId) -> u64;
     fn route(&self, to: HostId) -> Option<Route>;
+    fn parallel_links(&self, to: HostId) -> Vec<Link>;
     /// Begins to cut and pack. A leap's worker gets the receiver's page hashes from `hashes`.
     fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
     fn send(&mut self, to: HostId, message: Message);
     fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
+    /// One that cannot be sent is dropped.
+    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes);
     /// The bytes of pieces that have yet to leave.
     fn queued(&mut self, to: HostId) -> usize;
     /// The bytes per second at which each piece is spread out.
@@ -80,6 +86,8 @@ struct Shipment<W> {
     rate: f64,
     /// When the last piece was due.
     paced: Option<Instant>,
+    /// With these it has no rate of its own, since forwarders pace it.
+    stripes: Option<Stripes>,
 }
 
 impl<W: Worker> Shipment<W> {
@@ -100,6 +108,7 @@ impl<W: Worker> Shipment<W> {
             consumed: 0,
             rate: 0.0,
             paced: None,
+            stripes: None,
         }
     }
 
@@ -175,6 +184,43 @@ impl<W: Worker> Shipment<W> {
         }
         true
     }
+
+    /// The same for a striped shipment, which goes on until every piece has arrived.
+    fn send_stripes(
+        &mut self,
+        forwarder: &mut Forwarder,
+        transport: &mut impl Transport,
+        now: Instant,
+    ) -> bool {
+        let (whole, left) = (self.deadline - self.began, self.deadline - now);
+        let is_behind = whole.mul_f64(self.remaining() as f64 / self.size.max(1) as f64) > left;
+        let (Some(stripes), Some(worker)) = (&mut self.stripes, &mut self.worker) else { return true };
+        let mut failure = None;
+        while let Some((piece, link, bytes_per_second)) = stripes.next(now, || {
+            match (self.sent <= self.consumed + WINDOW).then(|| worker.next_piece())? {
+                Ok(Packed::Piece { message, end, last }) => return Some((message, end, last)),
+                Ok(Packed::Failed(why)) => failure = Some(why),
+                Err(TryRecvError::Disconnected) => failure = Some("its worker has died".into()),
+                Err(TryRecvError::Empty) => {}
+            }
+            None
+        }) {
+            self.sent = self.sent.max(piece.end);
+            let (id, number, donor, receiver) = (self.id, piece.number, transport.host(), self.to);
+            let stripe = Stripe { id, number, donor, receiver, link, bytes_per_second, is_behind };
+            forwarder.pass_on(stripe, piece.message, transport, now);
+        }
+        let goes_on = failure.is_none() && !stripes.is_complete();
+        failure.into_iter().for_each(|why| self.refuse(why, transport));
+        goes_on
+    }
+}
+
+/// Stripes for a transfer to `to`, if its way has parallel links.
+fn stripes(transport: &impl Transport, to: HostId, now: Instant) -> Option<Stripes> {
+    let links = transport.parallel_links(to);
+    let fallback = Link { from: transport.host(), to, ..*links.first()? };
+    Some(Stripes::new(&links, fallback, now))
 }
 
 pub struct Shipments<W> {
@@ -184,11 +230,18 @@ pub struct Shipments<W> {
     /// In order of [`Shipment::rank`].
     queue: Vec<Shipment<W>>,
     paths: BTreeMap<HostId, Path>,
+    forwarder: Forwarder,
 }
 
 impl<W: Worker> Shipments<W> {
     pub fn new(settings: Settings, unknown_rate: u64) -> Self {
-        Self { settings, unknown_rate, queue: Vec::new(), paths: BTreeMap::new() }
+        Self {
+            settings,
+            unknown_rate,
+            queue: Vec::new(),
+            paths: BTreeMap::new(),
+            forwarder: Forwarder::default(),
+        }
     }
 
     pub fn handle(
@@ -204,7 +257,12 @@ impl<W: Worker> Shipments<W> {
             ToDonor::Ask { id, .. } if find(&self.queue, id).is_some() => {}
             ToDonor::Ask { id, want, within } => {
                 let size = if let Want::Base(session) = want { transport.size(session) } else { 0 };
-                let new = Shipment::new(to, id, want, size, now..transport.deadline(within));
+                let may_stripe = self.settings.scheduled && !matches!(want, Want::Bundle(_));
+                let stripes = may_stripe.then(|| stripes(transport, to, now)).flatten();
+                let new = Shipment {
+                    stripes,
+                    ..Shipment::new(to, id, want, size, now..transport.deadline(within))
+                };
                 if self.queue.len() == MAX_SHIPMENTS {
                     return new.refuse("it has too many requests waiting".into(), transport);
                 }
@@ -227,9 +285,20 @@ impl<W: Worker> Shipments<W> {
                 }
                 transport.send(to, Message::Receiver(id, ToReceiver::Working));
             }
+            ToDonor::Arrived { id, number, link } => {
+                if let Some(stripes) = find(&self.queue, id).and_then(|at| self.queue[at].stripes.as_mut()) {
+                    stripes.on_arrived(number, link, now);
+                }
+            }
+            ToDonor::LinkEcho(probe) => self.forwarder.on_echo(to, probe, now),
             ToDonor::Cancel(id) => self.queue.retain(|s| (s.to, s.id) != (to, id)),
             ToDonor::Echo(probe) => self.paths.get_mut(&to).map_or((), |path| path.echoed(probe, now)),
         }
+    }
+
+    /// Takes a piece that is on its way to another host.
+    pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
+        self.forwarder.pass_on(stripe, piece, transport, now);
     }
 
     /// Does all that is due, and says when to come back.
@@ -242,6 +311,9 @@ impl<W: Worker> Shipments<W> {
             self.plan(transport);
             let before = self.queue.len();
             self.queue.retain_mut(|shipment| {
+                if shipment.stripes.is_some() {
+                    return shipment.send_stripes(&mut self.forwarder, transport, now);
+                }
                 let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
                 shipment.send(path, transport, now)
             });
@@ -250,13 +322,17 @@ impl<W: Worker> Shipments<W> {
                 break;
             }
         }
-        let pieces = self.queue.iter().filter_map(|shipment| match shipment.next_piece()? {
-            due if due > now => Some(due),
-            _ if transport.queued(shipment.to) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
-            // It waits for its worker, which will wake us.
-            _ => None,
+        // The receiver's pulses bring a striped shipment back often enough to send overdue pieces again.
+        let forwarded = self.forwarder.tend(transport, now);
+        let pieces = self.queue.iter().filter(|shipment| shipment.stripes.is_none()).filter_map(|shipment| {
+            match shipment.next_piece()? {
+                due if due > now => Some(due),
+                _ if transport.queued(shipment.to) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
+                // It waits for its worker, which will wake us.
+                _ => None,
+            }
         });
-        pieces.chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+        pieces.chain(forwarded).chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
     }
 
     /// Brings the path to each receiver up to date, with the rate that its shipments need.
@@ -282,7 +358,7 @@ impl<W: Worker> Shipments<W> {
             let ahead = ahead.entry(shipment.to).or_default();
             let is_near = *ahead as f64 <= self.paths[&shipment.to].pace() * CUT_AHEAD.as_secs_f64();
             *ahead += shipment.remaining();
-            shipment.worker.is_none() && (is_near || !self.settings.scheduled)
+            shipment.worker.is_none() && (is_near || shipment.stripes.is_some() || !self.settings.scheduled)
         })
     }
 
@@ -312,7 +388,8 @@ impl<W: Worker> Shipments<W> {
         // While a request waits for room, trickling would spend its time too.
         let crowded = self.next_to_cut().is_some() && !self.queue.iter().any(Shipment::is_cutting);
         let demand = |shipment: &Shipment<W>| {
-            let rate = if shipment.worker.is_some() { f64::INFINITY } else { 0.0 };
+            let rate =
+                if shipment.worker.is_some() && shipment.stripes.is_none() { f64::INFINITY } else { 0.0 };
             let stalled = shipment.is_stalled() || shipment.is_cutting();
             Demand { rate, uses: self.paths[&shipment.to].resources(crowded), stalled }
         };
@@ -320,7 +397,7 @@ impl<W: Worker> Shipments<W> {
         let rates = schedule::allot(&demands);
 
         let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
-        for (shipment, rate) in self.queue.iter_mut().zip(rates) {
+        for (shipment, rate) in self.queue.iter_mut().zip(rates).filter(|(it, _)| it.stripes.is_none()) {
             shipment.rate = unscheduled.unwrap_or(rate);
             let path = &self.paths[&shipment.to];
             transport.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);

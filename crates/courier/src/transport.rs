@@ -8,12 +8,12 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, TryRecvError};
 use statite_net::Endpoint;
 use statite_protocol::{HostId, SessionId};
-use statite_sky::Route;
+use statite_sky::{Link, Route};
 
 use crate::cargo::Stock;
 use crate::pipe::{Outlet, Packed, Progress};
 use crate::shipments::{Transport, Worker};
-use crate::wire::{DATA, Message, TransferId, Want};
+use crate::wire::{DATA, Message, Stripe, TransferId, Want};
 use crate::{deadline, spawn};
 
 pub(crate) struct Socket<'a> {
@@ -30,6 +30,10 @@ pub(crate) struct Packer {
 impl Transport for Socket<'_> {
     type Worker = Packer;
 
+    fn host(&self) -> HostId {
+        self.stock.host
+    }
+
     fn deadline(&self, within: Duration) -> Instant {
         deadline(within)
     }
@@ -40,6 +44,10 @@ impl Transport for Socket<'_> {
 
     fn route(&self, to: HostId) -> Option<Route> {
         self.stock.donor.route(to)
+    }
+
+    fn parallel_links(&self, to: HostId) -> Vec<Link> {
+        self.stock.donor.parallel_links(to)
     }
 
     fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Packer, String> {
@@ -59,6 +67,10 @@ impl Transport for Socket<'_> {
 
     fn send_piece(&mut self, to: HostId, _: TransferId, piece: Bytes, _: bool) -> Result<(), String> {
         self.endpoint.send(to, DATA, piece).map_err(|error| error.to_string())
+    }
+
+    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes) {
+        self.endpoint.send(to, DATA, [&Message::Stripe(stripe).encode()[..], &piece].concat()).ok();
     }
 
     fn queued(&mut self, to: HostId) -> usize {

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_net::{Endpoint, Lane, SendError};
 use statite_protocol::{HostId, SessionId};
+use statite_sky::LinkId;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CONTROL: Lane = Lane(0);
 pub(crate) const DATA: Lane = Lane(1);
 
@@ -37,6 +38,31 @@ pub enum Message {
     Receiver(TransferId, ToReceiver),
     /// Answered at once with an echo of the same number.
     Probe(u64),
+    /// The same from a forwarder.
+    LinkProbe(u64),
+    /// The payload is a whole message for the receiver, with a piece in it.
+    Stripe(Stripe),
+}
+
+/// The way of one piece of a striped transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub id: TransferId,
+    pub number: u64,
+    pub donor: HostId,
+    pub receiver: HostId,
+    pub link: LinkId,
+    /// That link's capacity.
+    pub bytes_per_second: u64,
+    /// At its pace so far, the transfer will be late.
+    pub is_behind: bool,
+}
+
+impl Stripe {
+    /// What the receiver tells the donor.
+    pub fn arrived(&self) -> Message {
+        Message::Donor(ToDonor::Arrived { id: self.id, number: self.number, link: self.link })
+    }
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -55,15 +81,22 @@ pub enum ToDonor {
         within: Duration,
         vital: bool,
     },
+    Arrived {
+        id: TransferId,
+        number: u64,
+        link: LinkId,
+    },
     Cancel(TransferId),
     Echo(u64),
+    LinkEcho(u64),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToReceiver {
-    /// The payload is the stream from `offset` on.
+    /// The payload is the stream from `offset` on. About `left` bytes of the state come after it.
     Piece {
         offset: u64,
+        left: u64,
         last: bool,
     },
     /// The answer to a pulse.
@@ -85,7 +118,8 @@ impl Message {
     pub(crate) fn send(&self, endpoint: &mut Endpoint, to: HostId) {
         let _: Result<(), SendError> = match self {
             Self::Probe(_)
-            | Self::Donor(ToDonor::Waiting { .. } | ToDonor::Echo(_))
+            | Self::LinkProbe(_)
+            | Self::Donor(ToDonor::Waiting { .. } | ToDonor::Echo(_) | ToDonor::LinkEcho(_))
             | Self::Receiver(_, ToReceiver::Working) => endpoint.send_datagram(to, &self.encode()),
             _ => endpoint.send(to, CONTROL, self.encode()),
         };

@@ -138,7 +138,7 @@ impl Host {
         let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
         let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
         let (log, bases, bundles) = (Arc::new(store.log), store.bases, store.bundles);
-        let courier = Courier::start(bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
+        let courier = Courier::start(id, bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
         let (spawner, telemetry) = (Spawner::start()?, Arc::new(Telemetry::new(environment.clone(), clock)));
         let monitor = |address| {
             let sources =

@@ -57,7 +57,7 @@ impl Planner {
                 let candidates = candidates(&sky, &situation, now + next.after);
                 telemetry.explain(session, Happening::Weighed { chosen: next.to, candidates });
             }
-            mailbox.input(Input::Advice { session, advice });
+            mailbox.input(Input::Advice { session, advice: Box::new(advice) });
         });
     }
 

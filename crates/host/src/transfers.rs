@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded};
 use statite_admin::Happening;
@@ -15,12 +16,15 @@ use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
 
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(150);
+
 pub(crate) struct Transfers {
     courier: Courier,
     bases: Bases,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
     fetches: HashMap<SessionId, Fetching>,
+    report_at: Instant,
     /// Deletes bases and starts transfers, in order, so that no deletion hits a later base of the same name.
     keeper: Worker,
     saver: Worker,
@@ -41,7 +45,16 @@ impl Transfers {
         spawner: &Spawner,
     ) -> Self {
         let (keeper, saver) = (Worker::new("keeper", spawner), Worker::new("saver", spawner));
-        Self { courier, bases, telemetry, mailbox, fetches: HashMap::new(), keeper, saver }
+        Self {
+            courier,
+            bases,
+            telemetry,
+            mailbox,
+            fetches: HashMap::new(),
+            report_at: Instant::now(),
+            keeper,
+            saver,
+        }
     }
 
     pub fn fetch(&mut self, id: TransferId, fetch: Fetch) {
@@ -87,6 +100,18 @@ impl Transfers {
         // Were a handle kept here, the live thread could be the one to free the base.
         let delivery = self.fetches.get_mut(&session).and_then(|fetching| fetching.delivery.take());
         delivery.unwrap_or_else(|| bounded(0).1)
+    }
+
+    /// How far each fetch has got, if it is time to say.
+    pub fn progress(&mut self, now: Instant) -> Vec<Input> {
+        if now < self.report_at {
+            return Vec::new();
+        }
+        self.report_at = now + PROGRESS_INTERVAL;
+        let progress = |(&session, fetching): (_, &Fetching)| {
+            Some(Input::FetchProgress { session, bytes_left: fetching.transfer.get()?.bytes_left()? })
+        };
+        self.fetches.iter().filter_map(progress).collect()
     }
 
     pub fn end_fetch(&mut self, session: SessionId) {

@@ -1,8 +1,8 @@
 //! What all of a host's sessions share: its settings, and the actions waiting to be taken.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
@@ -10,9 +10,6 @@ use crate::{
     Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
     Settings, SpeedReport, Ticket, Time, Write,
 };
-
-/// A source plans several times in this, for as long as it leads.
-const PLAN_LIFE: Duration = Duration::from_secs(1);
 
 /// For a write that no commit depends on.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(20);
@@ -44,8 +41,7 @@ pub(crate) struct Host {
     /// Its own, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
-    /// The successor and the size of each session that this host leads, and when it last said so.
-    departures: BTreeMap<SessionId, (HostId, u64, Time)>,
+    pub bookings: KnownBookings,
     /// Until when the sending of old log to followers is booked.
     old_log_booked: Time,
     random: u64,
@@ -69,7 +65,7 @@ impl Host {
             sync_times: SyncTimes::default(),
             speed: None,
             peer_speeds: PeerSpeeds::default(),
-            departures: BTreeMap::new(),
+            bookings: KnownBookings::default(),
             old_log_booked: Time::ZERO,
             random: seed,
             copies: 0,
@@ -170,15 +166,6 @@ impl Context<'_> {
 
     pub fn sync_within(&mut self, patience: Duration) {
         self.host.patience = Some(self.host.patience.map_or(patience, |earlier| earlier.min(patience)));
-    }
-
-    /// Notes that this session will go to `successor`. Returns the size of all that will go there from here.
-    pub fn join_convoy(&mut self, successor: HostId, state_bytes: u64) -> u64 {
-        let departures = &mut self.host.departures;
-        departures.retain(|_, &mut (_, _, said_at)| self.now.since(said_at) < PLAN_LIFE);
-        departures.insert(self.session, (successor, state_bytes, self.now));
-        let together = departures.values().filter(|&&(to, ..)| to == successor);
-        together.fold(0, |sum, &(_, bytes, _)| sum.saturating_add(bytes))
     }
 
     /// Books the next `span` for sending old log to a follower, and returns when it begins.

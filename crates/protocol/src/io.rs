@@ -40,6 +40,13 @@ pub enum Input {
     },
     /// The answer to [`Action::Build`] or [`Action::Order`].
     Copy(JobReport),
+    /// How much of the state has yet to arrive, in the base that is being fetched.
+    FetchProgress {
+        session: SessionId,
+        bytes_left: u64,
+    },
+    /// What another cell of this host knows to be booked on the links.
+    OtherCell(Vec<statite_sky::Booking>),
     /// The answer to [`Action::FetchBase`] or [`Action::SaveBase`]: a base is verified and on disk,
     /// or, with `None`, the attempt failed.
     BaseStored {
@@ -56,7 +63,7 @@ pub enum Input {
     /// The answer to [`Action::Plan`].
     Advice {
         session: SessionId,
-        advice: Advice,
+        advice: Box<Advice>,
     },
     /// The answer to [`Action::Trial`].
     Trial(Speed),

@@ -3,6 +3,7 @@
 
 mod app;
 mod backlog;
+mod bookings;
 mod client;
 mod context;
 mod crew;

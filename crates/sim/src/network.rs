@@ -83,13 +83,15 @@ impl Topic {
         match body {
             PeerBody::Member { message, .. } => match message {
                 MemberMessage::Raft(raft) if raft.entries.is_empty() => Self::Control,
-                MemberMessage::Raft(_) => Self::Entries,
+                MemberMessage::Raft(_) | MemberMessage::Relay(_) => Self::Entries,
                 MemberMessage::Fence(_) => Self::Fence,
                 MemberMessage::Brief(_) | MemberMessage::Report(_) => Self::Duties,
                 MemberMessage::Seated => Self::Joining,
                 _ => Self::Other,
             },
             PeerBody::Enquire(_) | PeerBody::Standing(_) | PeerBody::Release { .. } => Self::Enquiries,
+            PeerBody::Forwarded(_) => Self::Entries,
+            PeerBody::Bookings(_) => Self::Other,
             _ => Self::Joining,
         }
     }

@@ -61,6 +61,8 @@ pub struct Plan {
     pub sink_keeps_position: bool,
     /// Every message goes through the wire format.
     pub encodes: bool,
+    /// Followers are advised to get their entries by way of other hosts.
+    pub relays_logs: bool,
     pub finale: Option<Finale>,
     pub incidents: Incidents,
     /// The oracle forgets old history, so that a run of any length has a flat size.
@@ -90,6 +92,7 @@ impl Plan {
         let load_percent = dice.pick(&[1, 1, 5, if rough { 40 } else { 10 }]);
         Self {
             seed,
+            relays_logs: seed % 5 == 4,
             weather,
             span: ms(dice.number(4_000..=12_000)),
             sky,

@@ -1,10 +1,12 @@
 //! The question that a source asks about placement, and the answer it gets.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::booking::{Booking, Bookings, LinkId, Stage};
 use crate::busy::BusyShares;
 use crate::site_name::SiteName;
 
@@ -46,16 +48,78 @@ pub struct Situation {
     pub members: Vec<HostId>,
     /// The successor advised last time. It stays the choice while it is still a good one.
     pub successor: Option<HostId>,
-    /// That successor has a copy which is in step.
-    pub successor_is_hot: bool,
-    /// The state of all the source's sessions that are bound for that successor, and so share its links.
-    pub convoy_bytes: u64,
+    /// The members whose copies are in step, and so can donate.
+    pub hot: Vec<HostId>,
+    /// The members that have no base yet.
+    pub fetching: Vec<Fetching>,
+    pub state_bytes: u64,
+    pub log_bytes_per_second: u64,
+    /// What the sessions around it have booked. Its own last booking is among them.
+    pub bookings: Arc<Bookings>,
     /// Hosts that are down, too slow, draining or full. If the source is one, it must leave now.
     pub avoid: Vec<HostId>,
     /// How hard the hosts that have been measured would have to work for it.
     pub busy: BusyShares,
     /// An operator wants the session on this host as soon as it can be.
     pub pinned: Option<HostId>,
+}
+
+impl Situation {
+    /// A session that has nothing but a source.
+    pub fn new(site: SiteName, salt: u64, source: HostId) -> Self {
+        Self {
+            site,
+            salt,
+            source,
+            tenure: Duration::ZERO,
+            members: Vec::new(),
+            successor: None,
+            hot: Vec::new(),
+            fetching: Vec::new(),
+            state_bytes: 0,
+            log_bytes_per_second: 0,
+            bookings: Arc::default(),
+            avoid: Vec::new(),
+            busy: BusyShares::default(),
+            pinned: None,
+        }
+    }
+
+    pub(crate) fn fetch_of(&self, host: HostId) -> Option<&Fetching> {
+        self.fetching.iter().find(|fetching| fetching.host == host)
+    }
+
+    pub(crate) fn has_base(&self, host: HostId) -> bool {
+        self.members.contains(&host) && self.fetch_of(host).is_none()
+    }
+
+    /// The first of these that can donate now.
+    pub(crate) fn first_able(&self, donors: &[HostId]) -> Option<HostId> {
+        donors.iter().copied().find(|donor| *donor == self.source || self.hot.contains(donor))
+    }
+
+    pub(crate) fn own_booking(&self) -> Option<&Booking> {
+        self.bookings.of(self.salt)
+    }
+
+    pub(crate) fn is_booked_as_started(&self, host: HostId) -> bool {
+        let mut booked = self.own_booking().into_iter().flat_map(|booking| &booking.bases);
+        booked.any(|base| base.to == host && base.stage == Stage::Started)
+    }
+
+    pub(crate) fn others_on(&self, link: LinkId) -> impl Iterator<Item = &Booking> {
+        self.bookings.on(link).filter(|booking| booking.session != self.salt)
+    }
+}
+
+/// A member without a base.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fetching {
+    pub host: HostId,
+    /// Whom it has asked, if anyone.
+    pub donor: Option<HostId>,
+    /// How much of the state has yet to arrive, once some has.
+    pub bytes_left: Option<u64>,
 }
 
 /// Where a session should be. Durations count from the moment of asking.
@@ -74,8 +138,22 @@ pub struct Advice {
     pub in_range: Vec<(HostId, Duration)>,
     /// For each host in `crew` or `upcoming`, the time within which it needs its base.
     pub seed_within: Vec<(HostId, Duration)>,
-    /// For each host in `crew` that is not a member yet, whom it had best get its base from, best first.
+    /// For each of those that lacks a base, whom it had best get one from, best first.
     pub donors: Vec<(HostId, Vec<HostId>)>,
+    /// Those whose base must not start yet: it is not their turn on the links, or a nearer donor is being seeded.
+    pub waiting: Vec<HostId>,
+    /// The members whose log should not go straight from the source.
+    pub log_paths: Vec<(HostId, LogPath)>,
+    pub booking: Booking,
+}
+
+/// A way for a member's log that spares a crowded link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LogPath {
+    /// Another member passes it on from its own log.
+    From(HostId),
+    /// The hosts at the ends of this link forward it.
+    Over(LinkId),
 }
 
 /// A planned handover.

@@ -1,7 +1,7 @@
 //! What placement needs from a sky, whether its passes are written or follow from orbits.
 
 use crate::advice::{HostId, SiteId};
-use crate::routing::Route;
+use crate::routing::{Link, Route};
 use crate::sites::Location;
 
 /// A stretch of orbit time that includes its start and not its end.
@@ -64,6 +64,12 @@ pub(crate) trait Geometry: Send + Sync {
     /// The quickest path over the links, whether or not its ends can be reached at `t`.
     fn route(&self, from: HostId, to: HostId, t: f64) -> Option<Route>;
 
+    /// If the way from one host to another crosses a thin link, and others lie beside it: all of them. Each can be
+    /// reached, and left, over links that are much wider. Under orbits all links are alike, so there are none.
+    fn parallel_links(&self, _from: HostId, _to: HostId) -> Vec<Link> {
+        Vec::new()
+    }
+
     /// Every other host within `limit_ms` of `from` over the links, with its delay.
     fn near(&self, from: HostId, t: f64, limit_ms: f64) -> Vec<(HostId, f64)>;
 
@@ -77,6 +83,14 @@ pub(crate) trait Geometry: Send + Sync {
 
     fn host_location(&self, _host: HostId, _t: f64) -> Option<Location> {
         None
+    }
+
+    /// The parallel links with both ends within reach at `t`.
+    fn parallel_links_at(&self, from: HostId, to: HostId, t: f64) -> Vec<Link> {
+        let is_in_reach = |host| self.reach(host, t).is_some_and(|reach| reach.contains(t));
+        let mut links = self.parallel_links(from, to);
+        links.retain(|link| is_in_reach(link.from) && is_in_reach(link.to));
+        links
     }
 
     /// Every pass over `site` that overlaps `during`, in order of setting.

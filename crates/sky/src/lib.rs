@@ -8,6 +8,7 @@
 //! seconds of orbit time as `f64`, which runs `speedup` times faster.
 
 mod advice;
+mod booking;
 mod busy;
 mod cells;
 mod config;
@@ -24,7 +25,8 @@ mod sites;
 mod sky;
 mod written;
 
-pub use advice::{Advice, HostId, Move, SiteId, Situation, SkyTime};
+pub use advice::{Advice, Fetching, HostId, LogPath, Move, SiteId, Situation, SkyTime};
+pub use booking::{BookedBase, Booking, Bookings, LinkId, Stage};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{ConfigError, SkyConfig};

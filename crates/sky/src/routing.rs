@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use crate::advice::HostId;
+use crate::booking::LinkId;
 
 /// One direction of a link between two hosts. Everything that crosses it shares its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +24,14 @@ impl Link {
             delay: Duration::from_nanos((delay_ms * 1e6).round() as u64),
             bits_per_second: (mbit * 1e6) as u64,
         }
+    }
+
+    pub fn id(&self) -> LinkId {
+        (self.from, self.to)
+    }
+
+    pub fn bytes_per_second(&self) -> f64 {
+        self.bits_per_second.max(1) as f64 / 8.0
     }
 }
 

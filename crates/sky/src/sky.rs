@@ -9,7 +9,7 @@ use crate::config::SkyConfig;
 use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTraits, Roster};
 use crate::placement::{Planner, Timetables, Timing};
-use crate::routing::Route;
+use crate::routing::{Link, Route};
 use crate::site_name::SiteName;
 use crate::sites::Location;
 
@@ -163,6 +163,15 @@ impl Sky {
         } else {
             self.geometry.route(from, to, self.timing.orbit_time(t))
         }
+    }
+
+    /// If the route between two hosts crosses a thin link, that link and those beside it, less any with an end that cannot
+    /// be reached at `t`. A transfer can be striped over them by way of the hosts at their ends.
+    pub fn parallel_links(&self, from: HostId, to: HostId, t: SkyTime) -> Vec<Link> {
+        if !self.has_host(from) || !self.has_host(to) {
+            return Vec::new();
+        }
+        self.geometry.parallel_links_at(from, to, self.timing.orbit_time(t))
     }
 
     /// The first three members of a new session, its source first. There are none if no host is in

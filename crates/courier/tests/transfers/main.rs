@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use statite_courier::{Base, Error, Settings};
-use statite_emulator::{Party, Rule};
+use statite_emulator::{LinkId, Party, Rule};
 use statite_membrane::PAGE;
 use statite_protocol::HostId;
-use statite_sky::SkyConfig;
+use statite_sky::{SkyConfig, Topology, WrittenLink};
 use statite_store::MemoryDisk;
 use world::{Host, POSITION, World, image, memory, session};
 
@@ -188,4 +188,47 @@ fn cuts_wait_for_memory_by_deadline_and_a_cancelled_one_makes_room() {
     assert!(matches!(first.outcome.recv().unwrap().0, Err(Error::Cancelled)));
     waiting.iter().for_each(|fetch| drop(fetch.end().0.unwrap()));
     assert_eq!(donor.apps.cuts.lock().last(), Some(&session(2)));
+}
+
+/// Hosts 0 to 2 and hosts 3 to 5 are two rings, joined by three thin links. Only the hosts in `up` run, and 0 is the donor.
+fn two_rings(up: &[u32], mib: usize) -> (World, Vec<Host>) {
+    let link = |a, b, mbit| WrittenLink { between: [a, b], delay_ms: None, mbit };
+    let rings = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3)].map(|(a, b)| link(a, b, None));
+    let links = rings.into_iter().chain((0..3).map(|near| link(near, near + 3, Some(60.0)))).collect();
+    let world = World::new(6, SkyConfig { topology: Topology::Listed, links, ..Default::default() }, 0.0);
+    let hosts: Vec<_> =
+        up.iter().map(|&it| host(&world, it, &MemoryDisk::default(), Settings::default())).collect();
+    hosts[0].run(session(0), memory(0, mib));
+    (world, hosts)
+}
+
+fn assert_arrives(receiver: &Host, fetch: world::Fetch, mib: usize) {
+    fetch.end().0.unwrap();
+    let loaded = Base::load(session(0), POSITION, &receiver.store.bases).unwrap();
+    assert_eq!(loaded.image.hash(), image(b"header", &memory(0, mib)).hash());
+}
+
+#[test]
+fn a_base_is_striped_over_parallel_thin_links() {
+    let (world, hosts) = two_rings(&[0, 1, 2, 3, 4, 5], 16);
+    assert_arrives(&hosts[4], hosts[4].fetch(session(0), 0, NOW), 16);
+    let record = world.emulator.record();
+    let thin =
+        record.links.iter().filter(|it| matches!(it.link, LinkId::Laser(from, to) if from.0 + 3 == to.0));
+    assert_eq!(thin.filter(|link| link.carried.bulk > 1 << 19).count(), 3);
+}
+
+#[test]
+fn a_striped_base_survives_the_loss_of_a_host_that_forwards_it() {
+    let (world, mut hosts) = two_rings(&[0, 1, 2, 3, 4, 5], 16);
+    let fetch = hosts[4].fetch(session(0), 0, NOW);
+    eventually("pieces are on their way", || bytes_sent(&world) > 2 << 20);
+    hosts.truncate(5);
+    assert_arrives(&hosts[4], fetch, 16);
+}
+
+#[test]
+fn a_base_takes_the_ordinary_route_if_no_host_can_forward_it() {
+    let (_world, hosts) = two_rings(&[0, 4], 4);
+    assert_arrives(&hosts[1], hosts[1].fetch(session(0), 0, NOW), 4);
 }

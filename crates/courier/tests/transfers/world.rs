@@ -13,7 +13,7 @@ use statite_emulator::{Emulator, Lane};
 use statite_membrane::Image;
 use statite_net::{AddressBook, Authority, ClusterKey, Config, Credential, HostAddress, Plane};
 use statite_protocol::{HostId, Index, Position, SessionId, Term};
-use statite_sky::{Route, Sky, SkyConfig, WrittenPass};
+use statite_sky::{Link, Route, Sky, SkyConfig, WrittenPass};
 use statite_store::{Disk, Store};
 
 pub const POSITION: Position = Position { term: Term(2), index: Index(40) };
@@ -52,6 +52,10 @@ impl Donor for Apps {
 
     fn route(&self, to: HostId) -> Option<Route> {
         self.sky.route(self.host, to, Duration::ZERO)
+    }
+
+    fn parallel_links(&self, to: HostId) -> Vec<Link> {
+        self.sky.parallel_links(self.host, to, Duration::ZERO)
     }
 }
 
@@ -95,7 +99,8 @@ impl World {
             memories: Mutex::default(),
             cuts: Mutex::default(),
         });
-        let courier = Courier::start(net, settings, store.bases.clone(), store.bundles.clone(), apps.clone());
+        let courier =
+            Courier::start(host, net, settings, store.bases.clone(), store.bundles.clone(), apps.clone());
         Host { courier: courier.unwrap(), store, apps }
     }
 }

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, TryRecvError};
 use statite_courier::Settings;
 use statite_courier::donating::{
-    Message, PIECE, Packed, Shipments, ToDonor, TransferId, Transport, Want, Worker,
+    Message, PIECE, Packed, Shipments, Stripe, ToDonor, TransferId, Transport, Want, Worker,
 };
 use statite_lab::scenario::Scenario;
 use statite_protocol::SessionId;
 use statite_sim::Alarm;
-use statite_sky::{HostId, ProcessId, Route};
+use statite_sky::{HostId, Link, ProcessId, Route};
 
 use super::copy::{LiveCopy, Snapshot};
 use super::{HostEvent, Process};
@@ -60,6 +60,13 @@ impl Process {
         self.tend(outside);
     }
 
+    pub(super) fn pass_on(&mut self, outside: &mut Outside, stripe: Stripe, piece: Bytes) {
+        let now = outside.instant();
+        let (shipments, mut socket) = self.socket(outside);
+        shipments.pass_on(stripe, piece, &mut socket, now);
+        self.tend(outside);
+    }
+
     pub(super) fn tend(&mut self, outside: &mut Outside) {
         let now = outside.instant();
         let (shipments, mut socket) = self.socket(outside);
@@ -93,8 +100,24 @@ struct Socket<'a, 'w> {
     outside: &'a mut Outside<'w>,
 }
 
+impl Socket<'_, '_> {
+    fn send_paced(&mut self, to: HostId, bytes: usize, event: HostEvent) {
+        let (pacer, now) = (self.pacers.entry(to).or_default(), self.outside.now());
+        pacer.busy_until =
+            pacer.busy_until.max(now) + Duration::from_secs_f64(bytes as f64 / pacer.rate.max(1.0));
+        let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
+        let (stream, bytes) =
+            (StreamId { from: self.id, to, lane: None }, (bytes as f64 * BULK_OVERHEAD) as u64);
+        self.outside.network.send(&mut self.outside.agenda, stream, bytes, pacer.busy_until - now, event);
+    }
+}
+
 impl Transport for Socket<'_, '_> {
     type Worker = Packer;
+
+    fn host(&self) -> HostId {
+        self.id.host
+    }
 
     fn deadline(&self, within: Duration) -> Instant {
         self.outside.instant() + within
@@ -106,6 +129,10 @@ impl Transport for Socket<'_, '_> {
 
     fn route(&self, to: HostId) -> Option<Route> {
         self.outside.setup.sky.route(self.id.host, to, self.outside.now())
+    }
+
+    fn parallel_links(&self, to: HostId) -> Vec<Link> {
+        self.outside.setup.sky.parallel_links(self.id.host, to, self.outside.now())
     }
 
     fn start(&mut self, id: TransferId, want: Want, _: Receiver<Bytes>) -> Result<Packer, String> {
@@ -130,20 +157,13 @@ impl Transport for Socket<'_, '_> {
         send(self.outside, self.id, to, message);
     }
 
-    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String> {
-        let (pacer, now, bytes) =
-            (self.pacers.entry(to).or_default(), self.outside.now(), piece.len() as u64);
-        pacer.busy_until =
-            pacer.busy_until.max(now) + Duration::from_secs_f64(bytes as f64 / pacer.rate.max(1.0));
-        let event = Event::Host {
-            to: to.in_cell(self.id.cell),
-            life: None,
-            event: HostEvent::Piece { id, bytes, last },
-        };
-        let (stream, bytes) =
-            (StreamId { from: self.id, to, lane: None }, (bytes as f64 * BULK_OVERHEAD) as u64);
-        self.outside.network.send(&mut self.outside.agenda, stream, bytes, pacer.busy_until - now, event);
+    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, _: bool) -> Result<(), String> {
+        self.send_paced(to, piece.len(), HostEvent::Piece { id, bytes: piece.len() as u64 });
         Ok(())
+    }
+
+    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes) {
+        self.send_paced(to, piece.len(), HostEvent::Stripe(stripe, piece));
     }
 
     fn queued(&mut self, to: HostId) -> usize {

@@ -1,8 +1,9 @@
 //! Receiving bases and changed pages. A receiver decides nothing: it asks, says that it still waits, and gives up on silence.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_courier::donating::{Message, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, Want};
+use statite_courier::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
 use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
 
 use super::Process;
@@ -27,6 +28,8 @@ pub(super) struct Incoming {
     due: Duration,
     vital: bool,
     received: u64,
+    /// The numbers of the striped pieces that have arrived.
+    stripes: BTreeSet<u64>,
     heard: Duration,
 }
 
@@ -67,7 +70,16 @@ impl Process {
         outside.cargo.insert(id, cargo);
         self.fetches.insert(
             id,
-            Incoming { session, donor, purpose, due: now + within, vital, received: 0, heard: now },
+            Incoming {
+                session,
+                donor,
+                purpose,
+                due: now + within,
+                vital,
+                received: 0,
+                stripes: BTreeSet::new(),
+                heard: now,
+            },
         );
         let want = if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::Leap(session) };
         send(outside, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
@@ -89,7 +101,12 @@ impl Process {
     pub(super) fn pulse(&mut self, outside: &mut Outside, id: TransferId) {
         match self.fetches.get(&id) {
             Some(fetch) if outside.now() >= fetch.heard + SILENCE => self.finish(outside, id, false),
-            Some(_) => {
+            Some(&Incoming { session, purpose, received, .. }) => {
+                if let (Purpose::Base(_), Some(whole)) = (purpose, whole_bytes(outside, id)) {
+                    let state_bytes = outside.setup.sessions[outside.numbers[&session]].costs.state_bytes();
+                    let bytes_left = (state_bytes as f64 * (1.0 - received as f64 / whole as f64)) as u64;
+                    self.answer(outside, Duration::ZERO, Input::FetchProgress { session, bytes_left });
+                }
                 self.say_waiting(outside, id);
                 self.later(outside, PULSE, HostEvent::Pulse(id));
             }
@@ -108,6 +125,10 @@ impl Process {
         match message {
             Message::Donor(request) => self.on_request(outside, from, request),
             Message::Probe(number) => send(outside, self.id, from, Message::Donor(ToDonor::Echo(number))),
+            Message::LinkProbe(number) => {
+                send(outside, self.id, from, Message::Donor(ToDonor::LinkEcho(number)))
+            }
+            Message::Stripe(_) => unreachable!("stripes are events of their own"),
             Message::Receiver(id, ToReceiver::Refused(_)) => self.finish(outside, id, false),
             Message::Receiver(id, _) => {
                 _ = self.fetches.entry(id).and_modify(|fetch| fetch.heard = outside.now())
@@ -115,23 +136,30 @@ impl Process {
         }
     }
 
-    pub(super) fn on_piece(&mut self, outside: &mut Outside, id: TransferId, bytes: u64, last: bool) {
+    pub(super) fn on_stripe(&mut self, outside: &mut Outside, stripe: Stripe, bytes: u64) {
+        send(outside, self.id, stripe.donor, stripe.arrived());
+        if self.fetches.get_mut(&stripe.id).is_some_and(|fetch| fetch.stripes.insert(stripe.number)) {
+            self.on_piece(outside, stripe.id, bytes);
+        }
+    }
+
+    pub(super) fn on_piece(&mut self, outside: &mut Outside, id: TransferId, bytes: u64) {
         let Some(fetch) = self.fetches.get_mut(&id) else { return };
         (fetch.received, fetch.heard) = (fetch.received + bytes, outside.now());
-        if last {
+        if Some(fetch.received) == whole_bytes(outside, id) {
             self.finish(outside, id, true);
         } else if fetch.received % CREDIT_STEP == 0 {
             self.say_waiting(outside, id);
         }
     }
 
-    fn finish(&mut self, outside: &mut Outside, id: TransferId, has_last_piece: bool) {
+    fn finish(&mut self, outside: &mut Outside, id: TransferId, is_whole: bool) {
         let Some(Incoming { session, donor, purpose, received, .. }) = self.fetches.remove(&id) else {
             return;
         };
         send(outside, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
         let cut = outside.cargo.remove(&id).and_then(|cargo| cargo.cut);
-        let arrived = cut.filter(|&(_, bytes)| has_last_piece && bytes == received).map(|(state, _)| state);
+        let arrived = cut.filter(|_| is_whole).map(|(state, _)| state);
         let copy = self.copies.get(&session);
         match purpose {
             Purpose::Base(transfer) => {
@@ -165,4 +193,9 @@ impl Process {
         self.disk.bases.extend(base.map(|base| ((session, base.bookmark.position), base)));
         self.answer(outside, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
     }
+}
+
+/// The size of a transfer, once its donor has cut it.
+fn whole_bytes(outside: &Outside, id: TransferId) -> Option<u64> {
+    Some(outside.cargo.get(&id)?.cut.as_ref()?.1)
 }

@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use statite_courier::donating::{Message, TransferId};
+use bytes::Bytes;
+use statite_courier::donating::{Message, Stripe, TransferId};
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
 use statite_protocol::{Action, Call, CopyId, Driver, Input, ServiceAnswer, SessionId, Time};
 use statite_sim::Alarm;
-use statite_sky::{CellId, HostId, ProcessId, Situation};
+use statite_sky::{HostId, ProcessId, Situation};
 
 use self::copy::{LiveCopy, Snapshot};
 use self::disk::Disk;
@@ -37,7 +38,7 @@ const STEADY_ENTRIES: usize = 2;
 pub(crate) enum HostEvent {
     Wake,
     Input(Input),
-    Convoys(CellId, BTreeMap<HostId, u64>),
+
     Built {
         session: SessionId,
         copy: CopyId,
@@ -53,8 +54,8 @@ pub(crate) enum HostEvent {
     Piece {
         id: TransferId,
         bytes: u64,
-        last: bool,
     },
+    Stripe(Stripe, Bytes),
     Pulse(TransferId),
     Cut(Rc<Cell<bool>>),
     Tend,
@@ -114,7 +115,7 @@ impl Process {
                     self.wake_at(outside, self.next_round)
                 }
             }
-            HostEvent::Convoys(cell, convoys) => self.siblings.hear(outside.instant(), cell, convoys),
+
             HostEvent::Built { session, copy, from } => {
                 self.on_built(outside, session, copy, from.map(|it| *it))
             }
@@ -122,7 +123,11 @@ impl Process {
                 self.store(outside, session, transfer, base.map(|it| *it))
             }
             HostEvent::Courier(from, message) => self.on_courier(outside, from, message),
-            HostEvent::Piece { id, bytes, last } => self.on_piece(outside, id, bytes, last),
+            HostEvent::Piece { id, bytes } => self.on_piece(outside, id, bytes),
+            HostEvent::Stripe(stripe, piece) if stripe.receiver != self.id.host => {
+                self.pass_on(outside, stripe, piece)
+            }
+            HostEvent::Stripe(stripe, piece) => self.on_stripe(outside, stripe, piece.len() as u64),
             HostEvent::Pulse(id) => self.pulse(outside, id),
             HostEvent::Cut(is_done) => {
                 is_done.set(true);
@@ -220,14 +225,13 @@ impl Process {
     fn send(&self, outside: &mut Outside, to: HostId, message: PeerMessage) {
         let bytes =
             postcard::experimental::serialized_size(&message).expect("every message can be encoded") as u64;
-        let spread = match &message.body {
-            PeerBody::Member { message: MemberMessage::Raft(raft), .. }
-                if (1..=STEADY_ENTRIES).contains(&raft.entries.len()) =>
-            {
-                outside.setup.sessions[outside.numbers[&message.session]].costs.step.min(STEP)
-            }
-            _ => Duration::ZERO,
+        let entries = match &message.body {
+            PeerBody::Member { message: MemberMessage::Raft(raft), .. } => raft.entries.len(),
+            PeerBody::Forwarded(forwarded) => forwarded.append.entries.len(),
+            _ => 0,
         };
+        let step = || outside.setup.sessions[outside.numbers[&message.session]].costs.step.min(STEP);
+        let spread = if (1..=STEADY_ENTRIES).contains(&entries) { step() } else { Duration::ZERO };
         let stream = StreamId { from: self.id, to, lane: Some(message.session.0[0] % LANES) };
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
@@ -236,15 +240,18 @@ impl Process {
 
     fn plan(&mut self, outside: &mut Outside, session: SessionId, mut situation: Situation) {
         situation.salt = outside.setup.sessions[outside.numbers[&session]].salt.unwrap_or(situation.salt);
-        self.siblings.widen(outside.instant(), session, &mut situation);
+        self.tell_siblings(outside);
         let advice = outside.setup.sky.advise(&situation, outside.now());
-        self.answer(outside, Duration::ZERO, Input::Advice { session, advice });
+        self.answer(outside, Duration::ZERO, Input::Advice { session, advice: Box::new(advice) });
     }
 
     fn tell_siblings(&mut self, outside: &mut Outside) {
-        let Some(convoys) = self.siblings.report(outside.instant()) else { return };
+        if !self.siblings.is_due(outside.instant()) {
+            return;
+        }
+        let bookings = self.driver.bookings_for_other_cells(outside.time());
         for &to in &self.siblings.processes {
-            let event = HostEvent::Convoys(self.id.cell, convoys.clone());
+            let event = HostEvent::Input(Input::OtherCell(bookings.clone()));
             outside.agenda.after(Duration::ZERO, Event::Host { to, life: None, event });
         }
     }

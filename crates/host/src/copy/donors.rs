@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use statite_courier::{Base, Donor};
 use statite_membrane::Image;
 use statite_protocol::{HostId, SessionId};
-use statite_sky::{Route, Sky};
+use statite_sky::{Link, Route, Sky};
 
 use super::Cutter;
 use crate::clock::Clock;
@@ -38,5 +38,9 @@ impl Donor for Donors {
 
     fn route(&self, to: HostId) -> Option<Route> {
         self.sky.route(self.id, to, self.clock.sky_time())
+    }
+
+    fn parallel_links(&self, to: HostId) -> Vec<Link> {
+        self.sky.parallel_links(self.id, to, self.clock.sky_time())
     }
 }

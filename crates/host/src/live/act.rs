@@ -44,9 +44,9 @@ impl Live {
                 let not_after = self.clock.instant(not_after).unwrap_or_else(Instant::now);
                 self.callers.call(session, term, call, not_after)
             }
-            Action::Plan { session, mut situation } => {
-                self.siblings.widen(Instant::now(), session, &mut situation);
+            Action::Plan { session, situation } => {
                 self.planner.plan(session, situation);
+                self.report_to_siblings(Instant::now());
             }
             Action::Trial => self.copies.start_trial(),
             Action::Notice { session, notice } => self.telemetry.notice(session, notice),
@@ -80,7 +80,10 @@ impl Live {
     /// This begins with the first copy, so that the handshakes are over before any fence. Each takes
     /// this thread's time, so only one sibling is dialled at once.
     fn report_to_siblings(&mut self, now: Instant) {
-        let Some(report) = self.siblings.report(now).map(|convoys| wire::encode(&convoys)) else { return };
+        if !self.siblings.is_due(now) {
+            return;
+        }
+        let report = wire::encode(&self.driver.bookings_for_other_cells(self.clock.now()));
         let mut may_dial = true;
         for &sibling in &self.siblings.processes {
             let peer = Peer::OtherCell(sibling);

@@ -76,6 +76,10 @@ impl Live {
                 self.driver.handle(clock.now(), Input::Synced(ticket));
             }
 
+            for progress in self.transfers.progress(began) {
+                self.driver.handle(now, progress);
+            }
+
             // Leases are judged by this reading, so it is taken last.
             self.driver.poll(clock.now(), &mut actions);
             actions.drain(..).try_for_each(|action| self.act(action))?;

@@ -1,7 +1,5 @@
 //! From packets to the driver's inputs. Who a sender is comes from its certificate, never from its message.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use statite_admin::LANE;
@@ -39,14 +37,10 @@ impl Live {
                 self.clients.insert((session, client), grant);
                 self.decode(from, bytes).map(|message| Input::Client { session, client, message })
             }
-            Peer::OtherCell(sibling) => {
-                if let Some(convoys) = self.decode(from, bytes) {
-                    self.telemetry.metrics.sibling_reports.inc();
-                    self.siblings.hear(Instant::now(), sibling.cell, convoys);
-                }
-                return;
-            }
-
+            Peer::OtherCell(_) => self
+                .decode(from, bytes)
+                .inspect(|_| _ = self.telemetry.metrics.sibling_reports.inc())
+                .map(Input::OtherCell),
             Peer::Operator(_) => {
                 let reply = self.desk.serve(from, bytes, |request| self.driver.operate(now, request));
                 return reply

@@ -12,6 +12,8 @@ mod transfers;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use statite_sky::Booking;
+
 use self::copies::Copies;
 pub use self::runner::Runner;
 use self::transfers::Transfers;
@@ -151,6 +153,11 @@ impl Driver {
             _ => self.transfers.drop_base(session, base),
         }
         response
+    }
+
+    /// What to send to this host's other cells now and then, for them to handle as [`Input::OtherCell`].
+    pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
+        self.node.bookings_for_other_cells(now)
     }
 
     pub fn status(&mut self, now: Time) -> HostStatus {

@@ -28,6 +28,8 @@ pub(crate) struct Bases {
     /// A copy built from this base failed. It is kept, in case nothing better can be had.
     suspect: Option<Position>,
     job: Option<Job>,
+    /// How much of the state that a fetch is bringing has yet to arrive.
+    bytes_left: Option<u64>,
     failures: usize,
     retry_at: Time,
     /// How much had been appended to the log when the newest base was stored.
@@ -80,7 +82,16 @@ impl Bases {
 
     pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
         self.ask(ctx, donor, urgency);
+        self.bytes_left = None;
         ctx.notice(Notice::Seeding { donor, within: urgency.within });
+    }
+
+    pub fn on_progress(&mut self, bytes_left: u64) {
+        self.bytes_left = Some(bytes_left);
+    }
+
+    pub fn fetch_progress(&self) -> Option<(HostId, Option<u64>)> {
+        if let Job::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
     }
 
     /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital.

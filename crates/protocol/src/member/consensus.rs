@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::gather::Gathering;
 use super::lease::Lease;
 use super::log::Log;
+use super::relay::{self, Relays, Via};
 use super::translate;
 use crate::context::Context;
-use crate::wire::{self, Duty, MemberMessage, RaftMessage, Tombstone};
+use crate::wire::{self, Duty, MemberMessage, RaftMessage, Relay, Tombstone};
 use crate::{
     Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
     Position, SessionId, StoredLog, Term, Ticket, Time, Write,
@@ -51,6 +52,14 @@ impl Papers {
     }
 }
 
+/// How a leader's entries leave, for the followers that do not get them directly and at once.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sending<'a> {
+    /// Their entries gather first.
+    pub unhurried: &'a [MemberId],
+    pub indirect: &'a [(MemberId, Via)],
+}
+
 struct Unsynced {
     ticket: Ticket,
     through: Position,
@@ -67,6 +76,7 @@ pub(crate) struct Consensus {
     held: VecDeque<(Ticket, pb::Message)>,
     gathering: Gathering,
     last_followed: Option<MemberId>,
+    relays: Relays,
     /// The newest and the committed crew, as the papers on disk have them.
     on_paper: Option<(Position, Position)>,
     tombstone: Option<Tombstone>,
@@ -102,6 +112,7 @@ impl Consensus {
             held,
             gathering,
             last_followed: None,
+            relays: Relays::default(),
             on_paper: None,
             tombstone: None,
         };
@@ -414,9 +425,14 @@ impl Consensus {
         }
     }
 
-    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`, and entries for
-    /// `unhurried` followers gather.
-    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, unhurried: &[MemberId]) {
+    pub fn relay(&mut self, leader: MemberId, relay: Relay) {
+        self.relays.add(leader, relay);
+    }
+
+    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`.
+    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, sending: Sending) {
+        let Sending { unhurried, indirect } = sending;
+        self.relays.flush(ctx, self.raft.store());
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
             ctx.sync_within(patience);
@@ -435,13 +451,13 @@ impl Consensus {
                 }
                 _ => [self.gathering.take_for(message.to), Some(message)],
             };
-            ahead.iter().flatten().for_each(|message| self.send(ctx, message));
+            ahead.iter().flatten().for_each(|message| self.send(ctx, message, indirect));
         }
         self.raft.msgs = messages;
         while let Some(append) =
             self.gathering.take(|to, due| !unhurried.contains(&MemberId(to)) || ctx.is_due(due))
         {
-            self.send(ctx, &append);
+            self.send(ctx, &append, indirect);
         }
 
         let oldest = self.unsynced.front().map(|write| write.ticket);
@@ -450,14 +466,14 @@ impl Consensus {
             let superseded =
                 self.held.front().is_some_and(|(ticket, next)| is_free(*ticket) && covers(next, &message));
             if !superseded {
-                self.send(ctx, &message);
+                self.send(ctx, &message, indirect);
             }
         }
 
         self.log_mut().read_for_followers(ctx);
     }
 
-    fn send(&mut self, ctx: &mut Context, message: &pb::Message) {
+    fn send(&mut self, ctx: &mut Context, message: &pb::Message, indirect: &[(MemberId, Via)]) {
         let mut translated = translate::from_raft(message);
         match message.msg_type {
             kind if is_from_leader(kind) => translated.stamp = Some(ctx.now),
@@ -467,7 +483,11 @@ impl Consensus {
             }
             _ => {}
         }
-        ctx.tell(self.me, MemberId(message.to), MemberMessage::Raft(translated));
+        let to = MemberId(message.to);
+        match indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
+            Some(&(_, via)) => relay::send(ctx, self.me, to, translated, via),
+            None => ctx.tell(self.me, to, MemberMessage::Raft(translated)),
+        }
 
         if message.msg_type == MessageType::MsgSnapshot
             && let Some(progress) = self.raft.mut_prs().get_mut(message.to)

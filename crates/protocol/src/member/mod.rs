@@ -10,6 +10,7 @@ mod lease;
 mod log;
 mod meter;
 mod projection;
+mod relay;
 #[cfg(test)]
 mod tests;
 mod translate;
@@ -18,10 +19,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
-pub(crate) use consensus::{Consensus, Papers};
+pub(crate) use consensus::{Consensus, Papers, Sending};
 pub(crate) use damage::Damage;
 pub(crate) use meter::Work;
 pub(crate) use projection::Projection;
+pub(crate) use relay::{Via, forward};
 
 use crate::context::{Context, Need};
 use crate::wire::{Ending, Hello, Tombstone};
@@ -86,6 +88,15 @@ impl Member {
     /// The newest base from which the log goes on.
     pub fn base(&self) -> Option<Position> {
         self.bases.held(&self.consensus)
+    }
+
+    /// The donor of the base that is being fetched, and how much of the state has yet to arrive.
+    pub fn fetch(&self) -> Option<(HostId, Option<u64>)> {
+        self.bases.fetch_progress()
+    }
+
+    pub fn on_fetch_progress(&mut self, bytes_left: u64) {
+        self.bases.on_progress(bytes_left);
     }
 
     pub fn copy(&self) -> Option<&Projection> {

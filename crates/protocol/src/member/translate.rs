@@ -17,6 +17,12 @@ impl Position {
     }
 }
 
+impl RaftMessage {
+    pub(crate) fn is_append(&self) -> bool {
+        self.kind == MessageType::MsgAppend as u8
+    }
+}
+
 pub(super) fn position(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: Index(index) }
 }

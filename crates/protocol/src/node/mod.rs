@@ -16,17 +16,21 @@ mod trials;
 use std::collections::BTreeMap;
 
 use self::inquest::Finding;
+use statite_sky::Booking;
+
 use self::offers::{Offers, Purpose};
 use self::remnant::Remnant;
 use self::seat::{Exit, Seat};
 use self::trials::Trials;
+use crate::bookings::Origin;
 use crate::context::{Host, Need};
-use crate::member::Papers;
+use crate::member::{Papers, forward};
 use crate::source::Source;
 use crate::wire::{
     self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
     Tombstone,
 };
+use crate::wire::{Forwarded, MemberMessage};
 use crate::{
     Action, ClientId, Crew, HostId, Input, JobReport, MemberId, Needs, Notice, Position, SessionId, Settings,
     Stored, Ticket, Time, Write,
@@ -99,9 +103,11 @@ impl Node {
                 return;
             }
             Input::Trial(speed) => return self.on_trial(now, speed),
+            Input::OtherCell(bookings) => return self.host.bookings.hear(now, Origin::OtherCell, bookings),
             Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
             | Input::Copy(JobReport { session, .. })
+            | Input::FetchProgress { session, .. }
             | Input::BaseStored { session, .. }
             | Input::Service { session, .. }
             | Input::Advice { session, .. } => session,
@@ -116,11 +122,12 @@ impl Node {
             (Input::Copy(JobReport { copy, report, .. }), _) if seat.member.has_copy(copy) => {
                 seat.on_copy(ctx, report);
             }
+            (Input::FetchProgress { bytes_left, .. }, _) => seat.member.on_fetch_progress(bytes_left),
             (Input::BaseStored { base, .. }, _) => seat.member.on_base_stored(ctx, base),
             (Input::Service { term, answer, .. }, Some(source)) if source.term == term => {
                 source.on_answer(now, answer)
             }
-            (Input::Advice { advice, .. }, Some(source)) => source.on_advice(ctx, advice),
+            (Input::Advice { advice, .. }, Some(source)) => source.on_advice(ctx, &seat.member, *advice),
             // An answer for a copy or a term that has since gone.
             _ => {}
         }
@@ -159,6 +166,7 @@ impl Node {
         self.host.time_writes(now);
         self.start_trial_if_due(now);
         self.host.drain(actions);
+        self.host.bookings.tell_if_due(now, self.host.id, actions);
     }
 
     /// Swaps what the last poll needed of copies and bases for an empty vector.
@@ -170,6 +178,10 @@ impl Node {
     pub fn crews(&self) -> impl Iterator<Item = &Crew> {
         let seated = self.seats.values().map(|seat| seat.member.consensus.crew());
         seated.chain(self.remnants.values().map(|remnant| remnant.inquest.crew()))
+    }
+
+    pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
+        self.host.bookings.within(now, Origin::Peer)
     }
 
     /// Whether this host holds the session's data or its tombstone.
@@ -223,6 +235,14 @@ impl Node {
                     seat.on_member(ctx, from, message);
                 }
             }
+            PeerBody::Forwarded(forwarded) if forwarded.to.host() != ctx.host.id => forward(ctx, *forwarded),
+            PeerBody::Forwarded(forwarded) => {
+                let Forwarded { from, to, append, .. } = *forwarded;
+                if let Some(seat) = seat.filter(|seat| seat.member.consensus.me == to && append.is_append()) {
+                    seat.on_member(ctx, from, MemberMessage::Raft(append));
+                }
+            }
+            PeerBody::Bookings(bookings) => self.host.bookings.hear(now, Origin::Peer, bookings),
             PeerBody::Accept(member) => {
                 if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
                     source.on_accept(now, sender, member);

@@ -104,6 +104,7 @@ impl Seat {
         let consensus = &mut self.member.consensus;
         match message {
             MemberMessage::Raft(message) => consensus.step(ctx, from, message),
+            MemberMessage::Relay(relay) => consensus.relay(from, relay),
             MemberMessage::Fence(fence) => self.handover.on_fence(ctx, consensus, from, fence),
             MemberMessage::Brief(brief) => {
                 if brief.term == consensus.term() && !consensus.is_leader() {
@@ -149,6 +150,7 @@ impl Seat {
             echo: brief.stamp,
             crew: member.consensus.crew().since,
             base: member.base().map(|base| base.index),
+            fetch: member.fetch(),
             has_copy: member.copy().is_some(),
             lag: member.lag(ctx.now),
             load: member.copy().and_then(|copy| copy.meter.load(brief.lasting_rate())),
@@ -223,8 +225,8 @@ impl Seat {
             }
             (None, _) => Duration::ZERO,
         };
-        let unhurried = self.source.as_ref().map_or(&[][..], Source::unhurried);
-        self.member.consensus.flush(ctx, patience, unhurried);
+        let sending = self.source.as_ref().map(Source::sending).unwrap_or_default();
+        self.member.consensus.flush(ctx, patience, sending);
         exit
     }
 

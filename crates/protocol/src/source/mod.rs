@@ -8,6 +8,7 @@ mod demand;
 mod effects;
 mod gate;
 mod handover;
+mod log_paths;
 mod pacer;
 mod placement;
 mod queue;
@@ -26,6 +27,7 @@ use statite_sky::Advice;
 
 use self::demand::Demand;
 pub(crate) use self::handover::Handover;
+use self::log_paths::LogPaths;
 use self::pacer::Pacer;
 use self::placement::Placement;
 use self::reshape::Reshaper;
@@ -33,7 +35,7 @@ use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
 use crate::context::Context;
-use crate::member::{Member, Upkeep, Urgency, Work};
+use crate::member::{Member, Sending, Upkeep, Urgency, Work};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
     ClientId, Closure, Ending, Event, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer,
@@ -82,6 +84,7 @@ pub(crate) struct Source {
     lingers: bool,
     brief_at: Time,
     unhurried: Vec<MemberId>,
+    log_paths: LogPaths,
     /// Something has changed that may call for a fence or a change of crew.
     review: bool,
 }
@@ -122,6 +125,7 @@ impl Source {
             lingers: true,
             brief_at: ctx.now,
             unhurried: Vec::new(),
+            log_paths: LogPaths::default(),
             review: true,
         }
     }
@@ -188,7 +192,8 @@ impl Source {
         }
     }
 
-    pub fn on_advice(&mut self, ctx: &mut Context, advice: Advice) {
+    pub fn on_advice(&mut self, ctx: &mut Context, member: &Member, mut advice: Advice) {
+        ctx.host.bookings.book(ctx.now, std::mem::take(&mut advice.booking), member.consensus.crew().hosts());
         self.placement.on_advice(ctx, advice);
         self.review = true;
     }
@@ -289,9 +294,8 @@ impl Source {
         nearest.map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
     }
 
-    /// The followers that clients do not wait on, and will not soon.
-    pub fn unhurried(&self) -> &[MemberId] {
-        &self.unhurried
+    pub fn sending(&self) -> Sending<'_> {
+        Sending { unhurried: &self.unhurried, indirect: &self.log_paths.indirect }
     }
 
     /// Inputs that were received and not run, for the successor.
@@ -394,6 +398,7 @@ impl Source {
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
         let is_prompt = |member| self.roster.is_prompt(member, crew, ctx.host.settings.prompt_within);
         self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
+        self.log_paths.choose(ctx.now, &self.roster, crew, self.placement.log_paths(), is_prompt);
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);
@@ -465,7 +470,7 @@ impl Source {
                 Duty::Successor { standby: false, .. } => catching_up,
                 Duty::Successor { .. } | Duty::Standby => false,
             };
-            if can_wait && seed_within > CAN_WAIT {
+            if (can_wait && seed_within > CAN_WAIT) || self.placement.must_wait(follower.host()) {
                 donors.clear();
             }
             let brief = Brief {

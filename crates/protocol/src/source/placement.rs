@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use statite_sky::{Advice, Move, Situation};
+use statite_sky::{Advice, LogPath, Move, Situation};
 
 use super::candidates::Candidates;
 use super::roster::Roster;
@@ -38,8 +38,9 @@ pub(super) struct Placement {
     shunned: BTreeMap<HostId, (Shunned, Time)>,
     /// The hosts that were taken back early, and until when they will not be again.
     on_probation: BTreeMap<HostId, Time>,
-    /// The advice on each member's donors, which is given only before it joins.
-    donors: BTreeMap<HostId, Vec<HostId>>,
+    /// The log's length in bytes when advice was last asked for, and how fast it grows.
+    log_bytes: u64,
+    log_bytes_per_second: Option<f64>,
     request: Option<(Option<HostId>, Time)>,
     /// A successor was chosen for being in range, and must not wait for advice to know it.
     by_fence: bool,
@@ -47,7 +48,7 @@ pub(super) struct Placement {
 
 impl Placement {
     pub fn new(now: Time, by_fence: bool) -> Self {
-        let (avoiding, shunned, donors) = Default::default();
+        let (avoiding, shunned) = Default::default();
         Self {
             advice: None,
             advised_at: now,
@@ -56,7 +57,8 @@ impl Placement {
             candidates: Candidates::default(),
             shunned,
             on_probation: BTreeMap::new(),
-            donors,
+            log_bytes: 0,
+            log_bytes_per_second: None,
             request: None,
             by_fence,
         }
@@ -151,6 +153,7 @@ impl Placement {
         if !has_news && self.asked_at.is_some_and(|asked| ctx.now < asked + ASK_INTERVAL) {
             return;
         }
+        self.measure_log(ctx.now, member.consensus.log().appended_bytes);
         (self.avoiding, self.asked_at) = (avoid.clone(), Some(ctx.now));
         let (consensus, successor) = (&member.consensus, self.next(ctx.now).map(|next| next.to));
         let situation = Situation {
@@ -160,13 +163,26 @@ impl Placement {
             tenure,
             members: consensus.crew().hosts().into_iter().filter(|&host| host != me).collect(),
             successor,
-            successor_is_hot: successor.is_some_and(|host| roster.hot_hosts(ctx.now).contains(&host)),
-            convoy_bytes: successor.map_or(0, |to| ctx.join_convoy(to, member.needs().state_bytes)),
+            hot: roster.hot_hosts(ctx.now),
+            fetching: roster.fetching(consensus.crew()),
+            state_bytes: member.needs().state_bytes,
+            log_bytes_per_second: self.log_bytes_per_second.unwrap_or_default() as u64,
+            bookings: ctx.host.bookings.view(ctx.now),
             avoid,
             busy: self.candidates.shares(ctx, member.needs(), roster, is_outrun),
             pinned: self.request.and_then(|(to, _)| to),
         };
         ctx.act(Action::Plan { session: ctx.session, situation });
+    }
+
+    fn measure_log(&mut self, now: Time, bytes: u64) {
+        let grown = bytes.saturating_sub(std::mem::replace(&mut self.log_bytes, bytes)) as f64;
+        let Some(span) = self.asked_at.map(|asked| now.since(asked)).filter(|&it| it >= ASK_INTERVAL) else {
+            return;
+        };
+        let sample = grown / span.as_secs_f64();
+        self.log_bytes_per_second =
+            Some(self.log_bytes_per_second.map_or(sample, |old| old + (sample - old) / 16.0));
     }
 
     pub fn on_advice(&mut self, ctx: &mut Context, advice: Advice) {
@@ -179,8 +195,6 @@ impl Placement {
             });
         }
         self.candidates.on_advice(ctx, &advice);
-        self.donors.retain(|host, _| advice.crew.contains(host));
-        self.donors.extend(advice.donors.iter().cloned());
         (self.advice, self.advised_at) = (Some(advice), ctx.now);
     }
 
@@ -215,6 +229,15 @@ impl Placement {
         self.advice.as_ref().map_or(&[], |advice| &advice.upcoming)
     }
 
+    /// Whether a base for `host` must not start yet.
+    pub fn must_wait(&self, host: HostId) -> bool {
+        self.advice.as_ref().is_some_and(|advice| advice.waiting.contains(&host))
+    }
+
+    pub fn log_paths(&self) -> &[(HostId, LogPath)] {
+        self.advice.as_ref().map_or(&[], |advice| &advice.log_paths)
+    }
+
     /// How much longer `host` stays in range; zero if it is not in range.
     pub fn window(&self, host: HostId, now: Time) -> Duration {
         let in_range =
@@ -234,7 +257,9 @@ impl Placement {
 
     /// Puts the hosts that could give `receiver` their state in the advised order, if there is one.
     pub fn rank_donors(&self, receiver: HostId, mut able: Vec<HostId>) -> Vec<HostId> {
-        let advised = self.donors.get(&receiver).map_or(&[][..], Vec::as_slice);
+        let advised =
+            self.advice.iter().flat_map(|advice| &advice.donors).find(|(host, _)| *host == receiver);
+        let advised = advised.map_or(&[][..], |(_, donors)| donors);
         able.sort_by_key(|host| advised.iter().position(|donor| donor == host).unwrap_or(usize::MAX));
         able
     }

@@ -107,7 +107,13 @@ impl Reshaper {
         let now = ctx.now;
         let is_member =
             |host: HostId| roster.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
-        let missing: Vec<_> = wanted.iter().copied().filter(|&host| !is_member(host)).collect();
+        // A host that waits for its base is spared the log too, unless its vote is needed.
+        let voters = &member.consensus.crew().voters;
+        let lacks_voter = roster.iter().any(|(it, follower)| voters.contains(&it) && follower.is_lost(now));
+        let can_wait =
+            |host| placement.must_wait(host) && !(lacks_voter && placement.wanted().contains(&host));
+        let missing: Vec<_> =
+            wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
             let limit = if invitation.accepted.is_some() { OFFER_LIFE } else { ANSWER_WITHIN };
             let expired = now.since(invitation.since) > limit;

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use statite_sky::Fetching;
+
 use crate::member::{Consensus, Member};
 use crate::wire::Report;
 use crate::{Crew, HOT, HostId, Index, MemberId, Shunned, Time};
@@ -90,6 +92,15 @@ impl Follower {
     pub fn keeps_up(&self, now: Time) -> bool {
         let allowed = self.round_trip.unwrap_or_default() + FRESH;
         self.streaming && self.current(now).is_some() && self.log_lag.max(now.since(self.target.1)) < allowed
+    }
+
+    /// Whether entries are streaming to it, from near enough the log's end that other followers have them in memory.
+    pub fn is_streaming(&self, now: Time) -> bool {
+        self.streaming && !self.is_lost(now) && self.log_lag.max(now.since(self.target.1)) < LOST_AFTER
+    }
+
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        now.since(self.advanced_at)
     }
 
     pub fn is_hot(&self, now: Time) -> bool {
@@ -219,6 +230,19 @@ impl Roster {
 
     pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {
         self.iter().filter(|(_, follower)| follower.is_hot(now)).map(|(member, _)| member.host()).collect()
+    }
+
+    /// The members that lack a base. A voter is taken to have one until it says otherwise.
+    pub fn fetching(&self, crew: &Crew) -> Vec<Fetching> {
+        let fetching = |member: MemberId| {
+            let report = self.get(member).and_then(|follower| follower.report.as_ref());
+            // A base that has just arrived is not reported until the log has reached it, but a copy is being built from it.
+            let lacks = |it: &Report| it.base.is_none() && (it.fetch.is_some() || !it.has_copy);
+            let (donor, bytes_left) = report.and_then(|report| report.fetch).unzip();
+            let fetching = Fetching { host: member.host(), donor, bytes_left: bytes_left.flatten() };
+            report.map_or(crew.learners.contains(&member), lacks).then_some(fetching)
+        };
+        crew.members().filter_map(fetching).collect()
     }
 
     pub fn excuse_slowness(&mut self) {

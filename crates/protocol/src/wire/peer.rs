@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use statite_sky::HostId;
+use statite_sky::{Booking, HostId};
 
 use super::Inputs;
 use crate::{
@@ -29,6 +29,10 @@ pub enum PeerBody {
     /// From a source that considers this host. The answer serves all of the asker's sessions.
     AskSpeed,
     Speed(Box<SpeedReport>),
+    /// An append on its way to a follower through other hosts.
+    Forwarded(Box<Forwarded>),
+    /// What the sender's sources have booked on the links. It is about no one session.
+    Bookings(Vec<Booking>),
     /// From a source: would this host join the crew?
     Invite {
         needs: Needs,
@@ -53,6 +57,7 @@ pub enum PeerBody {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MemberMessage {
     Raft(RaftMessage),
+    Relay(Relay),
     Fence(Fence),
     Brief(Brief),
     Report(Report),
@@ -81,6 +86,25 @@ pub struct RaftMessage {
     pub stamp: Option<Time>,
     /// In a vote: how much longer the voter's promise to an earlier leader runs.
     pub promised: Option<Duration>,
+}
+
+/// From a leader: an append for another follower, whose entries the receiver fills in from its own log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    pub to: MemberId,
+    pub append: RaftMessage,
+    /// The last of those entries, or the append's own position if there are none.
+    pub last: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// The hosts that it has yet to pass.
+    pub by: Vec<HostId>,
+    /// The leader. The follower takes the last host's word for that.
+    pub from: MemberId,
+    pub to: MemberId,
+    pub append: RaftMessage,
 }
 
 /// Moves authority in one trip. Its sender has stopped for good and voted for its receiver.
@@ -147,6 +171,8 @@ pub struct Report {
     pub crew: Position,
     /// Its newest committed base. It holds all the log after that.
     pub base: Option<Index>,
+    /// The donor of the base that it is fetching, and how much of the state has yet to arrive.
+    pub fetch: Option<(HostId, Option<u64>)>,
     /// It has a copy, however far behind, or is building one.
     pub has_copy: bool,
     /// How far its copy is behind its log; `None` without a copy.

@@ -16,6 +16,7 @@ mod failures;
 mod fence;
 mod late_reports;
 mod lease;
+mod log_paths;
 mod machine;
 mod owners;
 mod recovery;

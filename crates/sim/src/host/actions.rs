@@ -10,6 +10,9 @@ use statite_protocol::{
 use super::HostEvent;
 use crate::app::GLITCH;
 use crate::dice::{ms, us};
+use statite_sky::{LogPath, Situation};
+
+use crate::dice::Dice;
 use crate::network::{End, Topic};
 use crate::report::{Checked, ensure};
 use crate::terminal::{Terminal, TerminalEvent};
@@ -72,13 +75,28 @@ impl World {
                 self.later(id, ms(1), HostEvent::Input(Input::Trial(speed)));
             }
             Action::Plan { session, situation } => {
-                let advice = self.sky.advise(&situation, self.agenda.now());
+                let mut advice = self.sky.advise(&situation, self.agenda.now());
+                if self.plan.relays_logs {
+                    advice.log_paths = self.log_paths(&situation);
+                }
                 let delay = self.dice.span(us(20), ms(2));
-                self.later(id, delay, HostEvent::Input(Input::Advice { session, advice }));
+                self.later(id, delay, HostEvent::Input(Input::Advice { session, advice: Box::new(advice) }));
             }
             Action::Notice { session, notice } => self.observe(id, session, &notice)?,
         }
         Ok(())
+    }
+
+    /// The simulated links are never crowded, so paths are made up. They change every second or so.
+    fn log_paths(&self, situation: &Situation) -> Vec<(HostId, LogPath)> {
+        let mut dice = Dice::new(self.plan.seed ^ (self.agenda.now().as_millis() as u64 / 1300) << 32);
+        let path = |&member: &HostId| {
+            let mut any = || HostId(dice.number(0..=self.hosts.len() as u64 - 1) as u32);
+            let over = LogPath::Over((any(), any()));
+            let from = LogPath::From(dice.pick(&situation.members));
+            dice.pick(&[None, Some(over), Some(from), Some(from)]).map(|path| (member, path))
+        };
+        situation.members.iter().filter_map(path).collect()
     }
 
     fn send(&mut self, from: HostId, to: HostId, mut message: PeerMessage) -> Checked {

@@ -12,12 +12,12 @@ use crate::sky::Sky;
 /// Routes change slowly, and finding them is the dearest part of a forecast. In orbit time.
 const ROUTE_LIFETIME_S: f64 = 30.0;
 
-/// What a source sends to one member.
+/// A log or a base on its way to one member.
 pub(super) struct Flow {
     pub from: HostId,
     pub to: HostId,
-    pub live_mbit: f64,
-    pub base_mbit: f64,
+    pub mbit: f64,
+    pub is_base: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -82,13 +82,26 @@ impl<'a> Load<'a> {
     /// The rate that a base asks for and the rate that it gets, if it would like `wanted_mbit`. Each
     /// link is shared in proportion to what was asked of it in the step before.
     pub fn base_rate(&mut self, from: HostId, to: HostId, wanted_mbit: f64, now: SkyTime) -> (f64, f64) {
-        let links = self.route(from, to, now).to_vec();
-        let narrowest = links.iter().map(|link| link.bits_per_second).min().unwrap_or(0) as f64 / 1e6;
-        let asked = wanted_mbit.min(narrowest);
-        let shares = links.iter().filter_map(|link| self.carried.get(&(link.from, link.to))).map(|link| {
-            (link.capacity_mbit - link.live_mbit).max(0.0) / (link.total_mbit - link.live_mbit).max(1e-9)
+        let stripes = self.stripes(from, to, now);
+        let rates = stripes.iter().map(|(share, links)| {
+            let narrowest = links.iter().map(|link| link.bits_per_second).min().unwrap_or(0) as f64 / 1e6;
+            let asked = (wanted_mbit * share).min(narrowest);
+            let shares = links.iter().filter_map(|link| self.carried.get(&link.id())).map(|link| {
+                (link.capacity_mbit - link.live_mbit).max(0.0) / (link.total_mbit - link.live_mbit).max(1e-9)
+            });
+            (asked, asked * shares.fold(1.0, f64::min))
         });
-        (asked, asked * shares.fold(1.0, f64::min))
+        rates.fold((0.0, 0.0), |sum, rates| (sum.0 + rates.0, sum.1 + rates.1))
+    }
+
+    /// The links that each share of a base crosses.
+    fn stripes(&mut self, from: HostId, to: HostId, now: SkyTime) -> Vec<(f64, Vec<Link>)> {
+        let parallel = self.sky.parallel_links(from, to, now);
+        if parallel.is_empty() {
+            return vec![(1.0, self.route(from, to, now).to_vec())];
+        }
+        let total: f64 = parallel.iter().map(Link::bytes_per_second).sum();
+        parallel.into_iter().map(|link| (link.bytes_per_second() / total, vec![link])).collect()
     }
 
     fn route(&mut self, from: HostId, to: HostId, now: SkyTime) -> &[Link] {
@@ -126,13 +139,20 @@ impl<'a> Load<'a> {
 
     pub fn note_links(&mut self, now: SkyTime, step: Duration, flows: impl Iterator<Item = Flow>) {
         let mut carried: BTreeMap<(HostId, HostId), LinkPeak> = BTreeMap::new();
-        for flow in flows {
-            for &Link { from, to, bits_per_second, .. } in self.route(flow.from, flow.to, now) {
-                let capacity_mbit = bits_per_second as f64 / 1e6;
-                let idle = LinkPeak { from, to, capacity_mbit, ..LinkPeak::default() };
-                let link = carried.entry((from, to)).or_insert(idle);
-                link.live_mbit += flow.live_mbit;
-                link.total_mbit += flow.live_mbit + flow.base_mbit;
+        for Flow { from, to, mbit, is_base } in flows {
+            let stripes = if is_base {
+                self.stripes(from, to, now)
+            } else {
+                vec![(1.0, self.route(from, to, now).to_vec())]
+            };
+            for (share, links) in stripes {
+                for Link { from, to, bits_per_second, .. } in links {
+                    let capacity_mbit = bits_per_second as f64 / 1e6;
+                    let idle = LinkPeak { from, to, capacity_mbit, ..LinkPeak::default() };
+                    let link = carried.entry((from, to)).or_insert(idle);
+                    link.live_mbit += if is_base { 0.0 } else { mbit };
+                    link.total_mbit += mbit * share;
+                }
             }
         }
         for (&ends, link) in &carried {

@@ -1,17 +1,20 @@
 //! Sessions that do exactly as they are advised, stepped through time together.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::load::{Flow, Load};
 use super::{Demand, Forecast, Hop, Placement, SessionDemand, SiteOutlook, Stay};
-use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
+use crate::advice::{Advice, Fetching, HostId, LogPath, SiteId, Situation, SkyTime};
+use crate::booking::Bookings;
 use crate::sky::Sky;
 
 /// In orbit time. Fences fall between steps, at their advised instants.
 const STEP_S: f64 = 2.0;
 /// How long a session stays away from a host that declined it, in orbit time.
 const SHUN_S: f64 = 30.0;
+const MBIT_PER_MIB: f64 = 8.388_608;
 /// As promised, in real time.
 const HOT_BEFORE_SET: Duration = Duration::from_secs(4);
 
@@ -22,7 +25,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         step,
         now: Duration::ZERO,
         load: Load::new(sky, demand),
-        convoys: BTreeMap::new(),
+        bookings: Arc::default(),
         duration: demand.duration,
         placed: BTreeMap::new(),
         forecast: Forecast::default(),
@@ -42,7 +45,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
             .load
             .note_hosts(stage.now, sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)));
         stage.load.note_links(stage.now, step, sessions.iter().flat_map(Session::flows));
-        stage.convoys = convoys(&sessions);
+
         stage.now += step;
     }
 
@@ -68,16 +71,6 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     }
 }
 
-fn convoys(sessions: &[Session]) -> BTreeMap<(HostId, HostId), f64> {
-    let mut convoys = BTreeMap::new();
-    for session in sessions {
-        if let Some(&Crew { source, successor: Some(successor), .. }) = session.crew.as_ref() {
-            *convoys.entry((source, successor)).or_default() += session.demand.base_mib;
-        }
-    }
-    convoys
-}
-
 fn gaps(sky: &Sky, site: SiteId, duration: Duration) -> Vec<(SkyTime, SkyTime)> {
     let mut windows = sky.windows(site, Duration::ZERO, duration);
     windows.sort_by_key(|window| window.rise);
@@ -97,8 +90,8 @@ struct Stage<'a> {
     step: Duration,
     now: SkyTime,
     load: Load<'a>,
-    /// The MiB of bases that were bound from each source to each successor at the last step.
-    convoys: BTreeMap<(HostId, HostId), f64>,
+    /// Each session's latest. Here all know of each other's at once.
+    bookings: Arc<Bookings>,
     forecast: Forecast,
     duration: Duration,
     /// Where in the forecast each session's present placement on each host is.
@@ -140,10 +133,14 @@ struct Crew {
     voters: Vec<HostId>,
     learners: Vec<Learner>,
     successor: Option<HostId>,
+    log_paths: Vec<(HostId, LogPath)>,
 }
 
 struct Learner {
     host: HostId,
+    donor: HostId,
+    /// A deadline can be brought forward, and is never put off.
+    due: SkyTime,
     missing_mbit: f64,
     rate_mbit: f64,
 }
@@ -169,6 +166,8 @@ impl<'a> Session<'a> {
             }
         };
         crew.successor = advice.next.map(|next| next.to);
+        crew.log_paths.clone_from(&advice.log_paths);
+        Arc::make_mut(&mut stage.bookings).insert(Arc::new(advice.booking.clone()));
         self.seed(&mut crew, &advice, stage);
         crew.account(&advice, stage, outlook);
         self.fence(&mut crew, &advice, stage);
@@ -190,6 +189,7 @@ impl<'a> Session<'a> {
                 voters: voters.into(),
                 learners: Vec::new(),
                 successor: None,
+                log_paths: Vec::new(),
             });
         }
     }
@@ -202,18 +202,28 @@ impl<'a> Session<'a> {
         }
         let step_s = stage.step.as_secs_f64();
         for &(host, within) in &advice.seed_within {
-            if !crew.members().any(|member| member == host) {
+            if !crew.members().any(|member| member == host) && !advice.waiting.contains(&host) {
+                let donors =
+                    advice.donors.iter().filter(|(to, _)| *to == host).flat_map(|(_, donors)| donors);
+                let donor = donors
+                    .copied()
+                    .find(|&it| it == crew.source || crew.is_seeded(it))
+                    .unwrap_or(crew.source);
                 crew.learners.push(Learner {
                     host,
-                    missing_mbit: self.demand.base_mib * 8.388_608,
+                    donor,
+                    due: SkyTime::MAX,
+                    missing_mbit: self.demand.base_mib * MBIT_PER_MIB,
                     rate_mbit: 0.0,
                 });
                 stage.hold(host, self, stage.duration);
                 stage.forecast.bases += 1;
             }
             if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
-                let paced = learner.missing_mbit.max(0.0) / within.as_secs_f64().max(step_s);
-                let (asked, granted) = stage.load.base_rate(crew.source, host, paced, stage.now);
+                learner.due = learner.due.min(stage.now + within);
+                let paced = learner.missing_mbit.max(0.0)
+                    / learner.due.saturating_sub(stage.now).as_secs_f64().max(step_s);
+                let (asked, granted) = stage.load.base_rate(learner.donor, host, paced, stage.now);
                 learner.rate_mbit = asked;
                 learner.missing_mbit -= granted * step_s;
                 if learner.missing_mbit < 1e-6 {
@@ -258,27 +268,29 @@ impl<'a> Session<'a> {
         let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause };
         stage.forecast.stays.push(self.stay(crew, at, Some(hop)));
         std::mem::swap(&mut crew.voters[seat], &mut crew.source);
-        (crew.since, crew.successor) = (at, None);
+        (crew.since, crew.successor, crew.log_paths) = (at, None, Vec::new());
     }
 
     fn situation(&self, crew: &Crew, stage: &Stage) -> Situation {
-        let is_seeded = |host| {
-            crew.voters.contains(&host)
-                || crew.learners.iter().any(|learner| learner.host == host && learner.missing_mbit < 1e-6)
-        };
-        let convoy_mib = crew.successor.and_then(|to| stage.convoys.get(&(crew.source, to)));
+        let bytes = |mbit: f64| (mbit * 1e6 / 8.0) as u64;
+        let fetching = crew.learners.iter().filter(|learner| !crew.is_seeded(learner.host));
+        let fetching = fetching.map(|&Learner { host, donor, missing_mbit, .. }| Fetching {
+            host,
+            donor: Some(donor),
+            bytes_left: Some(bytes(missing_mbit)),
+        });
+        let site = stage.sky.stable_name(self.demand.site).expect("sessions at other sites are left out");
         Situation {
-            site: stage.sky.stable_name(self.demand.site).expect("sessions at other sites are left out"),
-            salt: self.demand.salt,
-            source: crew.source,
             tenure: stage.now.saturating_sub(crew.since),
             members: crew.members().collect(),
             successor: crew.successor,
-            successor_is_hot: crew.successor.is_some_and(is_seeded),
-            convoy_bytes: convoy_mib.map_or(0, |mib| (mib * 1_048_576.0) as u64),
+            hot: crew.members().filter(|&host| crew.is_seeded(host)).collect(),
+            fetching: fetching.collect(),
+            state_bytes: bytes(self.demand.base_mib * MBIT_PER_MIB),
+            log_bytes_per_second: bytes(self.demand.log_mbit),
+            bookings: stage.bookings.clone(),
             avoid: self.avoid(),
-            busy: <_>::default(),
-            pinned: None,
+            ..Situation::new(site, self.demand.salt, crew.source)
         }
     }
 
@@ -296,18 +308,23 @@ impl<'a> Session<'a> {
         Stay { session, site, host: crew.source, from: crew.since, until: until.max(crew.since), hop }
     }
 
-    /// Bases are taken to come from the source, which is as near to a successor as any donor.
     fn flows(&self) -> impl Iterator<Item = Flow> {
         self.crew.iter().flat_map(|crew| {
-            let voters = crew.voters.iter().map(|&host| (host, 0.0));
-            let learners = crew.learners.iter().map(|learner| (learner.host, learner.rate_mbit));
-            let live_mbit = self.demand.log_mbit;
-            voters.chain(learners).map(move |(to, base_mbit)| Flow {
-                from: crew.source,
-                to,
-                live_mbit,
-                base_mbit,
-            })
+            let logs = crew.members().map(|to| {
+                let (from, to) = match crew.log_paths.iter().find(|(host, _)| *host == to) {
+                    Some(&(_, LogPath::From(member))) => (member, to),
+                    Some(&(_, LogPath::Over(link))) => link,
+                    None => (crew.source, to),
+                };
+                Flow { from, to, mbit: self.demand.log_mbit, is_base: false }
+            });
+            let bases = crew.learners.iter().filter(|learner| learner.rate_mbit > 0.0);
+            logs.chain(bases.map(|it| Flow {
+                from: it.donor,
+                to: it.host,
+                mbit: it.rate_mbit,
+                is_base: true,
+            }))
         })
     }
 }
@@ -315,6 +332,11 @@ impl<'a> Session<'a> {
 impl Crew {
     fn members(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().copied().chain(self.learners.iter().map(|learner| learner.host))
+    }
+
+    fn is_seeded(&self, host: HostId) -> bool {
+        self.voters.contains(&host)
+            || self.learners.iter().any(|it| it.host == host && it.missing_mbit < 1e-6)
     }
 
     fn account(&self, advice: &Advice, stage: &Stage, outlook: &mut SiteOutlook) {

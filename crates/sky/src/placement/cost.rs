@@ -27,13 +27,13 @@ pub const STANDBY_ENDING: f64 = 50.0;
 pub const STANDBY_LATER: f64 = 2.0 * BASE;
 /// No standby to leave to the successor, though the source is about to set.
 pub const NO_STANDBY_TO_LEAVE: f64 = 5.0 * BASE;
-/// The discount for a successor that is being seeded, when the convoy has no time to go anywhere else.
-pub const NO_SECOND_TRY: f64 = 60.0;
 /// A member that will soon be out of reach.
 pub const LEAVING: f64 = 200.0;
 /// In seconds of link time for each bit. A cut disturbs the source's clients, so it donates only if that
 /// spares three fast links, or one thin one.
 pub const SOURCE_AS_DONOR: f64 = 3.0 / 2.5e9;
+/// A donor whose way has this many seconds booked on it counts as twice as far.
+pub const BACKLOG_AS_ONE_LINK_S: f64 = 10.0;
 /// Clients going unserved, for however short a time.
 pub const OUTAGE: f64 = 300.0;
 
@@ -85,6 +85,11 @@ pub fn overlap(timing: &Timing, overlap: f64) -> f64 {
     }
     let shortfall = (1.0 - overlap / (timing.connect + timing.retry)).max(0.0);
     OUTAGE / 2.0 * shortfall * shortfall
+}
+
+/// A successor whose base, or whose log, would take the links on its way to this share of what they can carry.
+pub fn congestion(share: f64) -> f64 {
+    (100.0 * (share - 0.3).max(0.0).powi(2)).min(OUTAGE / 2.0)
 }
 
 /// What a second of service costs on a good chain. It credits passes that outlast a timetable.

@@ -2,25 +2,32 @@
 //!
 //! A [`timetable`] ranks every pass over a site by the best chain of handovers that starts from it.
 //! [`successor`] picks the next link of the chain for one session, and [`crew`] the two other voters.
-//! All three weigh their options with the prices in [`cost`].
+//! All three weigh their options with the prices in [`cost`]. [`seeding`] and [`logs`] then fit the session's bases
+//! and its log in with what other sessions have booked on each [`way`].
 
 mod cost;
 mod crew;
+mod logs;
+mod seeding;
 mod successor;
 mod timetable;
 mod timing;
 mod upcoming;
+mod way;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::crew::Seat;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
 use crate::advice::{Advice, HostId, Move, Situation};
+use crate::booking::Booking;
 use crate::busy::BusyShares;
 use crate::geometry::{Geometry, Pass, Span};
-use crate::salt::scatter;
+
+use crate::routing::Route;
 use crate::site_name::SiteName;
 
 /// One site at one instant of orbit time.
@@ -37,47 +44,40 @@ impl Planner<'_> {
         let handover = self.next_handover(situation, &view);
         let crew = self.crew(situation, &view, handover.as_ref());
         let upcoming = self.upcoming(situation, &view, handover.as_ref(), &crew);
-        let newcomers = crew
-            .seats
-            .iter()
-            .chain(&upcoming)
-            .map(|seat| seat.host)
-            .filter(|host| !situation.members.contains(host));
+        let seats: Vec<_> = crew.seats.iter().chain(&upcoming).collect();
+        let seeding = self.plan_seeding(situation, &view, handover.as_ref(), &seats);
+
+        let starting = seats.iter().map(|seat| seat.host).filter(|host| !seeding.waiting.contains(host));
+        let starting = starting.filter(|host| !situation.members.contains(host));
+        let members: Vec<_> = situation.members.iter().copied().chain(starting).collect();
+        let (log_paths, log_links) = self.plan_logs(situation, &members);
+
+        let seed_within = |seat: &&Seat| {
+            let in_turn = seeding.within.iter().copied().find(|&(host, _)| host == seat.host);
+            in_turn.unwrap_or((seat.host, self.until(seat.base_due)))
+        };
         Advice {
-            upcoming: upcoming.iter().map(|seat| seat.host).collect(),
-            donors: newcomers.map(|host| (host, self.donors(situation, host))).collect(),
             next: handover.map(|h| Move {
                 to: h.to.host,
                 after: self.until(h.fence),
                 latest: self.until(h.latest),
             }),
             crew: crew.seats.iter().map(|seat| seat.host).collect(),
+            upcoming: upcoming.iter().map(|seat| seat.host).collect(),
             standby: crew.standby,
             in_range: self.in_range().map(|pass| (pass.host, self.until(pass.set))).collect(),
-            seed_within: crew
-                .seats
-                .iter()
-                .chain(&upcoming)
-                .map(|seat| (seat.host, self.until(seat.base_due)))
-                .collect(),
+            seed_within: seats.iter().map(seed_within).collect(),
+            donors: seeding.donors,
+            waiting: seeding.waiting,
+            log_paths,
+            booking: Booking {
+                session: situation.salt,
+                log_bytes_per_second: situation.log_bytes_per_second,
+                log_links,
+                bases: seeding.bases,
+                also_tell: seeding.also_tell,
+            },
         }
-    }
-
-    /// Members in order of how long their base would occupy the links on its way to `newcomer`.
-    fn donors(&self, situation: &Situation, newcomer: HostId) -> Vec<HostId> {
-        let price = |donor: HostId| {
-            let links = self.geometry.route(donor, newcomer, self.now)?.links;
-            let link_time: f64 = links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum();
-            let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 0.0 };
-            // A site's sessions move together, and would all pull through one of two equal links.
-            let spread =
-                1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
-            Some(((link_time + disturbance) * spread, donor))
-        };
-        let known = situation.members.iter().copied().filter(|member| member.0 < self.geometry.host_count());
-        let mut donors: Vec<_> = known.chain([situation.source]).filter_map(price).collect();
-        donors.sort_by(|a, b| a.0.total_cmp(&b.0));
-        donors.into_iter().map(|(_, donor)| donor).collect()
     }
 
     pub fn first_crew(
@@ -88,19 +88,8 @@ impl Planner<'_> {
         busy: &BusyShares,
     ) -> Option<[HostId; 3]> {
         self.first_sources(salt, avoid, busy).into_iter().find_map(|source| {
-            let situation = Situation {
-                site,
-                salt,
-                source,
-                tenure: Duration::ZERO,
-                members: Vec::new(),
-                successor: None,
-                successor_is_hot: false,
-                convoy_bytes: 0,
-                avoid: avoid.to_vec(),
-                busy: busy.clone(),
-                pinned: None,
-            };
+            let situation =
+                Situation { avoid: avoid.to_vec(), busy: busy.clone(), ..Situation::new(site, salt, source) };
             let [second, third] = self.advise(&situation).crew.try_into().ok()?;
             Some([source, second, third])
         })
@@ -122,6 +111,14 @@ impl Planner<'_> {
     /// The stretch in which `host` can be reached, if it includes the present.
     fn reach_now(&self, host: HostId) -> Option<Span> {
         self.geometry.reach(host, self.now).filter(|reach| reach.contains(self.now))
+    }
+
+    fn route(&self, from: HostId, to: HostId) -> Option<Route> {
+        self.timetable.route(self.geometry, from, to, self.now)
+    }
+
+    fn is_known(&self, host: HostId) -> bool {
+        host.0 < self.geometry.host_count()
     }
 
     fn until(&self, t: f64) -> Duration {

@@ -3,6 +3,7 @@
 use super::timetable::Entry;
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
+use crate::booking::{BookedBase, Stage};
 use crate::busy::BusyShares;
 use crate::geometry::Pass;
 use crate::salt::scatter;
@@ -29,7 +30,7 @@ impl Planner<'_> {
         {
             return Some(handover);
         }
-        self.along_chain(situation)
+        self.along_chain(situation, view)
     }
 
     /// The hosts in range that a new session could start on, best first.
@@ -48,23 +49,61 @@ impl Planner<'_> {
     }
 
     /// The ordinary case: leave near the end of the window, for the start of the best chain.
-    fn along_chain(&self, situation: &Situation) -> Option<Handover> {
+    fn along_chain(&self, situation: &Situation, view: &View) -> Option<Handover> {
         let own = self.timetable.entry_of(situation.source, self.now)?;
         let from = own.pass;
         let priced = self.options(situation).filter_map(|entry| {
             let chain = self.timetable.chain(self.geometry, self.timing, own, entry)?;
-            let host = entry.pass.host;
-            let is_under_way = situation.successor == Some(host) && situation.members.contains(&host);
-            let no_second_try = is_under_way && self.now + self.journey(situation, host) > from.set;
-            let discount = if no_second_try { cost::NO_SECOND_TRY } else { 0.0 };
-            Some((chain + self.bias(situation, host) - discount, entry.pass))
+            Some((chain + self.bias(situation, entry.pass.host), entry.pass))
         });
-        let to = cheapest(priced).filter(|to| to.host != situation.source)?;
+        let to =
+            self.cheapest_with_links(situation, view, priced).filter(|to| to.host != situation.source)?;
         Some(if to.rise < from.set {
             self.within_overlap(situation, from, to)
         } else {
             self.across_gap(from, to)
         })
+    }
+
+    /// Adds the price of each successor's links, for as long as that could change the choice: finding routes is dear.
+    fn cheapest_with_links(
+        &self,
+        situation: &Situation,
+        view: &View,
+        priced: impl Iterator<Item = (f64, Pass)>,
+    ) -> Option<Pass> {
+        let mut priced: Vec<_> = priced.collect();
+        priced.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut best: Option<(f64, Pass)> = None;
+        for (price, pass) in priced {
+            if best.is_some_and(|(least, _)| least <= price) {
+                break;
+            }
+            let price = price + cost::congestion(self.link_use(situation, view, pass.host));
+            best = best.filter(|&(least, _)| least <= price).or(Some((price, pass)));
+        }
+        best.map(|(_, pass)| pass)
+    }
+
+    /// The share of the time left that a base would take to reach `host`, behind those that are ahead of it.
+    ///
+    /// A session counts only the bases that have started or that go before its own. Were all to count each other, they
+    /// would all leave a busy link together.
+    fn link_use(&self, situation: &Situation, view: &View, host: HostId) -> f64 {
+        if situation.has_base(host) || host == situation.source {
+            return 0.0;
+        }
+        let due = self.timing.sky_time(self.last_moment(view));
+        let fetch = situation.fetch_of(host).filter(|fetch| fetch.donor.is_some());
+        let bytes = fetch.and_then(|fetch| fetch.bytes_left).unwrap_or(situation.state_bytes);
+        let is_ahead = |session: u64, other: &BookedBase| {
+            other.stage == Stage::Started || (fetch.is_none() && (other.due, session) < (due, situation.salt))
+        };
+        let donors = situation.hot.iter().copied().filter(|&it| self.is_known(it)).chain([situation.source]);
+        let seconds =
+            donors.filter_map(|donor| Some(self.way(situation, donor, host)?.seconds(bytes, is_ahead)));
+        let left = self.until(self.last_moment(view)).max(self.timing.real(self.timing.retry));
+        seconds.fold(f64::INFINITY, f64::min) / left.as_secs_f64()
     }
 
     fn within_overlap(&self, situation: &Situation, from: Pass, to: Pass) -> Handover {
@@ -77,7 +116,14 @@ impl Planner<'_> {
         // A source that has only just taken over stays longer, but never so that all fences coincide.
         let rested = since + timing.least_stay.max(timing.seed);
         let first = first.max(rested.min(last - (last - first) / 3.0));
-        let fence = first + (last - first) * scatter(situation.salt, FENCE_SUBJECT);
+        // After its fence the log crosses the other way, and leaves the link to the bases that are still to come.
+        let way = self.way(situation, situation.source, to.host);
+        let is_needed =
+            way.is_some_and(|way| way.backlog(0) > self.until(last).as_secs_f64() && way.log_share(0) > 0.2);
+        let earliest = to.rise + timing.connect * squeeze;
+        let (first, span) =
+            if is_needed { (earliest, (last - earliest) / 3.0) } else { (first, last - first) };
+        let fence = first + span * scatter(situation.salt, FENCE_SUBJECT);
         Handover { to, fence, latest: last + (from.set - last) / 2.0 }
     }
 
@@ -100,7 +146,7 @@ impl Planner<'_> {
         let others = self
             .options(situation)
             .filter(|entry| entry.pass.host != situation.source && !is_futile(entry.pass.host));
-        let to = cheapest(others.map(|Entry { pass, onward, .. }| {
+        let priced = others.map(|Entry { pass, onward, .. }| {
             let wait = if pass.rise > self.now { 10.0 * (cost::OUTAGE + pass.rise - self.now) } else { 0.0 };
             let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
             let hop = cost::hop(view.near.hop_ms(pass.host));
@@ -108,7 +154,8 @@ impl Planner<'_> {
             // It is worth waiting for a base to have a host that can keep up.
             let slow = if situation.busy.is_hopeless(pass.host) { cost::OUTAGE } else { 0.0 };
             (wait + seeding + hop + future + slow + self.bias(situation, pass.host), *pass)
-        }))?;
+        });
+        let to = self.cheapest_with_links(situation, view, priced)?;
         match serving {
             Some(from) => (to.rise < from.set).then(|| self.at_short_notice(from, to)),
             None => {

@@ -3,12 +3,14 @@
 //! Taking the nearest successor every time walks into dead ends, from which the only way on is far.
 //! Passes ordered by setting form an acyclic graph, so one backward sweep prices every chain.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use super::cost;
 use super::timing::Timing;
 use crate::advice::{HostId, SiteId};
 use crate::geometry::{Geometry, Pass, Span};
+use crate::routing::Route;
 
 /// One timetable serves this much orbit time. Its edges are fixed, so all hosts compute the same one.
 const EPOCH: f64 = 300.0;
@@ -21,13 +23,20 @@ const SEARCH_MS: f64 = 20.0;
 /// What a host beyond the search is taken to be away.
 const BEYOND_MS: f64 = 50.0;
 
+const ROUTE_LIFE: f64 = 10.0;
+
 pub(crate) struct Timetable {
     epoch: i64,
     /// The price of two members in one plane.
     pub(super) shared_plane: f64,
     /// In order of setting.
     pub(super) entries: Vec<Entry>,
+    /// Those that have been asked for.
+    routes: Mutex<BTreeMap<(HostId, HostId), KnownRoute>>,
 }
+
+/// An instant, and the route then.
+type KnownRoute = (f64, Option<Route>);
 
 pub(super) struct Entry {
     pub pass: Pass,
@@ -74,7 +83,12 @@ impl Timetable {
             let near = Neighbourhood::of(geometry, pass.host, pass.set - timing.retry);
             Entry { pass, near, onward: 0.0 }
         };
-        let mut timetable = Self { epoch, shared_plane, entries: passes.into_iter().map(entry).collect() };
+        let mut timetable = Self {
+            epoch,
+            shared_plane,
+            entries: passes.into_iter().map(entry).collect(),
+            routes: Mutex::default(),
+        };
         for i in (0..timetable.entries.len()).rev() {
             let (from, later) = (&timetable.entries[i], &timetable.entries[i + 1..]);
             let short_of_horizon = horizon - from.pass.set;
@@ -89,6 +103,17 @@ impl Timetable {
             };
         }
         timetable
+    }
+
+    /// The route as it was a moment ago. Routes change slowly, and finding them would be most of the cost of advice.
+    pub(super) fn route(&self, geometry: &dyn Geometry, from: HostId, to: HostId, t: f64) -> Option<Route> {
+        let t = (t / ROUTE_LIFE).floor() * ROUTE_LIFE;
+        let mut routes = self.routes.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = routes.entry((from, to)).or_insert((f64::NAN, None));
+        if known.0 != t {
+            *known = (t, geometry.route(from, to, t));
+        }
+        known.1.clone()
     }
 
     /// The pass of `host` that is under way at `t`, or else its next one.

@@ -4,12 +4,10 @@
 //! on the same host at once.
 
 use super::crew::{Crew, Seat};
+use super::seeding::BUSY;
 use super::successor::Handover;
 use super::{Planner, View};
 use crate::advice::{HostId, Situation};
-
-/// A convoy is given this many times as long as it would need on links with nothing else to carry.
-const LEEWAY: f64 = 2.0;
 
 impl Planner<'_> {
     pub(super) fn upcoming(
@@ -26,14 +24,18 @@ impl Planner<'_> {
             let successor = handover.to.host;
             let base_due = self.successor_due(view, handover) - self.timing.catch_up;
             let journey = self.journey(situation, successor);
-            let is_time = self.now + journey >= base_due || situation.members.contains(&successor);
+            let has_started =
+                situation.members.contains(&successor) || situation.is_booked_as_started(successor);
+            let is_time = self.now + journey >= base_due || has_started;
             if is_time && !present.contains(&successor) && self.reach_now(successor).is_some() {
                 upcoming.push(Seat { host: successor, base_due });
                 present.push(successor);
             }
-            // Were the successor lost, there would be no time to send the convoy again. So its own
+            // Were the successor lost, there would be no time to send every base again. So its own
             // standby is seeded from it as soon as can be.
-            if situation.successor_is_hot && journey > self.timing.seed / 2.0 + self.timing.foresight {
+            let is_far = journey > self.timing.seed / 2.0 + self.timing.foresight
+                || !self.geometry.parallel_links(situation.source, successor).is_empty();
+            if situation.hot.contains(&successor) && is_far {
                 ahead = ahead.max(handover.fence);
             }
         }
@@ -41,12 +43,10 @@ impl Planner<'_> {
         upcoming
     }
 
-    /// How long to allow for the bases of all the sessions that go from the source to `successor`.
+    /// How long to allow for a base to go from the source to `successor`, with all that is booked on its way.
     pub(super) fn journey(&self, situation: &Situation, successor: HostId) -> f64 {
-        let links = self.geometry.route(situation.source, successor, self.now).map(|route| route.links);
-        let narrowest = links.iter().flatten().map(|link| link.bits_per_second).min();
-        let seconds = narrowest.map_or(0.0, |rate| 8.0 * situation.convoy_bytes as f64 / rate.max(1) as f64);
-        LEEWAY * seconds * self.timing.speedup
+        let way = self.way(situation, situation.source, successor);
+        way.map_or(0.0, |way| way.backlog(situation.state_bytes)) / BUSY * self.timing.speedup
     }
 
     /// The next newcomer, found by asking what the advice will be at a later time.

@@ -1,6 +1,7 @@
 //! The links of a written sky. They never change, and a host forwards even while it cannot be reached.
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,11 @@ use super::DELAYS_MS;
 use crate::advice::HostId;
 use crate::config::{CAPACITY_MBIT, ConfigError, SkyConfig, within};
 use crate::routing::{Graph, Link, Route, islands, millis};
+
+/// A link is thin beside those that are this many times as wide.
+const THIN: u64 = 4;
+/// Of more parallel links than this, only those on the shortest ways are used.
+const MOST_PARALLEL: usize = 16;
 
 /// Which written hosts have a direct link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -42,6 +48,8 @@ pub(super) struct Links {
     /// In a mesh, the delay and capacity of each link that is not listed.
     mesh: Option<(f64, f64)>,
     islands: Vec<u32>,
+    /// Each pair's parallel links, once they have been asked for.
+    parallel: Mutex<BTreeMap<(HostId, HostId), Vec<Link>>>,
 }
 
 #[derive(Debug)]
@@ -55,6 +63,25 @@ impl Listed {
         for (from, to) in [(HostId(a), HostId(b)), (HostId(b), HostId(a))] {
             self.links.insert((from, to), Link::new(from, to, delay_ms, mbit));
         }
+    }
+
+    fn parallel(&self, from: HostId, to: HostId) -> Option<Vec<Link>> {
+        let narrowest = self.route(from, to)?.links.iter().map(|link| link.bits_per_second).min()?;
+        let is_wide = |link: &Link| link.bits_per_second / THIN >= narrowest;
+        if !self.links.values().any(is_wide) {
+            return None;
+        }
+        let wide_route = |from, to| self.route(from, to).filter(|route| route.links.iter().all(is_wide));
+        let delay_over = |link: &Link| {
+            let (before, after) = (wide_route(from, link.from)?, wide_route(link.to, to)?);
+            let is_taken = self.route(link.from, link.to)?.links == [*link];
+            is_taken.then_some((before.delay + link.delay + after.delay, *link))
+        };
+        let mut links: Vec<_> =
+            self.links.values().filter(|link| !is_wide(link)).filter_map(delay_over).collect();
+        links.sort_unstable();
+        links.truncate(MOST_PARALLEL);
+        (links.len() > 1).then(|| links.into_iter().map(|(_, link)| link).collect())
     }
 }
 
@@ -91,7 +118,12 @@ impl Links {
             listed.join(a, b, delay_ms, mbit);
         }
         let mesh = (config.topology == Topology::Mesh).then_some((hop_ms, config.link_mbit));
-        Ok(Self { islands: islands(host_count, listed.links.keys().copied()), listed, mesh })
+        Ok(Self {
+            islands: islands(host_count, listed.links.keys().copied()),
+            listed,
+            mesh,
+            parallel: Mutex::default(),
+        })
     }
 
     fn direct(&self, from: HostId, to: HostId, (delay_ms, mbit): (f64, f64)) -> Link {
@@ -103,6 +135,14 @@ impl Links {
             Some(usual) => Some(Route::over(vec![self.direct(from, to, usual)])),
             None => self.listed.route(from, to),
         }
+    }
+
+    pub fn parallel(&self, from: HostId, to: HostId) -> Vec<Link> {
+        if self.mesh.is_some() {
+            return Vec::new();
+        }
+        let mut known = self.parallel.lock().unwrap_or_else(PoisonError::into_inner);
+        known.entry((from, to)).or_insert_with(|| self.listed.parallel(from, to).unwrap_or_default()).clone()
     }
 
     pub fn near(&self, from: HostId, limit_ms: f64) -> Vec<(HostId, f64)> {

@@ -12,7 +12,7 @@ use crate::advice::{HostId, SiteId};
 use crate::config::{ConfigError, MAX_HOSTS, SkyConfig, within};
 use crate::geometry::{Geometry, Span};
 use crate::hosts::Engine;
-use crate::routing::Route;
+use crate::routing::{Link, Route};
 
 const TIMES_S: std::ops::RangeInclusive<f64> = -1e9..=1e9;
 const DELAYS_MS: std::ops::RangeInclusive<f64> = 0.0..=10_000.0;
@@ -199,6 +199,10 @@ impl Geometry for Written {
 
     fn route(&self, from: HostId, to: HostId, _: f64) -> Option<Route> {
         self.links.route(from, to)
+    }
+
+    fn parallel_links(&self, from: HostId, to: HostId) -> Vec<Link> {
+        self.links.parallel(from, to)
     }
 
     fn near(&self, from: HostId, _: f64, limit_ms: f64) -> Vec<(HostId, f64)> {

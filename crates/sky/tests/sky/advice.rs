@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use statite_sky::{HostId, SiteId, Situation, Sky};
+use statite_sky::{Fetching, HostId, SiteId, Situation, Sky};
 
 use crate::{secs, sky};
 
@@ -23,19 +23,8 @@ fn hosts<const N: usize>(numbers: [u32; N]) -> Vec<HostId> {
 }
 
 fn on(source: u32, members: [u32; 2]) -> Situation {
-    Situation {
-        site: "a".parse().unwrap(),
-        salt: 7,
-        source: HostId(source),
-        tenure: secs(100.0),
-        members: hosts(members),
-        successor: None,
-        successor_is_hot: false,
-        convoy_bytes: 0,
-        avoid: Vec::new(),
-        busy: <_>::default(),
-        pinned: None,
-    }
+    let fresh = Situation::new("a".parse().unwrap(), 7, HostId(source));
+    Situation { tenure: secs(100.0), members: hosts(members), hot: hosts(members), ..fresh }
 }
 
 /// Host 1 is the source until 200 s. Host 0 came before it, 2 comes after it, and 3 is there throughout but far.
@@ -103,17 +92,20 @@ fn thin() -> Sky {
 }
 
 #[test]
-fn a_convoy_that_is_large_for_its_link_sets_out_early() {
+fn a_base_that_is_large_for_its_link_sets_out_early() {
     let upcoming =
-        |convoy_bytes| thin().advise(&Situation { convoy_bytes, ..on(1, [0, 3]) }, secs(50.0)).upcoming;
+        |state_bytes| thin().advise(&Situation { state_bytes, ..on(1, [0, 3]) }, secs(50.0)).upcoming;
     assert_eq!(upcoming(1 << 20), []);
     assert_eq!(upcoming(1 << 30), hosts([2]));
 }
 
 #[test]
-fn a_convoy_with_no_time_for_a_second_try_keeps_to_a_worse_successor() {
-    let next = |convoy_bytes| {
-        let situation = Situation { convoy_bytes, successor: Some(HostId(4)), ..on(1, [0, 4]) };
+fn a_base_with_no_time_for_a_second_try_keeps_to_a_worse_successor() {
+    let next = |state_bytes| {
+        let fetching =
+            vec![Fetching { host: HostId(4), donor: Some(HostId(1)), bytes_left: Some(state_bytes / 8) }];
+        let situation =
+            Situation { state_bytes, successor: Some(HostId(4)), hot: hosts([0]), fetching, ..on(1, [0, 4]) };
         thin().advise(&situation, secs(150.0)).next.unwrap().to
     };
     assert_eq!([next(1 << 20), next(1 << 30)], [HostId(2), HostId(4)]);

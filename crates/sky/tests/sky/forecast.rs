@@ -88,7 +88,7 @@ fn each_verdict_fails_under_a_sky_that_breaks_its_promise() {
         ("standby", "train = { in_range = 1 }"),
         ("moves", "train = {}\nspeedup = 60"),
         ("links", "train = {}\nlink_mbit = 9"),
-        ("seeding", "train = {}\nlink_mbit = 60"),
+        ("seeding", "train = {}\nlink_mbit = 30"),
     ];
     for (promise, text) in cases {
         let sky = sky(&format!("sites = ['a']\n{text}"));

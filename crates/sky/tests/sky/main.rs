@@ -4,6 +4,7 @@ mod advice;
 mod catalogues;
 mod edits;
 mod forecast;
+mod links;
 mod orbits;
 mod written;
 

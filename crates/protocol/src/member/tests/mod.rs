@@ -75,7 +75,11 @@ impl Group {
         let replica = &mut self.replicas[host as usize];
         let ctx = &mut replica.host.at(ms(self.now), SessionId::default());
         let result = action(&mut replica.consensus, ctx);
-        replica.consensus.flush(ctx, Duration::ZERO, &self.unhurried);
+        replica.consensus.flush(
+            ctx,
+            Duration::ZERO,
+            super::Sending { unhurried: &self.unhurried, indirect: &[] },
+        );
         let mut actions = Vec::new();
         replica.host.drain(&mut actions);
         for action in actions {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use statite_protocol::wire::*;
 use statite_protocol::*;
-use statite_sky::{Advice, Move, Situation};
+use statite_sky::{Advice, LogPath, Move, Situation};
 
 pub use self::app::{Defect, EXPIRY, MIB, Tally};
 pub use self::clients::{Pid, Process};
@@ -58,6 +58,7 @@ pub struct Stage {
     /// How far off the sky puts the next fence, and the deadline of every base.
     pub notice_period: Duration,
     pub out_of_range: Vec<usize>,
+    pub log_paths: Vec<(HostId, LogPath)>,
     pub client_away: bool,
     /// The client stays in touch and offers nothing, so the log stops growing.
     pub client_idle: bool,
@@ -86,6 +87,7 @@ pub struct Stage {
     pub applied: Vec<Bytes>,
     pub processes: Vec<Process>,
 
+    settings: Settings,
     running: Vec<Pid>,
     client: Client,
     expected: VecDeque<(u64, Digest)>,
@@ -107,6 +109,10 @@ impl Stage {
 
     /// Hosts 0, 1 and 2 have just been told of the session.
     pub fn founded() -> Self {
+        Self::founded_with(Settings::default())
+    }
+
+    pub fn founded_with(settings: Settings) -> Self {
         let founders = [0, 1, 2].map(|host| MemberId::new(HostId(host), 0));
         let mut stage = Self {
             now: 0,
@@ -123,6 +129,7 @@ impl Stage {
             wanted_source: None,
             notice_period: Duration::ZERO,
             out_of_range: Vec::new(),
+            log_paths: Vec::new(),
             client_away: false,
             client_idle: false,
             deaf: None,
@@ -142,6 +149,7 @@ impl Stage {
             applied: Vec::new(),
             processes: Vec::new(),
             running: Vec::new(),
+            settings,
             client: Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO),
             expected: VecDeque::new(),
             history: Digest::default(),
@@ -199,7 +207,7 @@ impl Stage {
 
     pub fn start(&mut self, host: usize) {
         let settings =
-            Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..Settings::default() };
+            Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..self.settings.clone() };
         let stored = self.hosts[host].disk.stored(self.charter.id());
         let seed = Digest(self.now).chain(b"seed").0;
         self.hosts[host].node = Some(Driver::new(HostId(host as u32), settings, seed, stored, self.time()));
@@ -429,7 +437,7 @@ impl Stage {
             Action::Trial => host.inbox.push_back(Input::Trial(Speed::REFERENCE)),
             Action::Plan { session, situation } => {
                 let advice = self.advise(&situation);
-                self.hosts[from].inbox.push_back(Input::Advice { session, advice });
+                self.hosts[from].inbox.push_back(Input::Advice { session, advice: Box::new(advice) });
             }
             Action::Notice { notice, .. } => self.notices.push((from, notice)),
         }
@@ -464,13 +472,14 @@ impl Stage {
             situation.pinned.or(self.wanted_source.map(|host| HostId(host as u32))).filter(usable).or(relief);
         let in_range = (0..6).filter(|host| !self.out_of_range.contains(host));
         Advice {
-            donors: Vec::new(),
             next: successor.map(|to| Move { to, after: self.notice_period, latest: Duration::from_secs(60) }),
             standby: crew.first().copied(),
-            upcoming: Vec::new(),
+
             seed_within: crew.iter().map(|&host| (host, self.notice_period)).collect(),
             in_range: in_range.map(|host| (HostId(host as u32), Duration::from_secs(100))).collect(),
             crew,
+            log_paths: self.log_paths.clone(),
+            ..Advice::default()
         }
     }
 }

@@ -1,0 +1,79 @@
+//! Passes on pieces of striped transfers, at either end of a thin link.
+//!
+//! At the near end it is the only sender of pieces on its link, whoever's they are. So one throttle stays at the rate that
+//! the link has room for, and none has to find that again for each transfer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_protocol::HostId;
+
+use crate::path::Path;
+use crate::shipments::{CATCH_UP, MAX_QUEUED, Transport};
+use crate::wire::{Message, Stripe};
+
+/// Beyond this many pieces for one link, more are dropped. Their donors send them again.
+const MOST_WAITING: usize = 512;
+/// The share of a link that pieces may take. Nothing else plans to use it, so the throttle does the rest.
+const LINK_SHARE: f64 = 0.95;
+/// On the wide links before and after a thin one, pieces are spread out to this many times its rate.
+const APPROACH_RATE: u64 = 3;
+
+struct Crossing {
+    path: Path,
+    waiting: VecDeque<(Stripe, Bytes)>,
+    /// When the next piece may leave.
+    due: Instant,
+}
+
+/// By the host at each link's far end.
+#[derive(Default)]
+pub(crate) struct Forwarder(BTreeMap<HostId, Crossing>);
+
+impl Forwarder {
+    /// Takes a piece that is not for this host, from its donor or from the host before.
+    pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
+        let (me, (near, far)) = (transport.host(), stripe.link);
+        if me == near {
+            let new = || Crossing { path: Path::new(far, now), waiting: VecDeque::new(), due: now };
+            let waiting = &mut self.0.entry(far).or_insert_with(new).waiting;
+            waiting.extend((waiting.len() < MOST_WAITING).then_some((stripe, piece)));
+        } else {
+            let next = if me == far { stripe.receiver } else { near };
+            transport.set_rate(next, stripe.bytes_per_second.saturating_mul(APPROACH_RATE));
+            transport.send_stripe(next, stripe, piece);
+        }
+    }
+
+    pub fn on_echo(&mut self, from: HostId, probe: u64, now: Instant) {
+        self.0.get_mut(&from).into_iter().for_each(|crossing| crossing.path.echoed(probe, now));
+    }
+
+    /// Sends the pieces that are due, and says when to come back.
+    pub fn tend(&mut self, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
+        self.0.retain(|_, crossing| !crossing.waiting.is_empty() || !crossing.path.is_stale(now));
+        let busy = self.0.iter_mut().filter(|(_, crossing)| !crossing.waiting.is_empty());
+        busy.filter_map(|(&far, crossing)| crossing.send(far, transport, now)).min()
+    }
+}
+
+impl Crossing {
+    fn send(&mut self, far: HostId, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
+        let unknown_rate = self.waiting.front()?.0.bytes_per_second;
+        self.path.refresh(|| transport.route(far).unwrap_or_default(), LINK_SHARE, unknown_rate, now);
+        self.path.fill(self.waiting.iter().any(|(stripe, _)| stripe.is_behind));
+        while self.due <= now && transport.queued(far) < MAX_QUEUED {
+            let (stripe, piece) = self.waiting.pop_front()?;
+            if let Some(probe) = self.path.sent(piece.len(), now) {
+                transport.send(far, Message::LinkProbe(probe));
+            }
+            // A piece takes many milliseconds of a thin link, so any burst above the pace would be a long queue.
+            let pace = self.path.pace();
+            transport.set_rate(far, (1.02 * pace) as u64);
+            self.due = self.due.max(now - CATCH_UP) + Duration::from_secs_f64(piece.len() as f64 / pace);
+            transport.send_stripe(far, stripe, piece);
+        }
+        (!self.waiting.is_empty()).then(|| self.due.max(now + CATCH_UP / 2))
+    }
+}

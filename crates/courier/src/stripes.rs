@@ -1,0 +1,180 @@
+//! A donor's side of a transfer that is striped over parallel thin links.
+//!
+//! Each piece goes to the host at the near end of one link, whose [`Forwarder`](crate::forwarder::Forwarder) paces it
+//! across. The donor keeps a few pieces in flight over each link, so each carries what it has room for. It holds a piece
+//! until the receiver says that it has arrived, since any host on the way may be lost.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_sky::{Link, LinkId};
+
+use crate::wire::PIECE;
+
+/// Beyond those that a link holds in a round trip: one being sent, and two to cover a late thread.
+const SPARE_PIECES: usize = 3;
+/// What the way to a link and back from the receiver is taken to add to the link's own round trip.
+const APPROACH: Duration = Duration::from_millis(30);
+/// A piece is sent again over another link once it has taken this many times as long as that link's pieces do.
+const OVERDUE: u32 = 3;
+/// While there are new pieces to send, it must also be this old, since a copy takes room from them.
+const LONG_OVERDUE: Duration = Duration::from_secs(2);
+/// A piece stops counting against its link after this, in case only word of its arrival was lost.
+const FORGOTTEN: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub(crate) struct Piece {
+    pub number: u64,
+    pub message: Bytes,
+    /// Where in the stream it ends.
+    pub end: u64,
+}
+
+struct Lane {
+    link: LinkId,
+    bytes_per_second: u64,
+    window: usize,
+    /// Each piece's number, and when it left.
+    in_flight: Vec<(u64, Instant)>,
+    /// From leaving to word of arrival, for the latest piece.
+    latency: Option<Duration>,
+}
+
+impl Lane {
+    fn new(link: &Link) -> Self {
+        let held = link.bytes_per_second() * (2 * link.delay + APPROACH).as_secs_f64();
+        Self {
+            link: link.id(),
+            bytes_per_second: link.bytes_per_second() as u64,
+            window: held as usize / PIECE + SPARE_PIECES,
+            in_flight: Vec::new(),
+            latency: None,
+        }
+    }
+}
+
+pub(crate) struct Stripes {
+    lanes: Vec<Lane>,
+    /// The ordinary route, as a link from the donor to the receiver. It is added to the lanes if none of them works.
+    fallback: Option<Link>,
+    /// With when each last left.
+    unconfirmed: BTreeMap<u64, (Piece, Instant)>,
+    pieces: u64,
+    has_sent_all: bool,
+    /// When a piece last arrived, or none was awaited.
+    advanced: Instant,
+}
+
+impl Stripes {
+    pub fn new(links: &[Link], fallback: Link, now: Instant) -> Self {
+        Self {
+            lanes: links.iter().map(Lane::new).collect(),
+            fallback: Some(fallback),
+            unconfirmed: BTreeMap::new(),
+            pieces: 0,
+            has_sent_all: false,
+            advanced: now,
+        }
+    }
+
+    pub fn on_arrived(&mut self, number: u64, link: LinkId, now: Instant) {
+        self.unconfirmed.remove(&number);
+        self.advanced = now;
+        for lane in self.lanes.iter_mut().filter(|lane| lane.link == link) {
+            if let Some(place) = lane.in_flight.iter().position(|&(other, _)| other == number) {
+                lane.latency = Some(now - lane.in_flight.remove(place).1);
+            }
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.has_sent_all && self.unconfirmed.is_empty()
+    }
+
+    /// The next piece to send, with its link and that link's rate. `fresh` gives the stream's next message, where that
+    /// ends, and whether it is the last.
+    pub fn next(
+        &mut self,
+        now: Instant,
+        fresh: impl FnOnce() -> Option<(Bytes, u64, bool)>,
+    ) -> Option<(Piece, LinkId, u64)> {
+        if self.unconfirmed.is_empty() {
+            self.advanced = now;
+        } else if let Some(route) = self.fallback.take_if(|_| now > self.advanced + LONG_OVERDUE) {
+            self.lanes.push(Lane { latency: Some(Duration::ZERO), ..Lane::new(&route) });
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.in_flight.retain(|&(_, left)| now < left + FORGOTTEN));
+        let open = self.lanes.iter_mut().filter(|lane| lane.in_flight.len() < lane.window);
+        let lane = open.min_by_key(|lane| (lane.in_flight.len(), lane.latency.unwrap_or(Duration::MAX)))?;
+
+        let least = if self.has_sent_all { Duration::ZERO } else { LONG_OVERDUE };
+        let limit = lane.latency.map_or(FORGOTTEN, |latency| (OVERDUE * latency).max(least));
+        let is_elsewhere = |number| lane.in_flight.iter().all(|&(other, _)| other != number);
+        let overdue =
+            self.unconfirmed.values().find(|(piece, left)| now > *left + limit && is_elsewhere(piece.number));
+        let piece = match overdue {
+            Some((piece, _)) => piece.clone(),
+            None if self.has_sent_all => return None,
+            None => {
+                let (message, end, last) = fresh()?;
+                (self.pieces, self.has_sent_all) = (self.pieces + 1, last);
+                Piece { number: self.pieces, message, end }
+            }
+        };
+        self.unconfirmed.insert(piece.number, (piece.clone(), now));
+        lane.in_flight.push((piece.number, now));
+        Some((piece, lane.link, lane.bytes_per_second))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::HostId;
+
+    use super::*;
+
+    fn link(from: u32) -> Link {
+        Link { from: HostId(from), to: HostId(9), delay: Duration::ZERO, bits_per_second: 8_000_000 }
+    }
+
+    /// Sends 100 pieces, over links that each take so many tenths of a second for one, or lose it. Returns how many
+    /// each link delivered.
+    fn deliveries(tenths: [Option<u32>; 3]) -> [u32; 3] {
+        let start = Instant::now();
+        let mut stripes = Stripes::new(&[link(0), link(1)], link(2), start);
+        let (mut queues, mut delivered, mut made) = ([const { Vec::new() }; 3], [0; 3], 0);
+        for tick in 0..1000 {
+            let now = start + Duration::from_millis(100) * tick;
+            let mut fresh = || {
+                made += 1;
+                Some((Bytes::new(), made, made == 100))
+            };
+            while let Some((piece, (near, _), _)) = stripes.next(now, &mut fresh) {
+                queues[near.0 as usize].push(piece.number);
+            }
+            for (lane, queue) in queues.iter_mut().enumerate() {
+                if tenths[lane].is_some_and(|tenths| tick % tenths == 0) && !queue.is_empty() {
+                    stripes.on_arrived(queue.remove(0), link(lane as u32).id(), now);
+                    delivered[lane] += 1;
+                }
+            }
+            if stripes.is_complete() {
+                return delivered;
+            }
+        }
+        panic!("it never ended: {delivered:?}");
+    }
+
+    #[test]
+    fn each_link_carries_what_it_has_room_for() {
+        let [fast, slow, direct] = deliveries([Some(1), Some(3), Some(1)]);
+        assert!((73..=77).contains(&fast) && fast + slow <= 103 && direct == 0, "{fast} {slow} {direct}");
+    }
+
+    #[test]
+    fn pieces_that_a_link_loses_go_over_another_or_by_the_ordinary_route() {
+        assert_eq!(deliveries([None, Some(1), Some(1)]), [0, 100, 0]);
+        assert_eq!(deliveries([None, None, Some(1)]), [0, 0, 100]);
+    }
+}

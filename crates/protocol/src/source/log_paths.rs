@@ -1,0 +1,56 @@
+//! Which followers get their entries by way of other hosts. The advice proposes, and a path that is not working is dropped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_sky::LogPath;
+
+use super::roster::Roster;
+use crate::member::Via;
+use crate::{Crew, HostId, MemberId, Time};
+
+/// A follower whose log has not grown for this long, on an indirect path, is sent its entries directly for a while. It is
+/// well short of the time after which the follower would be replaced.
+const STALLED_AFTER: Duration = Duration::from_millis(400);
+/// The same for a voter that gets its entries from the other voter. If that one has stalled, nothing is being committed.
+const BOTH_VOTERS_STALLED_AFTER: Duration = Duration::from_millis(45);
+const DIRECT_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct LogPaths {
+    pub indirect: Vec<(MemberId, Via)>,
+    direct_until: BTreeMap<MemberId, Time>,
+}
+
+impl LogPaths {
+    pub fn choose(
+        &mut self,
+        now: Time,
+        roster: &Roster,
+        crew: &Crew,
+        advised: &[(HostId, LogPath)],
+        is_prompt: impl Fn(MemberId) -> bool,
+    ) {
+        self.direct_until.retain(|_, &mut until| now < until);
+        let is_stalled = |&&(member, via): &&(MemberId, Via)| {
+            let is_waited_for = matches!(via, Via::Member(other) if crew.voters.contains(&other) && crew.voters.contains(&member));
+            let limit = if is_waited_for { BOTH_VOTERS_STALLED_AFTER } else { STALLED_AFTER };
+            roster.get(member).is_some_and(|follower| follower.stalled_for(now) > limit)
+        };
+        let stalled = self.indirect.iter().filter(is_stalled);
+        self.direct_until.extend(stalled.map(|&(member, _)| (member, now + DIRECT_FOR)));
+
+        let streaming_on =
+            |host| roster.iter().find(|(it, follower)| it.host() == host && follower.is_streaming(now));
+        let path = |&(host, path): &(HostId, LogPath)| {
+            let (member, _) = streaming_on(host)?;
+            let via = match path {
+                _ if is_prompt(member) || self.direct_until.contains_key(&member) => return None,
+                LogPath::From(other) => Via::Member(streaming_on(other)?.0),
+                LogPath::Over(link) => Via::Link(link),
+            };
+            Some((member, via))
+        };
+        self.indirect = advised.iter().filter_map(path).collect();
+    }
+}

@@ -1,0 +1,87 @@
+//! Entries that reach a follower by way of other hosts, to spare a crowded link.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use statite_protocol::wire::{MemberMessage, PeerBody};
+use statite_protocol::{HostId, Settings};
+use statite_sky::LogPath;
+
+use crate::stage::{Fate, Stage};
+
+/// Only host 1 gets each entry at once. Host 2's come by `path`.
+fn indirect(path: LogPath) -> Stage {
+    let mut stage = Stage::founded_with(Settings { prompt_within: Duration::ZERO, ..Settings::default() });
+    stage.run(1500);
+    stage.worst_wait = 0;
+    stage.log_paths = vec![(HostId(2), path)];
+    stage.run(500);
+    stage
+}
+
+/// The pairs of hosts between which entries travel in the next second.
+fn hops(stage: &mut Stage) -> Vec<(usize, usize)> {
+    let counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+    let counter = counts.clone();
+    stage.meddle(move |from, to, body| {
+        *counter.borrow_mut().entry((from, to)).or_default() += match body {
+            PeerBody::Member { message: MemberMessage::Raft(append), .. } => append.entries.len(),
+            PeerBody::Forwarded(forwarded) => forwarded.append.entries.len(),
+            _ => 0,
+        };
+        Fate::Deliver
+    });
+    stage.run(1000);
+    counts.take().into_iter().filter(|&(_, entries)| entries > 0).map(|(hop, _)| hop).collect()
+}
+
+fn assert_same_log(stage: &mut Stage, hosts: [usize; 2]) {
+    stage.client_idle = true;
+    stage.run(300);
+    let [a, b] = hosts.map(|host| &stage.hosts[host].disk.entries);
+    let shared = a.len().min(b.len());
+    assert!(shared > 100 && a[a.len() - shared..] == b[b.len() - shared..], "{shared} entries");
+}
+
+#[test]
+fn a_member_passes_entries_on_from_its_own_log() {
+    let mut stage = indirect(LogPath::From(HostId(1)));
+    assert_eq!(hops(&mut stage), [(0, 1), (1, 2)]);
+    assert_same_log(&mut stage, [0, 2]);
+}
+
+#[test]
+fn hosts_that_are_not_members_forward_entries_over_their_link() {
+    let mut stage = indirect(LogPath::Over((HostId(4), HostId(5))));
+    assert_eq!(hops(&mut stage), [(0, 1), (0, 4), (4, 5), (5, 2)]);
+    assert_same_log(&mut stage, [0, 2]);
+}
+
+#[test]
+fn the_follower_that_clients_wait_for_gets_its_entries_directly() {
+    let mut stage = Stage::serving();
+    stage.log_paths = vec![(HostId(1), LogPath::Over((HostId(4), HostId(5))))];
+    stage.run(500);
+    assert_eq!(hops(&mut stage), [(0, 1), (0, 2)]);
+}
+
+#[test]
+fn a_forwarder_that_dies_costs_no_member_its_place() {
+    let mut stage = indirect(LogPath::Over((HostId(4), HostId(5))));
+    let crew = stage.status(0).unwrap().crew;
+    stage.kill(5);
+    stage.run(6000);
+    assert_eq!(stage.status(0).unwrap().crew, crew);
+    assert!(stage.worst_wait < 50, "{}", stage.worst_wait);
+}
+
+#[test]
+fn when_the_member_that_relays_is_lost_the_other_voter_is_sent_entries_directly() {
+    let mut stage = indirect(LogPath::From(HostId(1)));
+    stage.kill(1);
+    stage.run(900);
+    assert!(stage.worst_wait < 120, "{}", stage.worst_wait);
+    assert_same_log(&mut stage, [0, 2]);
+}

@@ -1,0 +1,87 @@
+//! How the log gets to each member. It goes straight from the source unless that would crowd a link.
+
+use super::Planner;
+use super::way::Way;
+use crate::advice::{HostId, LogPath, Situation};
+use crate::booking::LinkId;
+use crate::routing::Link;
+
+/// Once logs take this share of a link, counting each session's once, none crosses it twice if a member can pass it on.
+const CROWDED: f64 = 0.1;
+/// The same for the log of a member that is hot. It may be a voter, and could then no longer hide the other one's stalls.
+const CROWDED_FOR_VOTER: f64 = 0.3;
+/// A log leaves its link for a parallel one once logs take this share of it, and the other is emptier by the margin.
+const FULL: f64 = 0.5;
+const MARGIN: f64 = 0.1;
+
+impl Planner<'_> {
+    /// The members whose log does not go straight, and every link that the log crosses.
+    pub(super) fn plan_logs(
+        &self,
+        situation: &Situation,
+        members: &[HostId],
+    ) -> (Vec<(HostId, LogPath)>, Vec<LinkId>) {
+        let route = |from, to| self.route(from, to);
+        let known = members.iter().copied().filter(|&host| self.is_known(host) && host != situation.source);
+        let mut members: Vec<_> =
+            known.filter_map(|host| Some((host, route(situation.source, host)?))).collect();
+        members.sort_by_key(|(host, route)| (!situation.hot.contains(host), route.delay, *host));
+
+        let (mut paths, mut links, mut fed) = (Vec::new(), Vec::new(), Vec::new());
+        for (host, straight) in members {
+            let Some(way) = self.way(situation, situation.source, host) else { continue };
+            let crowded = if situation.hot.contains(&host) { CROWDED_FOR_VOTER } else { CROWDED };
+            if !way.is_striped && way.log_share(situation.log_bytes_per_second) < crowded {
+                links.extend(straight.links.iter().map(Link::id));
+                fed.push(host);
+                continue;
+            }
+            let onward = fed.iter().filter_map(|&member| Some((member, route(member, host)?.links)));
+            let nearest = onward.min_by(|a, b| link_time(&a.1).total_cmp(&link_time(&b.1)));
+            if let Some((member, onward)) =
+                nearest.filter(|(_, it)| link_time(it) < 0.75 * link_time(&straight.links))
+            {
+                paths.push((host, LogPath::From(member)));
+                links.extend(onward.iter().map(Link::id));
+                continue;
+            }
+            fed.push(host);
+            match way.is_striped.then(|| detour(situation, &way, &straight.links)).flatten() {
+                Some(link) => {
+                    paths.push((host, LogPath::Over(link)));
+                    links.push(link);
+                }
+                None => links.extend(straight.links.iter().map(Link::id)),
+            }
+        }
+        links.sort_unstable();
+        links.dedup();
+        (paths, links)
+    }
+}
+
+/// The seconds for which one bit occupies these links, in all.
+fn link_time(links: &[Link]) -> f64 {
+    links.iter().map(|link| 1.0 / link.bits_per_second as f64).sum()
+}
+
+/// The parallel link to take in place of the one on the straight route, if any.
+fn detour(situation: &Situation, way: &Way, straight: &[Link]) -> Option<LinkId> {
+    let rate = situation.log_bytes_per_second;
+    let shares: Vec<_> = way.links.iter().copied().zip(way.log_shares(rate)).collect();
+    let is_booked =
+        |link: &Link| situation.own_booking().is_some_and(|own| own.log_links.contains(&link.id()));
+    let booked = shares.iter().find(|(link, _)| is_booked(link));
+    let &(present, _) = booked.or_else(|| shares.iter().find(|(link, _)| straight.contains(link)))?;
+
+    // Logs that are settled make way only for those of sessions with a lower salt, or all would leave together.
+    let counts = |session: u64| booked.is_none() || session < situation.salt;
+    let others = situation
+        .others_on(present.id())
+        .filter(|it| counts(it.session) && it.log_links.contains(&present.id()));
+    let share = (rate as f64 + others.map(|it| it.log_bytes_per_second as f64).sum::<f64>())
+        / present.bytes_per_second();
+    let &(emptiest, least) = shares.iter().min_by(|a, b| a.1.total_cmp(&b.1))?;
+    let chosen = if share > FULL && least + MARGIN < share { emptiest } else { present };
+    (!straight.contains(&chosen)).then_some(chosen.id())
+}

@@ -1,0 +1,220 @@
+//! Whom each newcomer gets its base from, and when.
+//!
+//! On links with time to spare, every base starts when it is wanted and its donor paces it by its deadline. On busy links
+//! that would make everything a little late, so there the bases of all sessions take turns, in an order that each source
+//! works out alike from the others' bookings. A session's state crosses a busy link once: further members wait for the
+//! first, and are seeded from it.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::crew::Seat;
+use super::successor::Handover;
+use super::way::Way;
+use super::{Planner, View, cost};
+use crate::advice::{HostId, Situation};
+use crate::booking::{BookedBase, Stage};
+use crate::routing::Link;
+use crate::salt::scatter;
+
+/// A link is busy once its backlog needs this share of the time that is left.
+pub(super) const BUSY: f64 = 0.5;
+/// A base starts when those ahead of it have this many seconds to go. That covers the age of their bookings, and the time
+/// to invite a host and cut a base, so that the link never idles.
+const START_AHEAD_S: f64 = 2.5;
+/// In this long a booking reaches the other sources, so that those which queued at the same time know their order.
+const HEARD_WITHIN: Duration = Duration::from_millis(1000);
+/// A base that can cross in this many seconds, with everything booked beside it, is not worth holding back for a nearer donor.
+const BRIEF_S: f64 = 2.0;
+/// A newcomer waits for another if its base would then take at most this share of the time.
+const MUCH_NEARER: f64 = 0.5;
+/// No base starts if its log would take logs past this share of a link: the sessions that are across would suffer for it.
+const MOST_LOGS: f64 = 0.85;
+
+#[derive(Default)]
+pub(super) struct Plan {
+    pub donors: Vec<(HostId, Vec<HostId>)>,
+    pub waiting: Vec<HostId>,
+    /// Deadlines that follow from a base's turn, in place of its seat's.
+    pub within: Vec<(HostId, Duration)>,
+    pub bases: Vec<BookedBase>,
+    /// The hosts at the near ends of parallel links.
+    pub also_tell: Vec<HostId>,
+}
+
+/// A host that lacks a base.
+struct Need {
+    host: HostId,
+    /// When it is wanted by, and when it is too late.
+    wanted: f64,
+    due: f64,
+    vital: bool,
+    /// Otherwise it is a successor whose time has not come.
+    is_wanted: bool,
+    is_started: bool,
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_seeding(
+        &self,
+        situation: &Situation,
+        view: &View,
+        handover: Option<&Handover>,
+        seats: &[&Seat],
+    ) -> Plan {
+        let mut plan = Plan::default();
+        // Members that will be able to donate, and cannot yet.
+        let mut coming: Vec<_> = seats.iter().map(|seat| seat.host).collect();
+        coming.retain(|&host| situation.has_base(host) && !situation.hot.contains(&host));
+
+        for need in self.needs(situation, view, handover, seats) {
+            let donors = self.donors(situation, need.host);
+            let present = situation.fetch_of(need.host).and_then(|fetch| fetch.donor);
+            let donor = present.filter(|&it| self.is_known(it)).or_else(|| situation.first_able(&donors));
+            let Some(way) = donor.and_then(|donor| self.way(situation, donor, need.host)) else { continue };
+            plan.donors.push((need.host, donors));
+
+            let backlog = way.backlog(situation.state_bytes);
+            let is_much_nearer = |&other: &HostId| {
+                let way = self.way(situation, other, need.host);
+                way.is_some_and(|way| way.backlog(situation.state_bytes) < MUCH_NEARER * backlog)
+            };
+            if !need.is_started && backlog > BRIEF_S && coming.iter().any(is_much_nearer) {
+                plan.waiting.push(need.host);
+                continue;
+            }
+            let (base, within) = self.book(situation, &need, &way);
+            plan.waiting.extend((base.stage != Stage::Started).then_some(need.host));
+            plan.within.extend(within.map(|within| (need.host, within)));
+            plan.also_tell.extend(way.links.iter().filter(|_| way.is_striped).map(|link| link.from));
+            plan.bases.push(base);
+            // A lost standby is replaced now, however soon the successor will be a better donor.
+            coming.extend((need.is_wanted || way.is_striped).then_some(need.host));
+        }
+        plan
+    }
+
+    /// Those under way come first, and then the successor.
+    fn needs(
+        &self,
+        situation: &Situation,
+        view: &View,
+        handover: Option<&Handover>,
+        seats: &[&Seat],
+    ) -> Vec<Need> {
+        let successor = handover.map(|handover| handover.to.host);
+        let is_started = |host| {
+            situation.fetch_of(host).is_some_and(|fetch| fetch.donor.is_some())
+                || situation.is_booked_as_started(host)
+        };
+        let need = |host, wanted, is_wanted| {
+            let vital = Some(host) == successor;
+            let due = if vital { self.last_moment(view) } else { wanted };
+            Need { host, wanted, due, vital, is_wanted, is_started: is_wanted && is_started(host) }
+        };
+        let mut needs: Vec<_> = seats.iter().map(|seat| need(seat.host, seat.base_due, true)).collect();
+        if let Some(handover) = handover.filter(|_| !needs.iter().any(|need| need.vital)) {
+            needs.push(need(
+                handover.to.host,
+                self.successor_due(view, handover) - self.timing.catch_up,
+                false,
+            ));
+        }
+        needs.retain(|need| !situation.has_base(need.host));
+        needs.sort_by_key(|need| (!need.is_started, !need.vital));
+        needs
+    }
+
+    /// By when a successor must have its base if the session is to be served without a break.
+    pub(super) fn last_moment(&self, view: &View) -> f64 {
+        view.pass
+            .filter(|pass| pass.rise <= self.now)
+            .map_or(self.now, |pass| pass.set - self.timing.hot_before_set)
+    }
+
+    /// The source and the members, in order of how long their base would occupy the links on its way to `newcomer`.
+    pub(super) fn donors(&self, situation: &Situation, newcomer: HostId) -> Vec<HostId> {
+        let price = |donor: HostId| {
+            let way = self.way(situation, donor, newcomer)?;
+            let links = way.links.iter().map(|link| 1.0 / link.bits_per_second as f64);
+            let link_time: f64 =
+                if way.is_striped { 1.0 / links.map(f64::recip).sum::<f64>() } else { links.sum() };
+            let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 0.0 };
+            // A site's sessions move together, and would all pull through one of two equal links.
+            let spread =
+                1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
+            let crowding = 1.0 + way.backlog(0) / cost::BACKLOG_AS_ONE_LINK_S;
+            Some(((link_time * crowding + disturbance) * spread, donor))
+        };
+        let others = situation.members.iter().copied().filter(|&it| it != newcomer && self.is_known(it));
+        let mut donors: Vec<_> = others.chain([situation.source]).filter_map(price).collect();
+        donors.sort_by(|a, b| a.0.total_cmp(&b.0));
+        donors.into_iter().map(|(_, donor)| donor).collect()
+    }
+
+    /// The base's place among the others on its way, and the time that it has if they take turns.
+    fn book(&self, situation: &Situation, need: &Need, way: &Way) -> (BookedBase, Option<Duration>) {
+        let bytes =
+            situation.fetch_of(need.host).and_then(|it| it.bytes_left).unwrap_or(situation.state_bytes);
+        let now = self.timing.sky_time(self.now);
+        let queued = situation
+            .own_booking()
+            .into_iter()
+            .flat_map(|it| &it.bases)
+            .filter(|it| it.stage != Stage::Planned);
+        let mut base = BookedBase {
+            since: queued.filter(|it| it.vital == need.vital).map(|it| it.since).min().unwrap_or(now),
+            to: need.host,
+            links: way.links.iter().map(Link::id).collect(),
+            bytes_per_link: way.bytes_per_link(bytes),
+            due: self.timing.sky_time(need.due),
+            vital: need.vital,
+            stage: if need.is_wanted { Stage::Started } else { Stage::Planned },
+        };
+        let backlog = way.seconds(bytes, |_, other| other.stage != Stage::Planned || other.due <= base.due);
+        let busyness = backlog / self.until(need.wanted).as_secs_f64().max(f64::MIN_POSITIVE);
+        if !need.is_wanted || (!way.is_striped && (busyness < BUSY || backlog < START_AHEAD_S)) {
+            return (base, None);
+        }
+        if !need.is_started {
+            base.stage = self.stage(situation, &base, bytes, way);
+            let ahead = way.seconds(0, |session, other| turn(session, other) < turn(situation.salt, &base));
+            let has_room =
+                way.log_share(situation.log_bytes_per_second) < MOST_LOGS || way.log_share(0) == 0.0;
+            // Many sessions want their bases at the same instant, as when a plane comes within reach.
+            let has_heard = now >= base.since + HEARD_WITHIN || way.backlog(0) < START_AHEAD_S;
+            if ahead > START_AHEAD_S || !has_room || !has_heard {
+                return (base, None);
+            }
+            base.stage = Stage::Started;
+        }
+        // The link runs no faster than its whole backlog needs.
+        let started = way.seconds(bytes, |_, other| other.stage == Stage::Started);
+        (base, Duration::try_from_secs_f64(started / busyness.clamp(BUSY / 2.0, 1.0)).ok())
+    }
+
+    fn stage(&self, situation: &Situation, base: &BookedBase, bytes: u64, way: &Way) -> Stage {
+        let now = self.timing.sky_time(self.now);
+        let left = |due: Duration| due.saturating_sub(now).as_secs_f64();
+        // A base that is overdue, as after a fault, goes first if the others have the time.
+        let longest =
+            way.rivals().filter(|other| other.vital).map(|other| left(other.due)).fold(0.0, f64::max);
+        let vital = way.seconds(bytes, |_, other| other.vital && other.stage != Stage::Planned);
+        let fitting = BookedBase { stage: Stage::Fits, ..base.clone() };
+        let arrives =
+            way.seconds(bytes, |session, other| turn(session, other) < turn(situation.salt, &fitting));
+        match base.vital {
+            true if arrives <= left(base.due) || vital <= longest => Stage::Fits,
+            true => Stage::Late,
+            false if vital <= longest || longest == 0.0 => Stage::Fits,
+            false => Stage::Deferred,
+        }
+    }
+}
+
+/// Lower goes first. Of those that fit, the largest go first: they leave the least room unused, and the fewest logs
+/// on the link meanwhile. Of those that are late, the smallest, which are served again soonest.
+fn turn(session: u64, base: &BookedBase) -> impl Ord + use<> {
+    let fitting = (base.stage == Stage::Fits).then_some((base.due, Reverse(base.bytes_per_link)));
+    (base.stage, fitting, base.bytes_per_link, session)
+}

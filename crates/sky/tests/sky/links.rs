@@ -1,0 +1,113 @@
+//! How placement fits a session's bases and its log in with those of other sessions.
+
+use std::sync::Arc;
+
+use statite_sky::{Advice, Bookings, Fetching, HostId, LogPath, Situation, Sky, Stage};
+
+use crate::{secs, sky};
+
+const MIB: u64 = 1 << 20;
+
+/// Hosts 0 to 2 set at 200 s, and 3 to 5 follow. Each plane is a ring, and `joins` lie between them.
+fn planes(joins: &[(u32, u32, u32)]) -> Sky {
+    let pass = |host| {
+        let (plane, rise, set) = if host < 3 { (0, -100, 200) } else { (1, 170, 900) };
+        format!("{{ host = {host}, plane = {plane}, rise_s = {rise}, set_s = {set} }}")
+    };
+    let rings = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3)].map(|(a, b)| (a, b, 2500));
+    let link = |(a, b, mbit): &(u32, u32, u32)| format!("{{ between = [{a}, {b}], mbit = {mbit} }}");
+    sky(&format!(
+        "sites = ['a']\ntopology = 'listed'\nreach_before_s = 500\npasses = [{}]\nlinks = [{}]",
+        (0..6).map(pass).collect::<Vec<_>>().join(","),
+        rings.iter().chain(joins).map(link).collect::<Vec<_>>().join(","),
+    ))
+}
+
+fn session(salt: u64, mib: u64) -> Situation {
+    Situation {
+        tenure: secs(100.0),
+        members: vec![HostId(1), HostId(2)],
+        hot: vec![HostId(1), HostId(2)],
+        state_bytes: mib * MIB,
+        log_bytes_per_second: 1_000_000,
+        ..Situation::new("a".parse().unwrap(), salt, HostId(0))
+    }
+}
+
+/// Advises each session in turn, with the others' bookings. They first book at the start, as running sessions do.
+fn settle(sky: &Sky, sessions: &[Situation], now: f64) -> Vec<Advice> {
+    let (mut bookings, mut advice) = (Bookings::default(), vec![Advice::default(); sessions.len()]);
+    for now in [0.0, 0.0, now, now, now + 1.5, now + 1.5] {
+        for (session, advice) in sessions.iter().zip(&mut advice) {
+            let successor = advice.next.map(|next| next.to);
+            let situation = Situation { bookings: Arc::new(bookings.clone()), successor, ..session.clone() };
+            *advice = sky.advise(&situation, secs(now));
+            bookings.insert(Arc::new(advice.booking.clone()));
+        }
+    }
+    advice
+}
+
+fn stage_of_successor(advice: &Advice) -> Stage {
+    advice.booking.bases.iter().find(|base| base.vital).unwrap().stage
+}
+
+#[test]
+fn thin_links_side_by_side_are_found_and_a_lone_one_is_not() {
+    let ends = |sky: Sky| {
+        let links = sky.parallel_links(HostId(0), HostId(4), secs(0.0));
+        let mut ends: Vec<_> = links.iter().map(|link| (link.from.0, link.to.0)).collect();
+        ends.sort_unstable();
+        ends
+    };
+    assert_eq!(ends(planes(&[(0, 3, 100), (1, 4, 80), (2, 5, 120)])), [(0, 3), (1, 4), (2, 5)]);
+    assert_eq!(ends(planes(&[(0, 3, 100)])), []);
+    assert_eq!(ends(planes(&[(0, 3, 2500), (1, 4, 2500)])), []);
+}
+
+#[test]
+fn state_crosses_once_and_bases_take_turns() {
+    let sessions: Vec<_> = (0..6).map(|salt| session(salt, 256)).collect();
+    let advice = settle(&planes(&[(0, 3, 50), (1, 4, 50)]), &sessions, 150.0);
+    let bases = advice.iter().flat_map(|advice| &advice.booking.bases);
+    assert_eq!(bases.clone().count(), 6, "each session books one base: {advice:?}");
+    assert_eq!(bases.filter(|base| base.stage == Stage::Started).count(), 1);
+}
+
+#[test]
+fn under_overload_those_that_can_arrive_go_first_and_the_rest_get_none_of_the_link() {
+    // The link carries about 1,900 MiB in the time left.
+    let sessions = [session(0, 1), session(1, 4000), session(2, 1000), session(3, 1200), session(4, 300)];
+    let (sky, mut bookings) = (planes(&[(0, 3, 100)]), Bookings::default());
+    // A base that is under way keeps the others waiting.
+    let fetching = vec![Fetching { host: HostId(3), donor: Some(HostId(0)), bytes_left: Some(100 * MIB) }];
+    let members = [1, 2, 3].map(HostId).into();
+    let first = Situation { fetching, members, successor: Some(HostId(3)), ..sessions[0].clone() };
+    let mut stages = Vec::new();
+    for _ in 0..4 {
+        stages.clear();
+        for session in [&first].into_iter().chain(&sessions[1..]) {
+            let advice =
+                sky.advise(&Situation { bookings: Arc::new(bookings.clone()), ..session.clone() }, secs(1.0));
+            stages.push(stage_of_successor(&advice));
+            bookings.insert(Arc::new(advice.booking));
+        }
+    }
+    assert_eq!(stages, [Stage::Started, Stage::Late, Stage::Late, Stage::Fits, Stage::Fits]);
+}
+
+#[test]
+fn a_log_crosses_once_and_logs_spread_over_parallel_links() {
+    let (members, hot) = ([1, 2, 3, 4].map(HostId).to_vec(), [1, 2, 3].map(HostId).to_vec());
+    let across = |salt| Situation { members: members.clone(), hot: hot.clone(), ..session(salt, 1) };
+    let sessions: Vec<_> = (0..9).map(across).collect();
+    let advice = settle(&planes(&[(0, 3, 50), (1, 4, 50), (2, 5, 50)]), &sessions, 1.0);
+    assert!(
+        advice.iter().all(|it| it.log_paths.contains(&(HostId(4), LogPath::From(HostId(3))))),
+        "{advice:?}"
+    );
+    let logs = |near: u32| {
+        advice.iter().filter(|it| it.booking.log_links.contains(&(HostId(near), HostId(near + 3)))).count()
+    };
+    assert_eq!([0, 1, 2].map(logs), [3, 3, 3]);
+}
