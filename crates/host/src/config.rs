@@ -36,6 +36,10 @@ pub struct HostConfig {
     /// Hosts that share a pool share this too. Zero keeps none.
     #[serde(default = "default_scrap_mib")]
     pub scrap_mib: u64,
+    /// The most of apps' memory that is given back to the system in a second. The default is no limit.
+    /// Set it on a virtual machine that stalls when memory is freed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release_mib_s: Option<std::num::NonZeroU32>,
     #[serde(default)]
     pub engine: Engine,
     /// How long a host that was told to stop may take to hand its sessions on, such as `"60s"`.
@@ -165,6 +169,7 @@ impl HostConfig {
             base_directory: data.join("bases"),
             share_scrap: false,
             scrap_mib: default_scrap_mib(),
+            release_mib_s: None,
             engine: Engine::default(),
             drain_time: default_drain_time(),
             bind,

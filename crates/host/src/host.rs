@@ -102,6 +102,7 @@ impl Host {
                 "set sky.elements.hosts and time_zero, or newer element sets will displace the hosts"
             );
         }
+        config.release_mib_s.map(statite_membrane::pace_release).transpose()?;
         let credential: Credential = read_secret(&config.credentials)?;
         let (process, cells) = (config.process(), cluster.book.cells());
         if credential.identity() != Identity::Host(process) {

@@ -17,6 +17,7 @@ use crate::{
     Image, ImageError, PAGE,
     load::OVERHANG,
     region::{Lent, Region},
+    release,
 };
 
 /// The most pages that are copied while the app waits: about a quarter of a millisecond's worth.
@@ -60,7 +61,8 @@ impl Cut {
     pub fn copy(&mut self) -> Result<(), ImageError> {
         let copy = match &mut self.copy {
             Some(copy) => copy,
-            none => none.insert(Region::new(0)?),
+            // The first round overwrites every byte.
+            none => none.insert(release::reuse(self.source.size()).map_or_else(|| Region::new(0), Ok)?),
         };
         let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
         copy.resize(added.end)?;

@@ -19,6 +19,8 @@ use std::{
 
 use wasmtime::{Instance, LinearMemory, Memory, MemoryCreator, MemoryType, Module, Store};
 
+use crate::release;
+
 /// The unit in which WebAssembly memories grow.
 pub(crate) const WASM_PAGE: usize = 64 << 10;
 /// All that a 32-bit address can reach. Reserving it lets compiled code omit bounds checks.
@@ -32,6 +34,8 @@ const FREE_STEP: usize = 8 << 20;
 pub(crate) struct Region {
     base: *mut u8,
     len: AtomicUsize,
+    /// It belongs to a [`Disused`], so dropping it frees it.
+    is_disused: bool,
 }
 
 // SAFETY: a region owns its mapping, which is tied to no thread.
@@ -53,7 +57,7 @@ impl Region {
         if base == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        let region = Self { base: base.cast(), len: AtomicUsize::new(0) };
+        let region = Self { base: base.cast(), len: AtomicUsize::new(0), is_disused: false };
         // Huge pages make first touch and scattered access cheaper. They are only a hint, so failure is fine.
         #[cfg(target_os = "linux")]
         // SAFETY: the range is ours, and the advice does not change its contents.
@@ -154,6 +158,11 @@ impl DerefMut for Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
+        if !self.is_disused && self.size() >= release::STEP && release::is_paced() {
+            // The mapping passes to a new owner, and this one does not touch it again.
+            let heir = Self { base: self.base, len: self.size().into(), is_disused: false };
+            return release::keep(Disused::new(heir));
+        }
         // `munmap` would free the pages under a lock that stalls every other thread's `mmap`.
         for start in (0..self.size()).step_by(FREE_STEP) {
             self.release(start..self.size().min(start + FREE_STEP));
@@ -161,6 +170,44 @@ impl Drop for Region {
         }
         // SAFETY: the mapping is ours and nothing refers to it any more.
         unsafe { libc::munmap(self.base.cast(), ADDRESS_SPACE + GUARD) };
+    }
+}
+
+/// A region whose bytes nobody wants. It keeps its pages unless the kernel runs short of memory.
+pub(crate) struct Disused {
+    region: Region,
+    /// The pages beyond this have been released.
+    held: usize,
+}
+
+impl Disused {
+    pub fn new(mut region: Region) -> Self {
+        region.is_disused = true;
+        for pages in region.chunks_mut(FREE_STEP) {
+            // SAFETY: the pages are ours, and stay mapped. Until it is next written, each may turn to
+            // zeroes at any time, and `into_region` says that none may be read before then.
+            unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_FREE) };
+            statite_sys::give_way();
+        }
+        Self { held: region.size(), region }
+    }
+
+    pub fn size(&self) -> usize {
+        self.region.size()
+    }
+
+    /// Gives back so many more bytes, and returns how many it still holds.
+    pub fn release(&mut self, bytes: usize) -> usize {
+        let end = self.held;
+        self.held = end.saturating_sub(bytes);
+        self.region.release(self.held..end);
+        self.held
+    }
+
+    /// Every byte must be written before it is read.
+    pub fn into_region(mut self) -> Region {
+        self.region.is_disused = false;
+        self.region
     }
 }
 

@@ -127,6 +127,7 @@ impl Testbed {
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
             share_scrap: true,
+            release_mib_s: blueprint.scenario.lab.release_mib_s,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
             limits: blueprint.scenario.hosts.limits,
             protocol: blueprint.scenario.hosts.protocol.clone(),

@@ -256,6 +256,8 @@ pub struct LabSettings {
     pub base_dir: Option<PathBuf>,
     /// How much of hosts' deleted files a machine keeps for them to overwrite. The default is a host's.
     pub scrap_mib: Option<u64>,
+    /// The most of apps' memory that each host process gives back to the system in a second. The default is no limit.
+    pub release_mib_s: Option<std::num::NonZeroU32>,
     /// The time allowed for starting hosts and creating sessions, before the sky begins to move.
     /// The default follows from their number and size. If it is too short, load starts late.
     #[serde(with = "humantime_serde")]

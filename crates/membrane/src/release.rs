@@ -1,0 +1,110 @@
+//! Giving apps' memory back to the system slowly.
+//!
+//! Some virtual machines hand freed pages to their hypervisor, and send and receive nothing while it takes
+//! them: about 20 ms for 256 MiB. Every cut frees that much, and so does every copy that retires. A host
+//! on such a machine can keep those regions instead. It cuts into them, and frees the rest at a steady rate.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{io, thread};
+
+use statite_sys::{Slices, prefer};
+
+use crate::region::{Disused, Region};
+
+/// One huge page. Smaller regions are freed at once.
+pub(crate) const STEP: usize = 2 << 20;
+
+static IS_PACED: AtomicBool = AtomicBool::new(false);
+static BACKLOG: Mutex<Backlog> = Mutex::new(Backlog(VecDeque::new()));
+static ADDED: Condvar = Condvar::new();
+
+/// From now on this process frees at most so many MiB of apps' memory a second. The kernel may still
+/// take all that is waiting if it runs short.
+pub fn pace_release(mib_per_second: NonZeroU32) -> io::Result<()> {
+    let pause = Duration::from_secs(STEP as u64 >> 20) / mib_per_second.get();
+    let drain = move || {
+        prefer(Slices::Long);
+        loop {
+            let waiting = ADDED.wait_while(backlog(), |backlog| backlog.0.is_empty());
+            waiting.unwrap_or_else(PoisonError::into_inner).release_step();
+            thread::sleep(pause);
+        }
+    };
+    if !IS_PACED.swap(true, Relaxed) {
+        thread::Builder::new().name("release".into()).spawn(drain)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn is_paced() -> bool {
+    IS_PACED.load(Relaxed)
+}
+
+pub(crate) fn keep(region: Disused) {
+    backlog().0.push_back(region);
+    ADDED.notify_one();
+}
+
+/// A region that holds another session's bytes. The caller must overwrite all of them.
+pub(crate) fn reuse(most_bytes: usize) -> Option<Region> {
+    backlog().take(most_bytes)
+}
+
+fn backlog() -> MutexGuard<'static, Backlog> {
+    BACKLOG.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The oldest first.
+struct Backlog(VecDeque<Disused>);
+
+impl Backlog {
+    fn release_step(&mut self) {
+        if self.0.front_mut().is_some_and(|oldest| oldest.release(STEP) == 0) {
+            self.0.pop_front();
+        }
+    }
+
+    /// The newest has lost the fewest pages. One that is too large would free the rest all at once.
+    fn take(&mut self, most_bytes: usize) -> Option<Region> {
+        let newest = self.0.iter().rposition(|region| region.size() <= most_bytes)?;
+        self.0.remove(newest).map(Disused::into_region)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn backlog_of(steps: &[usize]) -> Backlog {
+        Backlog(steps.iter().map(|steps| Disused::new(Region::new(steps * STEP).unwrap())).collect())
+    }
+
+    #[test]
+    fn the_oldest_region_is_freed_a_step_at_a_time() {
+        let mut backlog = backlog_of(&[3, 1]);
+        let left = [(); 5].map(|()| {
+            backlog.release_step();
+            backlog.0.len()
+        });
+        assert_eq!(left, [2, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn a_cut_gets_the_newest_region_that_is_not_too_large_and_can_write_all_of_it() {
+        let mut backlog = backlog_of(&[2, 1, 4]);
+        backlog.release_step();
+        let mut taken = [(); 3].map(|()| backlog.take(3 * STEP));
+        assert_eq!(
+            taken.each_ref().map(|it| it.as_ref().map(|it| it.len() / STEP)),
+            [Some(1), Some(2), None]
+        );
+        for region in taken.iter_mut().flatten() {
+            region.fill(7);
+            assert!(region.iter().all(|&byte| byte == 7));
+        }
+    }
+}
