@@ -33,6 +33,9 @@ pub enum Event {
         first: Seq,
         #[serde(with = "base64::each")]
         outputs: Vec<Bytes>,
+        /// Without this, it is judged as if it had left when it arrived.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sent: Option<Departure>,
     },
     /// A member named the crew. This only chooses the floor that latency is compared with.
     Crew { term: Term, hosts: Vec<HostId> },
@@ -71,7 +74,12 @@ pub enum Event {
 
 impl Event {
     /// The event for a message that reached a client. Refusals count once the application is told.
-    pub fn arrival(client: ClientId, host: HostId, message: &HostMessage) -> Option<Self> {
+    pub fn arrival(
+        client: ClientId,
+        host: HostId,
+        message: &HostMessage,
+        sent: Option<Departure>,
+    ) -> Option<Self> {
         match message {
             HostMessage::Emit(emit) => Some(Self::Arrived {
                 client,
@@ -80,11 +88,22 @@ impl Event {
                 acknowledged: emit.acknowledged,
                 first: emit.first,
                 outputs: emit.outputs.clone(),
+                sent,
             }),
             HostMessage::Crew { term, hosts, .. } => Some(Self::Crew { term: *term, hosts: hosts.clone() }),
             _ => None,
         }
     }
+}
+
+/// When the link emulator took a packet from its host, on the client's clock. The two bounds differ by
+/// what is not known of the offset between the two machines' clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    #[serde(rename = "earliest_us", with = "micros")]
+    pub earliest: SkyTime,
+    #[serde(rename = "latest_us", with = "micros")]
+    pub latest: SkyTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ mod verdict;
 mod violation;
 
 pub use coverage::Coverage;
-pub use event::{Event, Fault, Severity};
+pub use event::{Departure, Event, Fault, Severity};
 pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
 pub use safety::{Comparison, Oracle};

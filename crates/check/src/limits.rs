@@ -31,7 +31,8 @@ pub struct Limits {
     pub pause_growth_ms: f64,
     /// A run with fewer planned handovers, or fewer controls, than this has shown too little.
     pub least_handovers: usize,
-    /// How much longer one host's packet may take to reach a client than another's, without a fault.
+    /// How long after a later term's first packet an older term's may leave, without a fault. A busy
+    /// machine can stop a host between checking its lease and sending.
     pub flight_spread_ms: f64,
     /// Computed from the scenario, and in order of time.
     pub overloads: Vec<Overload>,

@@ -45,11 +45,11 @@ impl Driver {
     }
 
     pub fn receive(&mut self) {
-        self.receive_tapped(|_, _, _| ());
+        self.receive_tapped(|_, _| ());
     }
 
     /// Shows `tap` each message as it arrives, before duplicates and stale terms are filtered out.
-    pub fn receive_tapped(&mut self, tap: impl FnMut(Instant, HostId, &HostMessage)) {
+    pub fn receive_tapped(&mut self, tap: impl FnMut(Arrival, &HostMessage)) {
         self.ground.receive(&mut self.client, tap);
     }
 
@@ -82,6 +82,15 @@ impl Driver {
     pub fn rejection(&self) -> Option<&str> {
         self.ground.rejection.as_deref()
     }
+}
+
+/// Where a message came from, and when.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub host: HostId,
+    pub read_at: Instant,
+    /// When the kernel received its last packet, if the kernel said.
+    pub stamp: Option<std::time::SystemTime>,
 }
 
 /// [`Driver::wait`] for a thread that drives several. Afterwards `receive` costs a system call only

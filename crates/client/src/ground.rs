@@ -8,6 +8,7 @@ use statite_net::{BindError, CellId, Credential, Endpoint, Event, Grant, Identit
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
 use statite_protocol::{Client, ClientSettings, HostId, SiteId, SiteName, Start, Time};
 
+use crate::Arrival;
 use crate::Cluster;
 
 /// How far ahead the sky is searched for the next rise or set.
@@ -79,7 +80,7 @@ impl Ground {
         Ok((ground, Client::new(options.start, options.settings, rand::random(), Time::ZERO)))
     }
 
-    pub fn receive(&mut self, client: &mut Client, mut tap: impl FnMut(Instant, HostId, &HostMessage)) {
+    pub fn receive(&mut self, client: &mut Client, mut tap: impl FnMut(Arrival, &HostMessage)) {
         self.endpoint.receive(&mut self.events);
         if self.events.is_empty() {
             return;
@@ -87,10 +88,10 @@ impl Ground {
         let now = Instant::now();
         for event in self.events.drain(..) {
             match event {
-                Event::Datagram { from: Peer::Host(host), bytes } => match wire::decode(&bytes) {
+                Event::Datagram { from: Peer::Host(host), bytes, stamp } => match wire::decode(&bytes) {
                     Ok(message) => {
                         self.rejection = None;
-                        tap(now, host, &message);
+                        tap(Arrival { host, read_at: now, stamp }, &message);
                         client.handle(Time::at(now - self.origin), host, message);
                     }
                     Err(error) => tracing::warn!(host = host.0, %error, "ignored a host's message"),

@@ -27,7 +27,7 @@ mod ground;
 
 mod session;
 
-pub use driver::{Driver, wait_any};
+pub use driver::{Arrival, Driver, wait_any};
 pub use ground::{OpenError, Options};
 
 pub use session::{Refused, Session};

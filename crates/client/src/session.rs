@@ -134,7 +134,7 @@ impl Drop for Session {
 fn run(mut ground: Ground, shared: &Shared) {
     loop {
         let mut state = shared.state.lock();
-        ground.receive(&mut state.client, |_, _, _| ());
+        ground.receive(&mut state.client, |_, _| ());
         ground.flush(&mut state.client);
         state.rejection.clone_from(&ground.rejection);
         if state.closing {

@@ -70,7 +70,7 @@ impl Pump {
     fn handle(&mut self, event: Event, now: Instant) {
         match event {
             Event::Message { from: Peer::Host(from), bytes, .. }
-            | Event::Datagram { from: Peer::Host(from), bytes } => {
+            | Event::Datagram { from: Peer::Host(from), bytes, .. } => {
                 self.receive(from, &bytes, now);
             }
             Event::Disconnected(Peer::Host(host)) => self.fetches.disconnected(host, &mut self.endpoint, now),

@@ -4,20 +4,22 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
-use statite_sky::Sky;
+use statite_sky::{ProcessId, Sky, SkyTime};
 
 use crate::address::{ALIASES, Claim, Endpoint};
 use crate::clock::{Clock, Nanos};
+use crate::departures::{Departure, Departures};
 use crate::door::Doors;
 use crate::link::Links;
 use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
 use crate::sampler::{self, Watches};
+use crate::train::Train;
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
 use crate::{Addresses, Error, IdleTimes, Lane, Party, Record, Rule, RuleId, Settings, TerminalId};
@@ -55,6 +57,7 @@ struct Whereabouts {
     /// The port it last sent from, or zero.
     port: AtomicU16,
     moves: AtomicU32,
+    departures: Departures,
 }
 
 impl Emulator {
@@ -152,6 +155,20 @@ impl Emulator {
         Some(Duration::from_nanos(self.shared.clock.now().saturating_sub(heard)))
     }
 
+    /// The earliest and the latest time at which a host can have sent the packet that the kernel stamped
+    /// so at a terminal on this machine. `None` if it is long past, or the host's clock was not yet known.
+    pub fn departure(
+        &self,
+        host: ProcessId,
+        terminal: TerminalId,
+        stamp: SystemTime,
+    ) -> Option<(SkyTime, SkyTime)> {
+        let Shared { terminals, hosts, clock, .. } = &*self.shared;
+        let departures = &terminals.get(terminal.0 as usize)?.departures;
+        let Departure { earliest, latest } = departures.of(Endpoint::host(host, *hosts), stamp)?;
+        Some((clock.sky_time(earliest), clock.sky_time(latest)))
+    }
+
     /// Of the relay's polling threads. The caller's own may be counted here too.
     pub fn idle_times(&self) -> &IdleTimes {
         &self.shared.idle_times
@@ -222,6 +239,14 @@ impl Shared {
                 whereabouts.port.store(meta.addr.port(), Relaxed);
                 Some((whereabouts.endpoint(terminal), to))
             }
+        }
+    }
+
+    pub fn note_departure(&self, train: &Train) {
+        if let Party::Terminal(terminal) = self.party(train.to)
+            && let Some(whereabouts) = self.terminals.get(terminal.0 as usize)
+        {
+            whereabouts.departures.note(train.from, train.departure);
         }
     }
 

@@ -18,6 +18,7 @@
 
 mod address;
 mod clock;
+mod departures;
 mod door;
 mod emulator;
 mod error;

@@ -1,6 +1,7 @@
 //! Packets that travel together.
 
 use crate::address::Endpoint;
+use crate::departures::Departure;
 
 /// IP and UDP headers, which take link capacity like any other bytes.
 pub(crate) const HEADERS: usize = 28;
@@ -16,6 +17,8 @@ pub(crate) struct Train {
     /// The size of every packet but the last, which may be shorter. Never zero.
     pub stride: usize,
     pub bytes: Vec<u8>,
+    /// `None` if it is from a machine whose clock is not yet known.
+    pub departure: Option<Departure>,
 }
 
 impl Train {

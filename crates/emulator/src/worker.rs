@@ -15,6 +15,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use crate::Lane;
 use crate::address::Endpoint;
 use crate::clock::{MICROSECOND, MILLISECOND, Nanos, nanos};
+use crate::departures::Departure;
 use crate::emulator::Shared;
 use crate::path::{Path, Paths};
 use crate::port::{Inbox, Port};
@@ -201,7 +202,8 @@ impl Worker {
         let Some(path) = self.paths.between(sender, receiver, sent, &self.shared) else {
             return drops.no_path += packets;
         };
-        let mut train = Train { from, to, stride, bytes: bytes.to_vec() };
+        let departure = Some(Departure { earliest: sent, latest: sent });
+        let mut train = Train { from, to, stride, bytes: bytes.to_vec(), departure };
         if path.loss > 0.0 {
             drops.lost += train.thin(|| self.random.random_bool(path.loss));
         }
@@ -306,6 +308,7 @@ impl Worker {
         let Some(destination) = self.shared.socket_of(train.to, self.lane) else {
             return self.tally.drops.fault += train.packets();
         };
+        self.shared.note_departure(train);
         let late = self.shared.clock.now().saturating_sub(due);
         match self.local.send(self.shared.addresses.ip(train.from), destination, train.stride, &train.bytes) {
             Ok(()) => self.tally.delivered(train.packets(), late),

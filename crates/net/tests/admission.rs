@@ -37,9 +37,11 @@ fn every_message_names_its_sender() {
         let mut pair = Pair::connected(identity);
         pair.caller.endpoint.send_datagram(B, b"hello").unwrap();
         run(pair.both(), |[_, host]| !host.datagrams().is_empty());
+        let Some(&Event::Datagram { stamp, .. }) = pair.host.events.last() else { panic!("no datagram") };
+        assert!(stamp.is_some());
         assert_eq!(
             pair.host.events,
-            [Event::Connected(from), Event::Datagram { from, bytes: "hello".into() }]
+            [Event::Connected(from), Event::Datagram { from, bytes: "hello".into(), stamp }]
         );
     }
 }

@@ -78,10 +78,10 @@ impl<O: Oracle> Safety<O> {
             Event::Offered { client, input, .. } => {
                 note(Promise::CompleteRecord, self.clients.entry(client).or_default().kept.offered(input));
             }
-            Event::Arrived { client, host, term, acknowledged, first, ref outputs } => {
+            Event::Arrived { client, host, term, acknowledged, first, ref outputs, sent } => {
                 let client = self.clients.entry(client).or_default();
                 self.coverage.sampled(Promise::OneEmitter, 1);
-                note(Promise::OneEmitter, self.emitter.arrived(at, host, term, &self.faults));
+                note(Promise::OneEmitter, self.emitter.arrived(at, sent, host, term, &self.faults));
                 note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(acknowledged));
                 for (offset, output) in (0..).zip(outputs) {
                     self.coverage.sampled(Promise::OneValue, client.values.remembers(first + offset).into());

@@ -36,6 +36,33 @@ fn an_old_term_may_trail_only_by_its_flight_or_through_a_freeze() {
     assert_breaks(&straggler(11_000).with(9_900, Event::Fault(freeze)).verdict(), &[]);
 }
 
+/// Hands over at 10 s. The old term's last packet arrives at `at`, having left between these times.
+fn straggler_that_left(at: u64, earliest: u64, latest: u64) -> statite_check::Verdict {
+    let mut packet = arrival(0, 1, 990, payload(990));
+    if let Event::Arrived { sent, .. } = &mut packet {
+        *sent = Some(statite_check::Departure { earliest: ms(earliest), latest: ms(latest) });
+    }
+    Story::new().moving(10_000).with(at, packet).verdict()
+}
+
+#[test]
+fn an_old_term_is_judged_by_when_it_left_and_doubt_counts_against_it() {
+    assert_breaks(&straggler_that_left(10_700, 9_990, 9_992), &[]);
+    assert_breaks(&straggler_that_left(10_700, 10_600, 10_602), &[OneEmitter]);
+    assert_breaks(&straggler_that_left(10_700, 9_990, 10_600), &[OneEmitter]);
+}
+
+#[test]
+fn a_second_emitter_is_caught_though_the_network_held_up_the_new_term() {
+    let verdict = Story::new().moving(10_000).tampered(|_, event| {
+        if let Event::Arrived { term: statite_protocol::Term(2), sent, .. } = event {
+            *sent = Some(statite_check::Departure { earliest: ms(9_300), latest: ms(9_301) });
+        }
+        true
+    });
+    assert_breaks(&verdict, &[OneEmitter]);
+}
+
 #[test]
 fn a_duplicate_that_the_client_filters_out_has_other_bytes() {
     assert_breaks(&Story::new().with(9_000, arrival(0, 1, 5, payload(5))).verdict(), &[]);

@@ -178,7 +178,15 @@ pub fn payload(number: u64) -> Bytes {
 
 pub fn arrival(host: u32, term: u64, number: u64, output: Bytes) -> Event {
     let (host, term, number) = (HostId(host), Term(term), Seq(number));
-    Event::Arrived { client: CLIENT, host, term, acknowledged: number, first: number, outputs: vec![output] }
+    Event::Arrived {
+        client: CLIENT,
+        host,
+        term,
+        acknowledged: number,
+        first: number,
+        outputs: vec![output],
+        sent: None,
+    }
 }
 
 #[track_caller]

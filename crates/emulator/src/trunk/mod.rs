@@ -102,6 +102,7 @@ impl Trunks {
     pub fn ship(&self, machine: usize, lane: Lane, consignment: &Consignment, clock: &Clock) -> Option<u64> {
         let Consignment { ref train, due, in_order, judged } = *consignment;
         let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
+        let taken = train.departure.expect("only packets from this machine are shipped").latest;
         let mut opened = None;
         let mut rest = &train.bytes[..];
         while !rest.is_empty() {
@@ -116,7 +117,7 @@ impl Trunks {
             let (from, to, stride) = (train.from, train.to, train.stride as u16);
             wire::append(
                 &mut outbound.items,
-                &Item::Train { from, to, due, in_order, judged, stride, bytes },
+                &Item::Train { from, to, due, taken, in_order, judged, stride, bytes },
             );
         }
         opened
@@ -161,7 +162,7 @@ impl Trunks {
     }
 
     fn send(&self, machine: usize, lane: Lane, outbound: &mut Outbound, clock: &Clock) {
-        let reverse = self.trunks[machine][lane as usize].inbound.lock().offset.least();
+        let reverse = self.trunks[machine][lane as usize].inbound.lock().offset.upper(clock.now());
         let header = Header {
             seed: self.seed,
             machine: self.fleet.this,
@@ -185,20 +186,15 @@ impl Trunks {
     pub fn unpack(&self, lane: Lane, datagram: &[u8], arrived: Nanos) -> Option<Vec<Consignment>> {
         let datagram = wire::unseal(datagram, &self.fleet.key)?;
         let (header, items) = wire::parse(datagram).filter(|(header, _)| header.seed == self.seed)?;
-        let to_local =
-            self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);
+        let offset = self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);
         let mut consignments = Vec::new();
         for item in items {
             match item {
                 Item::Train { stride: 0, .. } => return None,
-                Item::Train { from, to, due, in_order, judged, stride, bytes } => {
-                    let train = Train { from, to, stride: stride.into(), bytes: bytes.to_vec() };
-                    consignments.push(Consignment {
-                        train,
-                        due: due.saturating_add_signed(to_local),
-                        in_order,
-                        judged,
-                    });
+                Item::Train { from, to, due, taken, in_order, judged, stride, bytes } => {
+                    let departure = offset.departure(taken);
+                    let train = Train { from, to, stride: stride.into(), bytes: bytes.to_vec(), departure };
+                    consignments.push(Consignment { train, due: offset.to_local(due), in_order, judged });
                 }
                 Item::Load { link, bytes_per_second, backlog } => {
                     let load = Load { link, bytes_per_second, backlog };
@@ -246,8 +242,8 @@ impl Trunks {
 }
 
 impl Inbound {
-    /// Returns what to add to the sender's times.
-    fn observe(&mut self, header: &Header, arrived: Nanos) -> i64 {
+    /// Returns what is now known of the sender's clock.
+    fn observe(&mut self, header: &Header, arrived: Nanos) -> Offset {
         self.received += 1;
         match self.latest.filter(|(_, at)| at + OUTAGE > arrived) {
             // Counted as lost when a later one overtook it.
@@ -259,7 +255,7 @@ impl Inbound {
             }
         }
         self.offset.observe(header.sent, arrived, header.reverse);
-        self.offset.to_local()
+        self.offset
     }
 }
 

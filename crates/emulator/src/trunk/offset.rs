@@ -1,75 +1,104 @@
 //! Translating another machine's clock into ours, without the two being synchronised.
 //!
-//! Each datagram says when it was sent. Its arrival minus that is the clocks' offset plus the
-//! network's delay, and the least such difference lately is the offset plus the least delay. The
-//! peer reports the same figure for the other direction. Their sum is the least round trip, and
-//! half of that is taken as the way here. A packet is then delivered at the instant its sender
-//! meant, so the real network's delay and jitter count towards the emulated delay.
+//! Each datagram says when it was sent. Its arrival minus that is the clocks' offset plus the network's
+//! delay, so it is an upper bound on the offset. The least such bound is kept, and loosened with age by as
+//! much as clocks can drift. The peer reports the same for the other direction, which is a lower bound.
+//! Neither depends on how long the latest datagram took, so both hold through a queue or an outage.
+//!
+//! A packet is delivered by the middle of the two, at the instant its sender meant. So the real network's
+//! delay and jitter count towards the emulated delay.
 
-use crate::clock::{Nanos, SECOND};
+use crate::clock::Nanos;
+use crate::departures::Departure;
 
-/// Long enough to see an unqueued datagram, short enough for clocks to drift only by microseconds.
-const WINDOW: Nanos = SECOND;
+/// Two clocks part by at most one part in this many: 500 ppm, the most that Linux corrects a clock's rate by.
+const DRIFT: Nanos = 2000;
 
-#[derive(Default)]
+/// Of our clock less the peer's.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Offset {
-    /// The least arrival minus departure in this window and in the last.
-    least: [Option<i64>; 2],
-    window: u64,
-    /// The peer's figure for our datagrams.
-    reverse: Option<i64>,
+    /// With the time at which it held.
+    upper: Option<(i64, Nanos)>,
+    /// When the latest datagram was sent.
+    lower: Option<i64>,
 }
 
 impl Offset {
+    /// `reverse` is the peer's [`upper`](Self::upper).
     pub fn observe(&mut self, sent: Nanos, arrived: Nanos, reverse: Option<i64>) {
-        let window = arrived / WINDOW;
-        if window > self.window {
-            self.least = [None, self.least[0].filter(|_| window == self.window + 1)];
-            self.window = window;
-        }
-        let difference = arrived.wrapping_sub(sent) as i64;
-        self.least[0] = Some(self.least[0].map_or(difference, |least| least.min(difference)));
-        self.reverse = reverse;
+        let (fresh, lower) = (arrived.wrapping_sub(sent) as i64, reverse.map(i64::saturating_neg));
+        // Bounds that contradict each other mean that a clock has jumped, or a relay was started again.
+        let is_possible = |upper: &i64| lower.is_none_or(|lower| lower <= *upper);
+        let upper = self.upper(arrived).filter(is_possible).map_or(fresh, |known| known.min(fresh));
+        (self.upper, self.lower) = (Some((upper, arrived)), lower.filter(|_| is_possible(&upper)));
     }
 
-    pub fn least(&self) -> Option<i64> {
-        self.least.into_iter().flatten().min()
+    pub fn upper(&self, now: Nanos) -> Option<i64> {
+        self.upper
+            .map(|(upper, since)| upper.saturating_add(now.saturating_sub(since).div_ceil(DRIFT) as i64))
     }
 
     pub fn round_trip(&self) -> Option<Nanos> {
-        Some(self.least()?.saturating_add(self.reverse?).max(0) as Nanos)
+        Some(self.upper?.0.abs_diff(self.lower?))
     }
 
-    /// What to add to the peer's times. Until the round trip is known it errs towards lateness.
-    pub fn to_local(&self) -> i64 {
-        self.least().unwrap_or(0).saturating_sub((self.round_trip().unwrap_or(0) / 2) as i64)
+    /// Until the round trip is known this errs towards lateness.
+    pub fn to_local(&self, theirs: Nanos) -> Nanos {
+        let upper = self.upper.map_or(0, |(upper, _)| upper);
+        theirs.saturating_add_signed(upper.midpoint(self.lower.unwrap_or(upper)))
+    }
+
+    /// Of a packet in the latest datagram.
+    pub fn departure(&self, theirs: Nanos) -> Option<Departure> {
+        let [earliest, latest] =
+            [self.lower?, self.upper?.0].map(|bound| theirs.saturating_add_signed(bound));
+        Some(Departure { earliest, latest })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clock::MILLISECOND as MS;
+    use crate::clock::{MILLISECOND as MS, SECOND};
+
+    /// Their clock is 5 s ahead of ours, and the way is 1 ms in each direction at best.
+    const AHEAD: Nanos = 5 * SECOND;
+    const REVERSE: Option<i64> = Some((AHEAD + MS) as i64);
+
+    fn after(delays: &[(Nanos, Nanos)]) -> Offset {
+        let mut offset = Offset::default();
+        delays.iter().for_each(|&(ours, delay)| offset.observe(ours + AHEAD, ours + delay, REVERSE));
+        offset
+    }
 
     #[test]
     fn the_offset_is_found_through_delay_and_jitter() {
-        // Their clock is 5 s ahead of ours, and the way is 1 ms each direction at best.
-        let reverse = Some((5 * SECOND + MS) as i64);
-        let mut offset = Offset::default();
-        for (ours, delay) in [(0, 4 * MS), (10 * MS, MS), (20 * MS, 9 * MS)] {
-            offset.observe(ours + 5 * SECOND, ours + delay, reverse);
-        }
-        assert_eq!(offset.round_trip(), Some(2 * MS));
-        assert_eq!(offset.to_local(), -5 * SECOND as i64);
+        let offset = after(&[(0, 4 * MS), (10 * MS, MS), (20 * MS, 9 * MS)]);
+        // The best datagram is 18 ms old, in which clocks can have drifted by 9 µs.
+        assert_eq!(offset.round_trip(), Some(2 * MS + 9_000));
+        assert_eq!(offset.to_local(AHEAD), 4_500);
+    }
+
+    #[test]
+    fn a_datagram_that_was_held_for_seconds_is_still_dated_within_milliseconds() {
+        let offset = after(&[(SECOND, MS), (SECOND + MS, 4 * SECOND)]);
+        let departure = Departure { earliest: SECOND, latest: SECOND + 4 * MS };
+        assert_eq!(offset.departure(AHEAD + SECOND + MS), Some(departure));
     }
 
     #[test]
     fn old_minima_are_forgotten_as_clocks_drift() {
-        let mut offset = Offset::default();
-        offset.observe(0, MS, None);
-        offset.observe(SECOND, SECOND + 2 * MS, None);
-        assert_eq!(offset.least(), Some(MS as i64));
-        offset.observe(2 * SECOND, 2 * SECOND + 3 * MS, None);
-        assert_eq!(offset.least(), Some(2 * MS as i64));
+        let offset = after(&[(0, MS), (10 * SECOND, 3 * MS)]);
+        assert_eq!(offset.round_trip(), Some(4 * MS));
+    }
+
+    #[test]
+    fn a_relay_that_starts_again_is_learnt_afresh_on_both_sides() {
+        let (mut ours, mut theirs) = (after(&[(9 * SECOND, MS)]), Offset::default());
+        let restart = 10 * SECOND;
+        theirs.observe(restart, MS, ours.upper(restart));
+        assert_eq!(theirs.departure(restart), None);
+        ours.observe(MS, restart + 2 * MS, theirs.upper(MS));
+        assert_eq!(ours.to_local(0), restart);
     }
 }

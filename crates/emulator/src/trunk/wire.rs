@@ -32,6 +32,8 @@ pub(super) enum Item<'a> {
         to: Endpoint,
         /// On the sender's clock.
         due: Nanos,
+        /// When the sender's relay took it from its party, on the same clock.
+        taken: Nanos,
         in_order: bool,
         judged: bool,
         stride: u16,

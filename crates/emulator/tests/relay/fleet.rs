@@ -1,7 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
-use statite_emulator::{Emulator, Fleet, Harm, Lane, Party, Rule, Settings};
+use statite_emulator::{Emulator, Fleet, Harm, Lane, Party, Rule, Settings, TerminalId};
 use statite_sky::{HostId, SkyConfig, Topology};
 
 use crate::faults::from_host;
@@ -67,6 +67,49 @@ fn a_relay_with_another_key_is_not_heard() {
         std::thread::sleep(ms(20));
     }
     assert!(a.rest().is_empty());
+}
+
+#[test]
+fn packets_that_the_network_holds_and_then_delivers_together_each_keep_their_own_departure() {
+    let [x, y]: [u8; 2] = rand::random();
+    let address = |z| SocketAddr::from((Ipv4Addr::new(127, 248 + x % 7, y, z), 7410));
+    let (network, base) = (UdpSocket::bind(address(3)).unwrap(), settings());
+    // The hosts' machine sends to the ground by way of this test.
+    let [ground, hosts] = [(0, 1), (1, 3)].map(|(this, ground)| {
+        let fleet = Fleet::new(vec![address(ground), address(2)], this, vec![1; 5], KEY);
+        start(&sky(), Settings { fleet: Some(fleet), ..base.clone() })
+    });
+    let carry_until = |done: &dyn Fn() -> bool| {
+        let mut datagram = [0; 2000];
+        while !done() {
+            assert!(base.epoch.elapsed() < ms(20_000), "the machines never met");
+            let length = network.recv(&mut datagram).unwrap();
+            network.send_to(&datagram[..length], address(1)).unwrap();
+        }
+    };
+    carry_until(&|| ground.silence(1).is_some());
+    let (terminal, host) = (Socket::terminal(&ground, 0), Socket::live(&hosts, 0));
+    let stamps = quinn_udp::UdpSocketState::new((&terminal.udp).into()).unwrap();
+    terminal.send(0, [0]);
+    let back = host.next().1;
+
+    let sent = [1, 2].map(|number| {
+        let before = base.epoch.elapsed();
+        host.udp.send_to(&[number], back).unwrap();
+        let after = base.epoch.elapsed();
+        std::thread::sleep(ms(700));
+        (before, after)
+    });
+    carry_until(&|| ground.record().packets_delivered == 2);
+    for (number, (before, after)) in (1..).zip(sent) {
+        let (packet, stamp) = next_stamped(&terminal, &stamps);
+        let (earliest, latest) = ground.departure(HostId(0).into(), TerminalId(0), stamp).unwrap();
+        assert_eq!(packet, number);
+        assert!(
+            before <= latest && earliest < after + ms(300) && latest < after + ms(600),
+            "{earliest:?} {latest:?}"
+        );
+    }
 }
 
 #[test]

@@ -109,6 +109,16 @@ impl Socket {
     }
 }
 
+/// The first byte of the next packet, and the kernel's stamp on it.
+pub fn next_stamped(socket: &Socket, state: &quinn_udp::UdpSocketState) -> (u8, std::time::SystemTime) {
+    let (mut packet, mut meta, began) = ([0; 2000], [quinn_udp::RecvMeta::default()], Instant::now());
+    while state.recv((&socket.udp).into(), &mut [std::io::IoSliceMut::new(&mut packet)], &mut meta).is_err() {
+        assert!(began.elapsed() < PATIENCE, "a packet was due");
+        std::thread::sleep(ms(1));
+    }
+    (packet[0], std::time::UNIX_EPOCH + meta[0].timestamp.unwrap())
+}
+
 /// Sends packets of 1,000 bytes in one call, as segmentation offload does.
 pub fn send_train(from: &Socket, host: u32, numbers: std::ops::Range<u8>) {
     let contents: Vec<u8> = numbers.flat_map(|number| [number; 1000]).collect();

@@ -12,7 +12,7 @@ impl Live {
     pub(super) fn receive(&mut self, now: Time, event: Event) {
         match event {
             Event::Datagram { bytes, .. } if bytes.is_empty() => {}
-            Event::Message { from, bytes, .. } | Event::Datagram { from, bytes } => {
+            Event::Message { from, bytes, .. } | Event::Datagram { from, bytes, .. } => {
                 self.hear(now, from, &bytes)
             }
             Event::Rejected { host, reason } => {

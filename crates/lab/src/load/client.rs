@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use statite_check::Event;
-use statite_client::{ClientEvent, ClientSettings, Driver, Grant, OfferError, Options, Start};
+use statite_check::{Departure, Event};
+use statite_client::{Arrival, ClientEvent, ClientSettings, Driver, Grant, OfferError, Options, Start};
 use statite_protocol::{ClientId, Digest, Seq};
 use statite_reference::{Kind, Output};
 use statite_sky::SkyTime;
@@ -109,8 +109,14 @@ impl<'a> Client<'a> {
         let (Some(driver), client, clock) = (&mut self.driver, self.id, self.world.testbed.clock) else {
             return;
         };
-        driver.receive_tapped(|at, host, message| {
-            notes.extend(Event::arrival(client, host, message).map(|event| (clock.time_of(at), event)));
+        let (emulator, terminal) = (&self.world.testbed.emulator, self.session.terminals[client.0 as usize]);
+        driver.receive_tapped(|Arrival { host, read_at, stamp }, message| {
+            let sent =
+                stamp.and_then(|stamp| emulator.departure(host.in_cell(self.session.cell), terminal, stamp));
+            let sent = sent.map(|(earliest, latest)| Departure { earliest, latest });
+            notes.extend(
+                Event::arrival(client, host, message, sent).map(|event| (clock.time_of(read_at), event)),
+            );
         });
         let (now, session) = (clock.now(), self.session.number);
         while let Some(event) = driver.next_event() {

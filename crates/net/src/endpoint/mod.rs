@@ -14,7 +14,7 @@ mod wait;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
@@ -67,6 +67,8 @@ pub enum Event {
     Datagram {
         from: Peer,
         bytes: Bytes,
+        /// When the kernel received its last packet, if the kernel said.
+        stamp: Option<SystemTime>,
     },
     /// Datagrams to this peer now leave.
     Connected(Peer),
@@ -127,6 +129,8 @@ pub struct Endpoint {
     batches: Vec<Batch>,
     /// `wait` has just seen the socket empty, so `receive` can save its system call.
     known_empty: bool,
+    /// When the kernel received the packets that were handled last.
+    stamp: Option<SystemTime>,
 }
 
 impl Endpoint {
@@ -166,6 +170,7 @@ impl Endpoint {
             events: Vec::new(),
             batches: Vec::new(),
             known_empty: false,
+            stamp: None,
             config,
         })
     }

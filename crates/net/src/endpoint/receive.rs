@@ -1,6 +1,6 @@
 //! From packets to events.
 
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use bytes::BytesMut;
 use quinn_proto::{ConnectionHandle, DatagramEvent, Event as QuicEvent, StreamEvent};
@@ -34,6 +34,7 @@ impl Endpoint {
 
     fn handle_batch(&mut self, meta: &RecvMeta, mut packets: BytesMut, now: Instant) {
         let mut unread = None;
+        self.stamp = meta.timestamp.map(|since| UNIX_EPOCH + since);
         while !packets.is_empty() {
             let packet = packets.split_to(meta.stride.clamp(1, packets.len()));
             match self.quic.handle(now, meta.addr, meta.dst_ip, None, packet, &mut self.socket.outgoing) {
@@ -112,9 +113,12 @@ impl Endpoint {
     }
 
     fn deliver_datagrams(&mut self, handle: ConnectionHandle, from: Peer) {
-        let link = self.links.get_mut(handle);
-        self.events
-            .extend(std::iter::from_fn(|| link.next_datagram()).map(|bytes| Event::Datagram { from, bytes }));
+        let (link, stamp) = (self.links.get_mut(handle), self.stamp);
+        self.events.extend(std::iter::from_fn(|| link.next_datagram()).map(|bytes| Event::Datagram {
+            from,
+            bytes,
+            stamp,
+        }));
         if let Peer::Client(_) = from
             && let Some(route) = self.routes.get_mut(&from)
             && let Some(at) = route.open.iter().position(|open| *open == handle)

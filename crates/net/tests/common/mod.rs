@@ -157,7 +157,7 @@ fn forward(socket: &UdpSocket, target: SocketAddr, delay: Duration, harm: &Arc<H
                 segment_size,
                 src_ip: None,
             };
-            let _ = state.send(socket.into(), &transmit);
+            let _ = state.try_send(socket.into(), &transmit);
         }
     }
 }
