@@ -22,7 +22,9 @@ use crate::sampler::{self, Watches};
 use crate::train::Train;
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
-use crate::{Addresses, Error, IdleTimes, Lane, Party, Record, Rule, RuleId, Settings, TerminalId};
+use crate::{
+    Addresses, Error, IdleTimes, Lane, Party, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId,
+};
 
 /// This machine's relay. Dropping it stops its threads and frees its addresses.
 pub struct Emulator {
@@ -76,7 +78,11 @@ impl Emulator {
             links: Links::default(),
             routes: Routes::default(),
             rules: Rules::default(),
-            trunks: settings.fleet.clone().map(|fleet| Trunks::new(settings.seed, fleet)).transpose()?,
+            trunks: settings
+                .fleet
+                .clone()
+                .map(|fleet| Trunks::new(settings.seed, fleet, &settings.terminals))
+                .transpose()?,
             record: Mutex::default(),
             watches: Mutex::default(),
             idle_times: IdleTimes::default(),
@@ -149,10 +155,15 @@ impl Emulator {
     }
 
     /// How long ago another machine's relay was last heard, if the two have ever heard each other.
-    /// A relay that is running is heard at least ten times a second.
+    /// A relay that is running is heard at least ten times a second on a machine with a site's terminals, or with no host.
     pub fn silence(&self, machine: usize) -> Option<Duration> {
         let heard = self.shared.trunks.as_ref()?.last_heard(machine)?;
         Some(Duration::from_nanos(self.shared.clock.now().saturating_sub(heard)))
+    }
+
+    /// By machine, since this was last called.
+    pub fn take_traffic(&self) -> Vec<PeerTraffic> {
+        self.shared.trunks.as_ref().map(Trunks::take_traffic).unwrap_or_default()
     }
 
     /// The earliest and the latest time at which a host can have sent the packet that the kernel stamped

@@ -42,6 +42,6 @@ pub use emulator::Emulator;
 pub use error::Error;
 pub use link::LinkId;
 pub use polling::{IdleMeter, IdleTimes};
-pub use record::{Bytes, Drops, Lateness, LinkRecord, Record, TrunkRecord};
+pub use record::{Bytes, Drops, Lateness, LinkRecord, PeerTraffic, Record, TrunkRecord};
 pub use rule::{Harm, Parties, Rule, RuleId};
 pub use settings::{Fleet, Quality, Settings, Terminal};

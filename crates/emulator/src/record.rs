@@ -31,7 +31,7 @@ pub struct Drops {
     pub too_big: u64,
     /// From or to nobody in the run.
     pub stray: u64,
-    /// Not emulation: the relay's sockets or memory were full, or a send failed.
+    /// Not emulation: the relay's sockets or memory were full, or the way to another machine, or a send failed.
     pub overload: u64,
 }
 
@@ -58,6 +58,16 @@ pub struct TrunkRecord {
     pub datagrams_lost: u64,
     /// For each machine, the median over its peers of the least round trip lately seen.
     pub round_trips_ms: Vec<f64>,
+}
+
+/// What has passed between this machine and one other, over some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerTraffic {
+    /// Sent and received.
+    pub datagrams: u64,
+    pub bytes_sent: u64,
+    /// The longest that the network took to bring a datagram of the live lane.
+    pub worst_delay: std::time::Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

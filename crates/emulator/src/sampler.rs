@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::clock::{Clock, MILLISECOND, Nanos, SECOND};
+use crate::clock::{Clock, Nanos, SECOND};
 use crate::emulator::Shared;
 use crate::link::Link;
-use crate::trunk::{Load, Trunks};
+use crate::trunk::{Load, PERIOD, Trunks};
 use crate::{Bytes, LinkId, LinkRecord};
 
-const PERIOD: Nanos = 100 * MILLISECOND;
 /// A second is recorded if it used one part in this many of the link.
 const BUSY: u64 = 20;
-/// Other machines hear of a load if it is one part in this many of the link.
+/// A link's other users hear of a load in every period if it is one part in this many of the link.
 const NOTICEABLE: u64 = 500;
 
 /// One link's use over time.
@@ -35,29 +34,41 @@ pub(crate) fn run(shared: &Shared) {
         let now = shared.clock.now();
         let links = shared.links.all();
         let mut watches = shared.watches.lock();
-        if let Some(trunks) = &shared.trunks {
-            trunks.beacon(&loads(&links, &mut watches, now - last, &shared.clock), &shared.clock);
-            share(&links, trunks, now);
-        }
+        let loads = loads(&links, &mut watches, now - last, &shared.clock);
         // Seconds are closed on the sky's schedule, so that they are the same seconds on every machine.
         if shared.clock.phase(last, SECOND) + (now - last) >= SECOND {
             for link in &links {
                 watches.entry(link.id).or_default().close_second(shared.second(last), link);
             }
         }
+        drop(watches);
+        if let Some(trunks) = &shared.trunks {
+            share(&links, trunks, now);
+            announce(&loads, trunks, now, &shared.clock);
+        }
         last = now;
     }
 }
 
-fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clock) -> Vec<Load> {
+/// Of the links in use, each with whether it is noticeable.
+fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clock) -> Vec<(Load, bool)> {
     let load = |link: &Arc<Link>| {
         let carried = link.carried().total();
         let before = std::mem::replace(&mut watches.entry(link.id).or_default().at_last_period, carried);
         let bytes_per_second = ((carried - before) as f64 * SECOND as f64 / elapsed as f64) as u64;
         let load = Load { link: link.id, bytes_per_second, backlog: link.backlog(|| clock.now()) };
-        (bytes_per_second * NOTICEABLE >= link.bytes_per_second).then_some(load)
+        (carried > before).then_some((load, bytes_per_second * NOTICEABLE >= link.bytes_per_second))
     };
     links.iter().filter_map(load).collect()
+}
+
+fn announce(loads: &[(Load, bool)], trunks: &Trunks, began: Nanos, clock: &Clock) {
+    let noticeable = loads.iter().filter(|(_, is_noticeable)| *is_noticeable).map(|(load, _)| load.link);
+    let all: Vec<Load> = loads.iter().map(|&(load, _)| load).collect();
+    for call in trunks.calls(&noticeable.collect(), began) {
+        std::thread::sleep(Duration::from_nanos((began + call.after).saturating_sub(clock.now())));
+        trunks.call(call, &all, clock);
+    }
 }
 
 fn share(links: &[Arc<Link>], trunks: &Trunks, now: Nanos) {

@@ -67,6 +67,8 @@ pub struct Fleet {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards its delay.
     pub linger: Duration,
+    /// What the real network carries to one other machine without a queue. Bulk is held to what live packets leave.
+    pub pair_bytes_per_second: u64,
     /// The same on every machine, and secret. A datagram that was not sealed with it is dropped as a stray.
     pub key: [u8; 32],
     /// Send nothing to other machines until [`Emulator::unmute`](crate::Emulator::unmute).
@@ -81,6 +83,7 @@ impl Fleet {
             host_machines,
             datagram_bytes: 59_000,
             linger: Duration::from_micros(500),
+            pair_bytes_per_second: u64::MAX,
             key,
             muted: false,
         }

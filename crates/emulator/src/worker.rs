@@ -41,6 +41,7 @@ const TRAIN_OVERHEAD: usize = 160;
 enum Step {
     Cross(Journey),
     Deliver(Train),
+    Ship { machine: usize, consignment: Consignment },
     Flush { machine: usize, datagram: u64 },
 }
 
@@ -171,6 +172,7 @@ impl Worker {
             match step {
                 Step::Cross(journey) => self.cross(journey, at),
                 Step::Deliver(train) => self.deliver(&train, at),
+                Step::Ship { machine, consignment } => self.ship(&consignment, machine),
                 Step::Flush { machine, datagram } => {
                     if let Some(trunks) = &self.shared.trunks {
                         trunks.flush(machine, self.lane, datagram, &self.shared.clock);
@@ -297,10 +299,19 @@ impl Worker {
         match trunks.as_ref().filter(|_| machine != settings.this_machine()) {
             None => self.plan(consignment.due, Step::Deliver(consignment.train)),
             Some(trunks) => {
-                if let Some(datagram) = trunks.ship(machine, self.lane, &consignment, clock) {
-                    self.plan(clock.now() + trunks.linger(), Step::Flush { machine, datagram });
+                match (trunks.book(machine, self.lane, &consignment.train, clock.now()), self.lane) {
+                    (Some(_), Lane::Live) => self.ship(&consignment, machine),
+                    (Some(at), Lane::Bulk) => self.plan(at, Step::Ship { machine, consignment }),
+                    (None, _) => self.tally.drops.overload += consignment.train.packets(),
                 }
             }
+        }
+    }
+
+    fn ship(&mut self, consignment: &Consignment, machine: usize) {
+        let Shared { trunks: Some(trunks), clock, .. } = &*self.shared else { return };
+        if let Some(datagram) = trunks.ship(machine, self.lane, consignment, clock) {
+            self.plan(clock.now() + trunks.linger(), Step::Flush { machine, datagram });
         }
     }
 
@@ -320,7 +331,9 @@ impl Worker {
 impl Step {
     fn weight(&self) -> usize {
         match self {
-            Step::Cross(Journey { train, .. }) | Step::Deliver(train) => train.bytes.len() + TRAIN_OVERHEAD,
+            Step::Cross(Journey { train, .. })
+            | Step::Deliver(train)
+            | Step::Ship { consignment: Consignment { train, .. }, .. } => train.bytes.len() + TRAIN_OVERHEAD,
             Step::Flush { .. } => 0,
         }
     }

@@ -3,30 +3,35 @@
 //! The sender's relay does all the emulation and ships a packet as soon as it has entered its last
 //! queue, with the time at which it is due. The receiver's relay only waits for that time.
 //!
-//! A link's queue cannot be shared across machines packet by packet. Instead each relay tells the
-//! others ten times a second how much of each link it uses and how long its queue is. They shrink
+//! A link's queue cannot be shared across machines packet by packet. Instead each relay tells a link's
+//! other users ten times a second how much of it it uses and how long its queue is. They shrink
 //! their own share to match and make their packets wait as long as the longest queue. So a link is
-//! shared fairly in a steady state, but can be overfilled for 0.1 s when another machine joins in.
+//! shared fairly in a steady state, but can be overfilled for a moment when another machine joins in.
 
+mod beacon;
 mod offset;
+mod pace;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::beacon::Beacons;
+pub(crate) use self::beacon::{Call, Load, PERIOD};
 use self::offset::Offset;
+use self::pace::Pace;
 use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
-use crate::clock::{Clock, MILLISECOND, Nanos, SECOND, nanos};
+use crate::clock::{Clock, Nanos, SECOND, nanos};
 use crate::port::roomy_socket;
 use crate::train::Train;
-use crate::{Fleet, Lane, LinkId, TrunkRecord};
+use crate::{Fleet, Lane, LinkId, PeerTraffic, Terminal, TrunkRecord};
 
-/// A load that has not been repeated for this long has ended.
-const LOAD_LIFE: Nanos = 150 * MILLISECOND;
 /// A longer silence is a machine's outage, and what went missing during it is not counted as loss.
 const OUTAGE: Nanos = SECOND;
 
@@ -40,14 +45,6 @@ pub(crate) struct Consignment {
     pub judged: bool,
 }
 
-/// One machine's use of one link.
-#[derive(Clone, Copy)]
-pub(crate) struct Load {
-    pub link: LinkId,
-    pub bytes_per_second: u64,
-    pub backlog: Nanos,
-}
-
 pub(crate) struct Trunks {
     seed: u64,
     fleet: Fleet,
@@ -56,7 +53,9 @@ pub(crate) struct Trunks {
     senders: [UdpSocket; 2],
     /// By machine, then by lane. Lanes share nothing, so bulk never holds a lock that live needs.
     trunks: Vec<[Trunk; 2]>,
-    loads: Mutex<FxHashMap<(LinkId, usize), (Load, Nanos)>>,
+    /// By machine.
+    paces: Vec<Pace>,
+    beacons: Mutex<Beacons>,
 }
 
 #[derive(Default)]
@@ -70,6 +69,7 @@ struct Outbound {
     items: Vec<u8>,
     datagram: Vec<u8>,
     sent: u64,
+    lately: PeerTraffic,
 }
 
 #[derive(Default)]
@@ -79,10 +79,11 @@ struct Inbound {
     lost: u64,
     /// The highest number so far, and when it came.
     latest: Option<(u64, Nanos)>,
+    lately: PeerTraffic,
 }
 
 impl Trunks {
-    pub fn new(seed: u64, fleet: Fleet) -> io::Result<Self> {
+    pub fn new(seed: u64, fleet: Fleet, terminals: &[Terminal]) -> io::Result<Self> {
         let sender = || -> io::Result<UdpSocket> {
             let socket = roomy_socket()?;
             socket.set_nonblocking(true)?;
@@ -91,11 +92,21 @@ impl Trunks {
         };
         let trunks = fleet.machines.iter().map(|_| Default::default()).collect();
         let muted = AtomicBool::new(fleet.muted);
-        Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, fleet, loads: Mutex::default() })
+        let paces = fleet.machines.iter().map(|_| Pace::default()).collect();
+        let mut is_ground = vec![true; fleet.machines.len()];
+        fleet.host_machines.iter().for_each(|&machine| is_ground[machine] = false);
+        terminals.iter().filter(|it| it.site.is_some()).for_each(|it| is_ground[it.machine] = true);
+        let beacons = Mutex::new(Beacons::new(fleet.this, is_ground));
+        Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, paces, fleet, beacons })
     }
 
     pub fn linger(&self) -> Nanos {
         nanos(self.fleet.linger)
+    }
+
+    /// Returns when a train may be shipped, or `None` if the way to that machine is too full for it.
+    pub fn book(&self, machine: usize, lane: Lane, train: &Train, now: Nanos) -> Option<Nanos> {
+        self.paces[machine].book(lane, train.bytes.len() as u64, self.fleet.pair_bytes_per_second, now)
     }
 
     /// Returns the number of a datagram that this opened. The caller must [`flush`](Self::flush) it in time.
@@ -131,18 +142,17 @@ impl Trunks {
         }
     }
 
-    /// Tells every peer of our loads, and keeps the clock offsets fresh when nothing else flows.
-    pub fn beacon(&self, loads: &[Load], clock: &Clock) {
-        for machine in self.peers() {
-            for lane in Lane::ALL {
-                let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
-                for &Load { link, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
-                    self.make_room(machine, lane, &mut outbound, 0, clock);
-                    wire::append(&mut outbound.items, &Item::Load { link, bytes_per_second, backlog });
-                }
-                self.send(machine, lane, &mut outbound, clock);
-            }
+    pub fn calls(&self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Call> {
+        self.beacons.lock().calls(loaded, now)
+    }
+
+    pub fn call(&self, Call { machine, lane, .. }: Call, loads: &[Load], clock: &Clock) {
+        let (mut outbound, lane) = (self.trunks[machine][lane].outbound.lock(), Lane::ALL[lane]);
+        for &Load { link, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
+            self.make_room(machine, lane, &mut outbound, 0, clock);
+            wire::append(&mut outbound.items, &Item::Load { link, bytes_per_second, backlog });
         }
+        self.send(machine, lane, &mut outbound, clock);
     }
 
     /// Returns how many bytes the next item may carry.
@@ -178,6 +188,8 @@ impl Trunks {
             return;
         }
         wire::seal(&mut outbound.datagram, &self.fleet.key);
+        outbound.lately.datagrams += 1;
+        outbound.lately.bytes_sent += outbound.datagram.len() as u64;
         // A failure shows at the peer as a gap in the numbers, like any other real loss.
         _ = self.senders[lane as usize].send_to(&outbound.datagram, address(&self.fleet, machine, lane));
     }
@@ -197,23 +209,32 @@ impl Trunks {
                     consignments.push(Consignment { train, due: offset.to_local(due), in_order, judged });
                 }
                 Item::Load { link, bytes_per_second, backlog } => {
-                    let load = Load { link, bytes_per_second, backlog };
-                    self.loads.lock().insert((link, header.machine), (load, arrived));
+                    self.beacons.lock().hear(
+                        header.machine,
+                        Load { link, bytes_per_second, backlog },
+                        arrived,
+                    );
                 }
             }
         }
         Some(consignments)
     }
 
-    /// What other machines are sending over each link: their rates and backlogs.
     pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {
-        let mut loads = self.loads.lock();
-        loads.retain(|_, (_, heard)| *heard + LOAD_LIFE > now);
-        let mut by_link = FxHashMap::<_, Vec<_>>::default();
-        for (load, _) in loads.values() {
-            by_link.entry(load.link).or_default().push((load.bytes_per_second, load.backlog));
-        }
-        by_link
+        self.beacons.lock().loads_elsewhere(now)
+    }
+
+    pub fn take_traffic(&self) -> Vec<PeerTraffic> {
+        let of_peer = |lanes: &[Trunk; 2]| {
+            let sent = lanes.each_ref().map(|trunk| std::mem::take(&mut trunk.outbound.lock().lately));
+            let received = lanes.each_ref().map(|trunk| std::mem::take(&mut trunk.inbound.lock().lately));
+            PeerTraffic {
+                datagrams: sent.iter().chain(&received).map(|it| it.datagrams).sum(),
+                bytes_sent: sent.iter().map(|it| it.bytes_sent).sum(),
+                worst_delay: received[Lane::Live as usize].worst_delay,
+            }
+        };
+        self.trunks.iter().map(of_peer).collect()
     }
 
     pub fn last_heard(&self, machine: usize) -> Option<Nanos> {
@@ -235,10 +256,6 @@ impl Trunks {
         record.round_trips_ms.extend(round_trips.get(round_trips.len() / 2).map(|&trip| trip as f64 / 1e6));
         record
     }
-
-    fn peers(&self) -> impl Iterator<Item = usize> {
-        (0..self.trunks.len()).filter(|&machine| machine != self.fleet.this)
-    }
 }
 
 impl Inbound {
@@ -255,6 +272,9 @@ impl Inbound {
             }
         }
         self.offset.observe(header.sent, arrived, header.reverse);
+        self.lately.datagrams += 1;
+        let delay = Duration::from_nanos(arrived.saturating_sub(self.offset.to_local(header.sent)));
+        self.lately.worst_delay = self.lately.worst_delay.max(delay);
         self.offset
     }
 }

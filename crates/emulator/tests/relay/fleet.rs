@@ -12,6 +12,14 @@ const KEY: [u8; 32] = [7; 32];
 /// Three machines on loopback, started apart so that their clocks differ. The terminals are on
 /// machine 0, host 0 on machine 1, and the other hosts on machine 2. The second cell is all on machine 0.
 fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
+    fleet_with_pairs_of(u64::MAX, sky, queue_ms)
+}
+
+fn fleet_with_pairs_of(
+    pair_bytes_per_second: u64,
+    sky: &SkyConfig,
+    queue_ms: u64,
+) -> ([Emulator; 3], Vec<SocketAddr>) {
     let [x, y]: [u8; 2] = rand::random();
     let machines: Vec<SocketAddr> =
         (1..=3).map(|z| (Ipv4Addr::new(127, 248 + x % 7, y, z), 7410).into()).collect();
@@ -20,6 +28,7 @@ fn fleet(sky: &SkyConfig, queue_ms: u64) -> ([Emulator; 3], Vec<SocketAddr>) {
         std::thread::sleep(ms(70));
         let fleet = Fleet {
             datagram_bytes: 9_000,
+            pair_bytes_per_second,
             ..Fleet::new(machines.clone(), this, [[1, 2, 2, 2, 2], [0; 5]].concat(), KEY)
         };
         start(sky, Settings { fleet: Some(fleet), ..base.clone() })
@@ -110,6 +119,20 @@ fn packets_that_the_network_holds_and_then_delivers_together_each_keep_their_own
             "{earliest:?} {latest:?}"
         );
     }
+}
+
+#[test]
+fn bulk_is_held_to_what_a_pair_of_machines_carries_and_live_packets_are_not() {
+    // The pair takes 0.2 s for twenty packets.
+    let ([_ground, first, second], _) = fleet_with_pairs_of(100_000, &sky(), 20);
+    let delivered = |lane| {
+        let (from, to) = (Socket::host(&first, 0, lane), Socket::host(&second, 1, lane));
+        (0..5).for_each(|train| send_train(&from, 1, 20 * train..20 * (train + 1)));
+        [to.take(20), to.rest()].concat().len()
+    };
+    assert!(delivered(Lane::Bulk) < 100);
+    assert_eq!(delivered(Lane::Live), 100);
+    assert!(first.take_traffic()[2].bytes_sent > 120_000 && first.take_traffic()[2].bytes_sent < 20_000);
 }
 
 #[test]

@@ -182,6 +182,7 @@ fn emulation(
         host_machines: fleet.layout.processes.clone(),
         datagram_bytes: scenario.fleet.datagram_bytes,
         linger: millis(scenario.fleet.linger_ms),
+        pair_bytes_per_second: (scenario.fleet.pair_mbit * 1e6 / 8.0) as u64,
         key: fleet.key_for("trunks"),
         muted: fleet.missed.is_some(),
     };

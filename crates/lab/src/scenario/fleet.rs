@@ -16,6 +16,10 @@ pub struct FleetSettings {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards the packet's delay.
     pub linger_ms: f64,
+    /// What one machine can send to one other before a queue forms. Bases get what live packets leave of it.
+    pub pair_mbit: f64,
+    /// How many datagrams a machine can send and receive in a second. The report says when one had more.
+    pub datagrams_per_s: u32,
     /// How long the bare path runs by itself, before any host starts. Its published figure needs a minute.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -30,6 +34,8 @@ impl Default for FleetSettings {
             ground_machines: None,
             datagram_bytes: 59_000,
             linger_ms: 0.5,
+            pair_mbit: 900.0,
+            datagrams_per_s: 30_000,
             bare_path_lead: Duration::from_secs(60),
             outages: Vec::new(),
         }

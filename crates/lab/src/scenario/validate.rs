@@ -64,6 +64,7 @@ impl Scenario {
         within("links.mtu", self.links.mtu, 1500..=59_000)?;
         within("fleet.ground_machines", self.fleet.ground_machines.unwrap_or(1), 1..=1000)?;
         within("fleet.datagram_bytes", self.fleet.datagram_bytes, 1200..=65_000)?;
+        within("fleet.pair_mbit", self.fleet.pair_mbit, 1.0..=1e6)?;
         within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
         within("hosts.cells", self.hosts.cells.into(), 1..=MAX_PROCESSES / sky.host_count() as usize)?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;

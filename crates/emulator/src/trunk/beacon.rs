@@ -1,0 +1,111 @@
+//! What relays tell each other besides packets, and who is told.
+//!
+//! A datagram costs a virtual machine tens of microseconds, so a relay cannot call on hundreds of peers ten
+//! times a second. It calls that often on the ground, which watches for outages, and on the peers that share
+//! a link with it. The others take turns, which keeps their clocks known and tells them which links it uses.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::clock::{MILLISECOND, Nanos};
+use crate::{Lane, LinkId};
+
+pub(crate) const PERIOD: Nanos = 100 * MILLISECOND;
+/// A load that has not been repeated for this long has ended.
+const LOAD_LIFE: Nanos = 150 * MILLISECOND;
+/// How many peers have their turn in each period.
+const TURNS: usize = 16;
+/// Calls are spread over the period in so many slots, at both ends, or live packets would queue behind them.
+const SLOTS: usize = 8;
+
+/// One machine's use of one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub link: LinkId,
+    pub bytes_per_second: u64,
+    pub backlog: Nanos,
+}
+
+/// One datagram to send. That of the bulk lane carries our loads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Call {
+    /// From the start of the period.
+    pub after: Nanos,
+    pub machine: usize,
+    pub lane: usize,
+}
+
+pub(super) struct Beacons {
+    this: usize,
+    /// By machine, whether it must hear from us in every period.
+    watchers: Vec<bool>,
+    next_turn: usize,
+    /// By link and machine, with when it was heard.
+    loads: FxHashMap<(LinkId, usize), (Load, Nanos)>,
+}
+
+impl Beacons {
+    pub fn new(this: usize, watchers: Vec<bool>) -> Self {
+        Self { this, watchers, next_turn: this, loads: FxHashMap::default() }
+    }
+
+    pub fn hear(&mut self, machine: usize, load: Load, at: Nanos) {
+        self.loads.insert((load.link, machine), (load, at));
+    }
+
+    /// What other machines are sending over each link: their rates and backlogs.
+    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {
+        let mut by_link = FxHashMap::<_, Vec<_>>::default();
+        for (load, _) in self.loads.values().filter(|(_, heard)| heard + LOAD_LIFE > now) {
+            by_link.entry(load.link).or_default().push((load.bytes_per_second, load.backlog));
+        }
+        by_link
+    }
+
+    /// This period's calls, in order of time, if our load on these links is worth telling.
+    pub fn calls(&mut self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Call> {
+        let machines = self.watchers.len();
+        let three_rounds = 3 * PERIOD * machines.div_ceil(TURNS) as Nanos;
+        self.loads.retain(|_, (_, heard)| *heard + three_rounds > now);
+        let first = self.next_turn;
+        self.next_turn = (first + TURNS) % machines;
+
+        let turns = (first..first + TURNS).flat_map(|turn| Lane::ALL.map(|lane| (turn % machines, lane)));
+        let watchers =
+            (0..machines).filter(|&machine| self.watchers[machine]).map(|machine| (machine, Lane::Live));
+        let sharers = self.loads.keys().filter(|(link, _)| loaded.contains(link));
+        let all = turns.chain(watchers).chain(sharers.map(|&(_, machine)| (machine, Lane::Bulk)));
+        let call = |(machine, lane): (usize, Lane)| {
+            let slot = ((self.this + machine) % SLOTS) as Nanos;
+            Call { after: slot * PERIOD / (SLOTS as Nanos + 2), machine, lane: lane as usize }
+        };
+        all.filter(|&(machine, _)| machine != self.this).map(call).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_sky::HostId;
+
+    use super::*;
+
+    #[test]
+    fn the_ground_and_those_who_share_a_link_are_always_called_and_the_others_in_turn() {
+        let [shared, other] = [1, 2].map(|host| LinkId::Laser(HostId(0), HostId(host)));
+        let mut beacons = Beacons::new(100, (0..200).map(|machine| machine < 10).collect());
+        for (machine, link) in [(50, shared), (60, other)] {
+            beacons.hear(machine, Load { link, bytes_per_second: 1, backlog: 0 }, 0);
+        }
+        let mut times = [[0; 2]; 200];
+        for period in 0..25 {
+            let calls = beacons.calls(&FxHashSet::from_iter([shared]), period * PERIOD);
+            assert!(calls.len() <= 2 * TURNS + 11);
+            calls.iter().for_each(|call| times[call.machine][call.lane] += 1);
+        }
+        assert_eq!(
+            [3, 50, 60, 100, 199].map(|machine| times[machine]),
+            [[25, 2], [2, 25], [2, 2], [0, 0], [2, 2]]
+        );
+    }
+}
