@@ -202,14 +202,17 @@ impl Outlook {
         machines
     }
 
-    /// The heaviest first, each to the machine that has least so far.
+    /// The sessions of one site and cell talk to the same processes, so on one machine their packets share
+    /// datagrams. All are put in that order, and each machine takes an equal part of the work.
     pub fn spread_sessions(&self, machines: usize) -> Vec<usize> {
         let mut order: Vec<usize> = (0..self.plans.len()).collect();
-        order.sort_by(|&a, &b| work(&self.plans[b]).total_cmp(&work(&self.plans[a])));
-        let (mut homes, mut loads) = (vec![0; self.plans.len()], vec![0.0; machines]);
+        order.sort_by_key(|&session| (self.plans[session].site, self.cells[session]));
+        let part = self.plans.iter().map(work).sum::<f64>() / machines as f64;
+        let (mut homes, mut before) = (vec![0; self.plans.len()], 0.0);
         for session in order {
-            homes[session] = least(machines, |machine| [loads[machine]]);
-            loads[homes[session]] += work(&self.plans[session]);
+            let work = work(&self.plans[session]);
+            homes[session] = (((before + work / 2.0) / part) as usize).min(machines - 1);
+            before += work;
         }
         homes
     }
@@ -289,7 +292,7 @@ mod tests {
     #[test]
     fn crews_are_split_and_the_ground_holds_no_host() {
         let (layout, sky) = lay_out(8, 6, 1);
-        assert_eq!(layout.sessions, [0, 1, 0, 1, 0, 1]);
+        assert_eq!(layout.sessions, [0, 0, 0, 1, 1, 1]);
         assert_eq!(BTreeSet::from_iter(layout.processes.iter().copied()), BTreeSet::from_iter(2..8));
         for crew in crews(&sky) {
             assert_eq!(BTreeSet::from(crew.map(|host| layout.machine_of(host.into()))).len(), 3, "{crew:?}");
