@@ -30,6 +30,7 @@ mod fleet;
 mod hearsay;
 mod lab;
 mod load;
+mod machine_load;
 mod meter;
 mod preflight;
 pub mod report;

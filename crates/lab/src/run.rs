@@ -18,6 +18,7 @@ use crate::faults::Director;
 use crate::feed::{Event, Stage};
 use crate::fleet::Milestone;
 use crate::load::SharedChecker;
+use crate::machine_load::LoadMeter;
 use crate::report::Evidence;
 use crate::scenario::Fault;
 use crate::world::World;
@@ -154,9 +155,11 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     let threads_at_start = read_threads();
     world.feed.publish(Event::Stage { stage: Stage::Running });
     let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
+    let mut machine = (!world.fleet.place.is_alone()).then(|| LoadMeter::new(world.fleet.place.this));
     // A machine that has rejoined begins in the middle.
     for second in clock.now().saturating_sub(start).as_secs() + 1.. {
         let (now, figures) = (clock.now(), meter::read(world, &mut peaks));
+        machine.iter_mut().for_each(|machine| machine.read(world));
         series.push(figures.usage_at(now.as_secs_f64()));
         world.fleet.used(figures.usage.cpu_s);
         world.feed.publish(Event::Second(figures));
@@ -171,6 +174,7 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
         (start.as_secs_f64(), period.end().saturating_sub(start).as_secs_f64());
     evidence.findings.usage.push(series);
     evidence.peaks = peaks.into_iter().collect();
+    evidence.machine_loads.extend(machine.map(|machine| machine.load));
     evidence.machines = 1;
     evidence.stopped = period.end() + Duration::from_millis(1) < start + world.scenario.duration;
 }

@@ -2,6 +2,7 @@
 
 mod expectations;
 mod overloads;
+mod saturation;
 mod sections;
 mod share;
 mod summary;
@@ -20,11 +21,13 @@ use statite_protocol::SiteId;
 use statite_sky::{CellId, ProcessId, Sky};
 
 pub use self::overloads::OverloadReport;
+pub use self::saturation::{Cause, Saturated, Saturation};
 pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
 use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
 pub use crate::bare_path::{BarePath, PathFigures, PathRecord};
 use crate::faults::FaultRecord;
+pub use crate::machine_load::{MachineLoad, MachineSecond};
 use crate::meter::ProcessPeak;
 use crate::scenario::{Scenario, SessionPlan};
 pub use crate::threads::{ThreadGroup, ThreadGroups};
@@ -66,6 +69,9 @@ pub struct Evidence {
     pub lab_threads: ThreadGroups,
     #[serde(default)]
     pub bare_paths: Vec<PathRecord>,
+    /// Empty on one machine.
+    #[serde(default)]
+    pub machine_loads: Vec<MachineLoad>,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
 }
@@ -126,6 +132,9 @@ pub struct Report {
     pub link: Link,
     pub usage: HostUsage,
     pub lab: LabHealth,
+    /// If there are several machines.
+    #[serde(default)]
+    pub saturation: Option<Saturation>,
     pub scenario: Scenario,
 }
 
@@ -178,6 +187,13 @@ impl Report {
             link: Link::of(&evidence.links, &figures, scenario.links.mtu),
             usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
             lab: LabHealth::of(evidence),
+            saturation: (evidence.machines > 1).then(|| {
+                Saturation::of(
+                    &evidence.machine_loads,
+                    &evidence.findings.handovers,
+                    scenario.fleet.datagrams_per_s,
+                )
+            }),
             figures,
             scenario: scenario.clone(),
         };

@@ -97,6 +97,7 @@ impl Evidence {
         self.cpu_s += other.cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;
         self.whole_lab_cpu_s += other.whole_lab_cpu_s;
+        self.machine_loads.extend(other.machine_loads);
         self.peaks.extend(other.peaks);
         self.bare_paths.extend(other.bare_paths);
         self.cells.extend(other.cells);

@@ -61,6 +61,7 @@ impl Display for Report {
                 self.link.mtu
             )?;
         }
+        self.saturation.iter().try_for_each(|saturation| write!(f, "{saturation}"))?;
         writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
         writeln!(f, "pause p95: {} ms", Figure(figures.pause_ms.p95))?;
         write!(f, "cost: {} us per input", Figure(self.cost_us_per_input))
@@ -131,7 +132,18 @@ impl Report {
             ("lab: load late, ms", lab.load_lateness_ms),
             ("lab: links late, ms", lab.emulator_lateness_ms),
         ];
-        for (name, Spread { count, p50, p95, p99, p999, max }) in pauses.into_iter().chain(bare).chain(others)
+        let machines = self.saturation.iter().flat_map(|it| {
+            [
+                ("pause, saturated, ms", it.pause_ms_touched),
+                ("pause, otherwise, ms", it.pause_ms_untouched),
+                ("machines: busy, %", it.busy_percent),
+                ("machines: stolen, %", it.stolen_percent),
+                ("machines: datagrams/s", it.datagrams_per_s),
+                ("machines: delay, ms", it.worst_delay_ms),
+            ]
+        });
+        for (name, Spread { count, p50, p95, p99, p999, max }) in
+            pauses.into_iter().chain(bare).chain(others).chain(machines)
         {
             let [p50, p95, p99, p999, max] = [p50, p95, p99, p999, max].map(Figure);
             writeln!(f, "{name:<24}{count:>10}{p50:>9}{p95:>9}{p99:>9}{p999:>9}{max:>9}")?;
