@@ -11,7 +11,8 @@ use self::machines::{MACHINES, await_line, report, start};
 #[test]
 fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     let out = tempfile::tempdir().unwrap();
-    let mut machines: Vec<_> = (0..MACHINES).map(|machine| start(7420, machine, out.path(), &[])).collect();
+    let mut machines: Vec<_> =
+        (0..MACHINES).map(|machine| start(7420, machine, out.path(), &["--record"])).collect();
     await_line(&mut machines[0], "offering load");
     std::thread::sleep(Duration::from_secs(16));
     drop(machines.remove(4));
@@ -23,6 +24,17 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     assert_eq!((code, &whole["violations"]), (Some(0), &Value::Array(vec![])));
     assert_eq!((whole["machines"].as_u64(), whole["faults"]["injected"].as_u64()), (Some(6), Some(3)));
     assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
+    assert!(whole["saturation"]["datagrams_per_s"]["p50"].as_f64() > Some(20.0));
+
+    // Promise 1 is judged by departures, so arrivals from other machines must have them.
+    let record = std::fs::read_dir(out.path().join("0/record")).unwrap().next().unwrap().unwrap().path();
+    let record = std::fs::read_to_string(record).unwrap();
+    let events = record.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let arrivals: Vec<_> = events.filter(|event| event["event"] == "arrived").collect();
+    let is_dated = |it: &&Value| {
+        it["sent"]["earliest_us"].as_u64().is_some_and(|sent| Some(sent) <= it["at_us"].as_u64())
+    };
+    assert!(arrivals.iter().filter(is_dated).count() > arrivals.len() * 9 / 10);
 
     for missing in [1, 3] {
         assert_eq!(report(out.path(), (0..MACHINES).filter(|&machine| machine != missing)).0, Some(1));

@@ -43,7 +43,7 @@ impl Offset {
     }
 
     /// Until the round trip is known this errs towards lateness.
-    pub fn to_local(&self, theirs: Nanos) -> Nanos {
+    pub fn to_local(self, theirs: Nanos) -> Nanos {
         let upper = self.upper.map_or(0, |(upper, _)| upper);
         theirs.saturating_add_signed(upper.midpoint(self.lower.unwrap_or(upper)))
     }
