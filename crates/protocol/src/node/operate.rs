@@ -6,7 +6,7 @@ use super::Node;
 use super::offers::Purpose;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{Charter, Ending, Progress, SessionId, Time};
+use crate::{Charter, ClientId, Ending, Progress, SessionId, Time};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -46,6 +46,7 @@ impl Node {
             }
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
+            Request::Bar { session, client } => return self.bar(now, session, client),
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }
@@ -62,6 +63,17 @@ impl Node {
             seat.source.as_mut()
         });
         source.ok_or_else(|| format!("this host is not the source of session {session}"))
+    }
+
+    fn bar(&mut self, now: Time, session: SessionId, client: ClientId) -> Response {
+        let ledger = self.seats.get(&session).and_then(|seat| seat.member.ledger());
+        if ledger.is_some_and(|it| it.clients.departed(client).is_some()) {
+            return Response::Done;
+        }
+        if let Ok(source) = self.source(now, session) {
+            source.bar(client);
+        }
+        Response::Pending
     }
 
     fn trace(&self, session: SessionId) -> Trace {

@@ -21,6 +21,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_sky::Advice;
@@ -79,6 +80,7 @@ pub(crate) struct Source {
     /// What an operator has asked for, which is logged once the service is open.
     closure: Closure,
     turns_wait: Duration,
+    barred: BTreeSet<ClientId>,
     turns_wait_until: Time,
     ended_at: Option<Time>,
     lingers: bool,
@@ -120,6 +122,7 @@ impl Source {
             service: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
+            barred: BTreeSet::new(),
             turns_wait_until: Time::ZERO,
             ended_at: None,
             lingers: true,
@@ -258,6 +261,10 @@ impl Source {
         self.closure = self.closure.max(if force { Closure::Closed } else { Closure::Closing });
     }
 
+    pub fn bar(&mut self, client: ClientId) {
+        self.barred.insert(client);
+    }
+
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
         self.service
             .as_mut()
@@ -356,6 +363,7 @@ impl Source {
             return handover.try_fence(ctx, &mut member.consensus, &self.roster);
         }
         if let Some(service) = &mut self.service {
+            service.bar(&self.barred, member);
             service.close(self.closure);
             service.run(ctx, member, &mut self.pacer, in_range && ctx.now >= self.turns_wait_until);
         }

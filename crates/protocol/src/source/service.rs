@@ -3,6 +3,7 @@
 //!
 //! Running never waits for the log. Emitting always does, and needs the lease as well.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::confirmation::Confirmation;
@@ -44,6 +45,8 @@ pub(super) struct Service {
     closure: Closure,
     is_final: bool,
     ownership: Ownership,
+    /// The clients that this service has barred, whether or not that is committed yet.
+    barred: BTreeSet<ClientId>,
     /// For the next entry, which they do not wait for.
     notes: Vec<Note>,
     /// How many batches the copy has been given and has not reported.
@@ -74,6 +77,7 @@ impl Service {
             closure: ledger.closure,
             is_final: ledger.is_final,
             ownership: ledger.ownership,
+            barred: BTreeSet::new(),
             notes: Vec::new(),
             running: 0,
             left_over: Vec::new(),
@@ -124,6 +128,19 @@ impl Service {
         if closure > self.closure {
             self.closure = closure;
             self.notes.push(Note::Closure(closure));
+        }
+    }
+
+    /// Waits while a recovered log is unconfirmed: without the client's account, any newcomer could confirm it.
+    pub fn bar(&mut self, clients: &BTreeSet<ClientId>, member: &Member) {
+        if self.confirmation.is_some() || self.closure == Closure::Closed {
+            return;
+        }
+        for &client in clients {
+            let has_departed = || member.ledger().is_some_and(|it| it.clients.departed(client).is_some());
+            if self.barred.insert(client) && !has_departed() {
+                self.notes.push(Note::Barred(client));
+            }
         }
     }
 

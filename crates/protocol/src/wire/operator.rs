@@ -58,6 +58,12 @@ pub enum Request {
     },
     /// Answered with `Speed`, or with `Pending` while that is being measured.
     Speed,
+    /// To any member: record in the log that this client is refused for good. Answered with `Pending` until that is
+    /// committed. A source remembers it, and logs it as soon as it may.
+    Bar {
+        session: SessionId,
+        client: ClientId,
+    },
 }
 
 /// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.

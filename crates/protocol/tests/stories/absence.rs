@@ -150,3 +150,27 @@ fn ten_thousand_clients_in_turn_leave_at_most_64_bytes_each() {
     let bytes = wire::encode(ledger).len();
     assert!(bytes <= 64 * 10_000, "{bytes}");
 }
+
+#[test]
+fn a_client_that_is_barred_in_mid_stream_is_refused_by_later_sources_and_the_others_carry_on() {
+    let mut stage = Stage::without_clients();
+    let [barred, other] = [1, 2].map(|client| stage.join(client));
+    let bar = wire::Request::Bar { session: stage.charter.id(), client: ClientId(1) };
+    stage.send_many(barred, "input", 30);
+    stage.send_many(other, "input", 30);
+    stage.run(2);
+
+    stage.stall_followers(true);
+    for _ in 0..2 {
+        assert_eq!(stage.operate(0, bar.clone()), wire::Response::Pending);
+        stage.run(20);
+    }
+    stage.stall_followers(false);
+    stage.processes[barred].cut_off = true;
+    stage.run_until("it is committed", |stage| stage.operate(0, bar.clone()) == wire::Response::Done);
+    stage.restart_source();
+
+    stage.processes[barred].cut_off = false;
+    assert_eq!(stage.final_refusal(barred).reason, Reason::Removed(Removal::Barred));
+    stage.expect_exact_service(other);
+}
