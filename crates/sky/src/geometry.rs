@@ -76,6 +76,11 @@ pub(crate) trait Geometry: Send + Sync {
     /// Whether any path joins two hosts.
     fn connected(&self, a: HostId, b: HostId) -> bool;
 
+    /// What was left out of it, and why.
+    fn warnings(&self) -> &[String] {
+        &[]
+    }
+
     /// Only a sky with orbits has places.
     fn site_location(&self, _site: SiteId) -> Option<Location> {
         None

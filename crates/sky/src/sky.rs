@@ -63,6 +63,11 @@ impl Sky {
         self.timing.speedup
     }
 
+    /// What was left out of this sky, and why. Whoever builds one for a user should show these.
+    pub fn warnings(&self) -> &[String] {
+        self.geometry.warnings()
+    }
+
     pub fn host_count(&self) -> u32 {
         self.geometry.host_count()
     }

@@ -21,11 +21,12 @@ const NODE_BREAK: f64 = 1.5 * PI / 180.0;
 const WIDEST_LINKED_NODES: f64 = PI / 3.0;
 
 impl ElementSets {
-    /// Also returns how far the Earth has turned at time zero.
+    /// Also returns how far the Earth has turned at time zero. An object that has decayed keeps its host's number.
     pub(super) fn group(
         &self,
         link_mbit: f64,
         grid: &mut grid::Builder,
+        warnings: &mut Vec<String>,
     ) -> Result<(Group, f64), ConfigError> {
         let min_elevation = within("min_elevation", self.min_elevation, 0.0..=85.0)?.to_radians();
         let sets = self.by_host(grid.host_count())?;
@@ -34,8 +35,16 @@ impl ElementSets {
         }
         let zero = DateTime::<Utc>::from(self.zero()?).naive_utc();
         let newest = sets.iter().flatten().map(|set| set.datetime).max().unwrap_or(zero);
-        let track = |set: &Option<_>| set.as_ref().map(|set| Tracked::new(set, zero, newest)).transpose();
-        let hosts: Vec<_> = sets.iter().map(track).collect::<Result<_, _>>().map_err(|it| self.wrong(it))?;
+        let mut skipped = Vec::new();
+        let track = |(set, host): (&Option<_>, u32)| {
+            let skip = |why| skipped.push(format!("{why}, so host {host} is never in range or linked"));
+            Tracked::new(set.as_ref()?, zero, newest).map_err(skip).ok()
+        };
+        let hosts: Vec<_> = sets.iter().zip(grid.host_count()..).map(track).collect();
+        if let Some(first) = skipped.first().filter(|_| hosts.iter().all(Option::is_none)) {
+            return Err(self.wrong(format!("no element set can be used: {first}")));
+        }
+        warnings.append(&mut skipped);
 
         let first = grid.add_hosts(hosts.len() as u32);
         let orbits =
@@ -58,9 +67,8 @@ struct Tracked {
 
 impl Tracked {
     fn new(set: &Elements, zero: NaiveDateTime, newest: NaiveDateTime) -> Result<Self, String> {
-        let unusable = |error: &dyn std::fmt::Display| {
-            format!("object {} cannot be propagated ({error}); remove it", set.norad_id)
-        };
+        let unusable =
+            |error: &dyn std::fmt::Display| format!("object {} cannot be propagated ({error})", set.norad_id);
         // Element sets are fitted with the constants of WGS 72, which only this mode uses.
         let constants =
             Constants::from_elements_afspc_compatibility_mode(set).map_err(|error| unusable(&error))?;

@@ -57,26 +57,28 @@ pub(crate) struct Orbital {
     sites: Vec<Observer>,
     /// How far the Earth has turned at time zero.
     earth_angle: f64,
+    warnings: Vec<String>,
 }
 
 impl Orbital {
     pub fn new(config: &SkyConfig, places: &[Place]) -> Result<Self, ConfigError> {
         let mut builder = grid::Builder::default();
-        let mut groups = Vec::new();
+        let (mut groups, mut warnings) = (Vec::new(), Vec::new());
         let (mut earth, mut earth_angle) = (Earth::SPHERE, 0.0);
         for (i, shell) in config.shells.iter().enumerate() {
             let group = shell.group(config.link_mbit, &mut builder);
             groups.push(group.map_err(|error| error.under(&format!("shells[{i}]")))?);
         }
         if let Some(sets) = &config.elements {
-            let (group, angle) =
-                sets.group(config.link_mbit, &mut builder).map_err(|error| error.under("elements"))?;
+            let (group, angle) = sets
+                .group(config.link_mbit, &mut builder, &mut warnings)
+                .map_err(|error| error.under("elements"))?;
             groups.push(group);
             (earth, earth_angle) = (Earth::WGS84, angle);
         }
         let observer = |&Place { latitude, longitude, .. }| earth.observer(Location { latitude, longitude });
         let sites = places.iter().map(observer).collect();
-        Ok(Self { groups, grid: builder.finish(), earth, sites, earth_angle })
+        Ok(Self { groups, grid: builder.finish(), earth, sites, earth_angle, warnings })
     }
 
     fn group(&self, host: HostId) -> &Group {
@@ -123,6 +125,10 @@ impl Orbital {
 }
 
 impl Geometry for Orbital {
+    fn warnings(&self) -> &[String] {
+        &self.warnings
+    }
+
     fn host_count(&self) -> u32 {
         self.grid.host_count()
     }
