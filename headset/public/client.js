@@ -46,6 +46,11 @@ export class Session {
         this.pump();
         return this.position.acknowledged + kept;
     }
+    renew(token) {
+        this.token = token;
+        if (this.socket?.readyState === WebSocket.OPEN)
+            this.control({ type: "renew", token });
+    }
     get pending() {
         return this.position.unacknowledged.length;
     }

@@ -84,7 +84,7 @@ export class Session {
 
   constructor(
     private readonly url: string,
-    private readonly token: string,
+    private token: string,
     private readonly handlers: Handlers,
     position?: Position,
   ) {
@@ -105,6 +105,12 @@ export class Session {
     const kept = this.position.unacknowledged.push(new Uint8Array(payload));
     this.pump();
     return this.position.acknowledged + kept;
+  }
+
+  /** Goes on with a newer token for the same client, without a pause. Call it before the old one expires. */
+  renew(token: string): void {
+    this.token = token;
+    if (this.socket?.readyState === WebSocket.OPEN) this.control({ type: "renew", token });
   }
 
   /** How many inputs await acknowledgement. */

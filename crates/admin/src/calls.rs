@@ -3,9 +3,12 @@
 //! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
 //! A connection has at most one call outstanding. Every call may be repeated safely.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use statite_net::Lane;
+use statite_cluster::{Signed, Stamp};
+use statite_net::{Lane, Versions};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{Charter, Entry, Index, Position, SessionId};
 
@@ -47,6 +50,13 @@ pub enum Call {
     },
     /// Makes that base durable, and then does as [`Request::Found`].
     FoundFromBase(Charter),
+    Standing,
+    /// Answered with `Configuration`.
+    GetConfiguration,
+    /// Answered with `Done` once the host has merged it with its own, and has the result on disk.
+    PutConfiguration(Vec<Signed>),
+    /// Those of everybody who is connected to the live port.
+    Certificates,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,4 +68,22 @@ pub enum Reply {
     Feed(Page),
     Bytes(Bytes),
     Entries(Vec<Entry>),
+    Standing(Standing),
+    /// `unsigned` is the text of the host's own file, if it goes by that.
+    Configuration {
+        signed: Vec<Signed>,
+        unsigned: Option<String>,
+    },
+    Certificates(Vec<Vec<u8>>),
+}
+
+/// What a host runs, and what it goes by.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub stamp: Stamp,
+    pub build: String,
+    pub protocol: Versions,
+    pub certificate: Vec<u8>,
+    /// By which it judges credentials.
+    pub time: SystemTime,
 }

@@ -2,19 +2,21 @@
 
 mod calls;
 mod cells;
+mod configuration;
 mod create;
 mod exchange;
 mod feed;
 mod history;
 mod owner;
 mod restore;
+mod stranding;
 mod survey;
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use statite_cluster::Cluster;
-use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection};
+use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared};
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
@@ -25,6 +27,7 @@ pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
 pub use self::restore::{Fate, WriteBase};
+pub use self::stranding::stranded;
 pub use self::survey::{NameError, Sighting, Survey};
 
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +61,7 @@ pub enum OperatorError {
 pub struct Operator {
     cluster: Cluster,
     endpoint: Endpoint,
+    net: Shared,
     cell: CellId,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
@@ -73,12 +77,24 @@ impl Operator {
         if credential.identity() != Identity::Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
-        let endpoint = Endpoint::bind(cluster.caller(bind, credential))?;
-        Ok(Self { cluster: cluster.clone(), endpoint, cell: CellId::FIRST, timeout: Duration::from_secs(30) })
+        let config = cluster.caller(bind, credential);
+        let (net, endpoint) = (config.shared.clone(), Endpoint::bind(config)?);
+        Ok(Self {
+            cluster: cluster.clone(),
+            endpoint,
+            net,
+            cell: CellId::FIRST,
+            timeout: Duration::from_secs(30),
+        })
     }
 
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// The time that hosts' clocks have been found to agree on, or else this machine's.
+    pub fn time(&self) -> SystemTime {
+        self.net.agreed_time().unwrap_or_else(SystemTime::now)
     }
 
     pub fn call(&mut self, host: impl Callee, call: &Call) -> Result<Reply, OperatorError> {

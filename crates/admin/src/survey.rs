@@ -8,6 +8,9 @@ use statite_sky::{CellId, ProcessId};
 
 use super::{Callee, Operator, OperatorError};
 
+/// How many hosts a survey asks for their configuration.
+const COMPARED: usize = 8;
+
 /// Hosts are asked at slightly different instants, so a session in mid-move may show two sources.
 /// The one with the later term counts.
 #[derive(Debug)]
@@ -40,7 +43,17 @@ impl Operator {
     }
 
     /// Asks every process in the address book. Fails only if none answers.
+    ///
+    /// The operator's own file may be out of date, so a few of those that answer are asked for theirs.
     pub fn survey(&mut self) -> Result<Survey, OperatorError> {
+        let survey = self.survey_book()?;
+        let (book, some) = (self.cluster.file.book.clone(), survey.answering_in(None));
+        let some: Vec<_> = some.iter().copied().step_by(some.len().div_ceil(COMPARED)).collect();
+        let is_newer = self.cluster.configuration.stamp.is_versioned() && self.catch_up_with(&some);
+        if is_newer && self.cluster.file.book != book { self.survey_book() } else { Ok(survey) }
+    }
+
+    fn survey_book(&mut self) -> Result<Survey, OperatorError> {
         let ids = self.cluster.file.book.processes();
         let hosts: Vec<_> = ids.iter().copied().zip(self.status_of(&ids)).collect();
         if hosts.iter().any(|(_, status)| status.is_ok()) {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use miette::{Result, miette};
+use miette::{Result, ensure, miette};
 use statite_client::{Cluster, ClusterKey, Credential, read_secret};
 use statite_protocol::{SiteId, SiteName};
 use statite_sky::Sky;
@@ -21,6 +21,23 @@ pub fn load_cluster(path: &Path) -> Result<Cluster> {
 pub fn read_key(path: &Path) -> Result<ClusterKey> {
     read_secret(path)
         .map_err(|error| miette!(help = "name the cluster's key with --key or STATITE_KEY", "{error}"))
+}
+
+/// The key at `path`, or else the one beside the cluster file. The cluster must trust it.
+pub fn signing_key(cluster: &Cluster, cluster_path: &Path, path: Option<&Path>) -> Result<ClusterKey> {
+    let path = path.map_or_else(|| cluster_path.with_file_name(KEY_FILE), Path::to_owned);
+    let key = read_key(&path)?;
+    ensure!(
+        cluster.file.trust().authorities.contains(&key.authority()),
+        "{} is not the key of the cluster in {}",
+        path.display(),
+        cluster_path.display()
+    );
+    Ok(key)
+}
+
+pub fn warn_of(sky: &Sky) {
+    sky.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
 
 pub fn read_credential(path: &Path) -> Result<Credential> {

@@ -4,6 +4,7 @@ mod cluster_files;
 mod commands;
 mod console;
 mod exit;
+mod lifetime;
 mod operator_args;
 mod output;
 mod progress;

@@ -1,6 +1,6 @@
 //! What every operator's command takes: a cluster, a credential and a form of output.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use miette::{IntoDiagnostic, Result};
 use statite_admin::Operator;
@@ -30,6 +30,10 @@ impl OperatorArgs {
         let path = self.credential.clone().unwrap_or_else(|| self.cluster.with_file_name(CREDENTIAL_FILE));
         let credential = read_credential(&path)?;
         Operator::new(&cluster, credential, None).into_diagnostic()
+    }
+
+    pub fn cluster_path(&self) -> &Path {
+        &self.cluster
     }
 
     /// Says something before acting. With `--json` it is left to the result.

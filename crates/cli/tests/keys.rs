@@ -43,3 +43,49 @@ fn a_cluster_of_real_satellites_sees_them_when_they_really_pass() {
     assert!(!is_in_range(1_526_434_207) && is_in_range(1_526_434_209));
     assert_eq!(file.sky.elements.as_ref().unwrap().hosts[0].object, Some(25544));
 }
+
+fn new_cluster(directory: &std::path::Path, sky: Option<&str>) -> (Cluster, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_statite"));
+    command.args(["keys", "new", ".", "--hosts", "10.0.0.1:1,10.0.0.2:1,10.0.0.3:1"]).current_dir(directory);
+    if let Some(sky) = sky {
+        fs::write(directory.join("sky.toml"), sky).unwrap();
+        command.args(["--sky", "sky.toml"]);
+    }
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    (Cluster::load(&directory.join("cluster.toml")).unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn three_hosts_take_turns_with_two_always_in_range() {
+    let (Cluster { sky, .. }, _) = new_cluster(tempfile::tempdir().unwrap().path(), None);
+    for now in (0..1000).map(Duration::from_secs) {
+        assert!(
+            sky.in_range(SiteId(0), now).len() >= 2 && sky.first_crew(SiteId(0), 0, &[], now).is_some(),
+            "{now:?}"
+        );
+    }
+}
+
+#[test]
+fn a_satellite_that_has_decayed_is_skipped_with_a_warning() {
+    // From the test cases of SGP4: it came down an hour after its epoch, in 2005.
+    let decayed = "1 28872U 05037B   05333.02012661  .25992681  00000-0  24476-3 0  1534
+2 28872  96.4736 157.9986 0303955 244.0492 110.6523 16.46015938 10708\n";
+    let catalogue = format!("{decayed}{}", include_str!("../../sky/tests/sky/skyfield/2018.tle"));
+    let sky = format!(
+        "[sky]\nplaces = [{{ name = 'north-sea', latitude = 53.9, longitude = 1.8 }}]
+         elements = {{ text = '''{catalogue}''', min_elevation = 25 }}"
+    );
+    let (Cluster { sky, .. }, warnings) = new_cluster(tempfile::tempdir().unwrap().path(), Some(&sky));
+    assert!(
+        warnings.contains("object 28872 cannot be propagated") && warnings.contains("host 0 is never"),
+        "{warnings}"
+    );
+    let seen: Vec<_> = sky
+        .windows(SiteId(0), Duration::ZERO, Duration::from_secs(86_400))
+        .iter()
+        .map(|it| it.host)
+        .collect();
+    assert!(seen.contains(&HostId(1)) && !seen.contains(&HostId(0)), "{seen:?}");
+}

@@ -9,7 +9,7 @@ use statite_protocol::wire::HostMessage;
 use statite_protocol::{Client, ClientEvent, HostId, OfferError, Seq};
 
 use crate::Cluster;
-use crate::ground::{Ground, OpenError, Options};
+use crate::ground::{Ground, OpenError, Options, OtherGrant};
 
 /// One client of one session, with a socket of its own. No method but the waits blocks.
 pub struct Driver {
@@ -76,6 +76,16 @@ impl Driver {
     pub fn deadline(&self) -> Instant {
         let own = self.ground.deadline(&self.client);
         self.ground.endpoint.next_deadline().map_or(own, |transport| transport.min(own))
+    }
+
+    /// Goes on with another token for the same client, on the connections that are open.
+    pub fn renew(&mut self, token: Credential) -> Result<(), OtherGrant> {
+        self.ground.renewer.renew(token)
+    }
+
+    /// Whether the client is refused because its token has expired or been revoked.
+    pub fn needs_new_token(&self) -> bool {
+        self.ground.token_is_refused && self.client.refusal().is_some()
     }
 
     /// Why hosts turn the token down, if they do. The events then say only that none is reachable.

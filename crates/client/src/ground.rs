@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_net::{BindError, CellId, Credential, Endpoint, Event, Grant, Identity, Peer, SendError};
+use statite_net::{
+    BindError, CellId, Credential, Endpoint, Event, Grant, Identity, Peer, Rejection, SendError, Shared,
+};
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
-use statite_protocol::{Client, ClientSettings, HostId, SiteId, SiteName, Start, Time};
+use statite_protocol::{Client, ClientSettings, HostId, SiteName, Start, Time};
 
 use crate::Arrival;
 use crate::Cluster;
+use crate::updates::{self, Updates};
 
 /// How far ahead the sky is searched for the next rise or set.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
@@ -28,7 +31,9 @@ pub struct Options {
 pub enum OpenError {
     #[error("opening a session takes a client's token, and this is the credential of {0}")]
     NotAToken(Identity),
-    #[error("the token is for site {0:?}, which the cluster file does not have; add it there")]
+    #[error(
+        "the token is for site {0:?}, which the cluster does not have; add it with `statite cluster apply`"
+    )]
     NoSuchSite(SiteName),
     #[error("the token is for cell {0}, which the cluster file does not have; get a newer one")]
     NoSuchCell(CellId),
@@ -38,12 +43,37 @@ pub enum OpenError {
     Thread(std::io::Error),
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a token can be renewed only by one for the same client of the same session, and this is for {0}")]
+pub struct OtherGrant(Identity);
+
+/// Replaces a client's token, from any thread.
+#[derive(Clone)]
+pub(crate) struct Renewer {
+    identity: Identity,
+    net: Shared,
+}
+
+impl Renewer {
+    pub fn renew(&self, token: Credential) -> Result<(), OtherGrant> {
+        if token.identity() != self.identity {
+            return Err(OtherGrant(token.identity()));
+        }
+        self.net.set_credential(token);
+        Ok(())
+    }
+}
+
 pub(crate) struct Ground {
     pub endpoint: Endpoint,
     /// Why a host last turned the token down, unless one has spoken since.
     pub rejection: Option<String>,
+    /// Whether that was because the token has expired or been revoked.
+    pub token_is_refused: bool,
+    pub renewer: Renewer,
     cluster: Cluster,
-    site: SiteId,
+    updates: Updates,
+    site: SiteName,
     origin: Instant,
     sky_changes_at: Instant,
     /// How long a host that has risen is left alone, if there is another. Otherwise all of a site's
@@ -59,15 +89,22 @@ pub(crate) struct Ground {
 impl Ground {
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
         let Grant { site, cell, .. } = token.grant().ok_or(OpenError::NotAToken(token.identity()))?;
+        if cluster.newest().sky.site_named(&site).is_none() {
+            updates::catch_up(&cluster.newest(), &token, options.bind);
+        }
+        let cluster = cluster.newest();
         if cell.0 >= cluster.file.book.cells() {
             return Err(OpenError::NoSuchCell(cell));
         }
-        let site = cluster.sky.site_named(&site).ok_or(OpenError::NoSuchSite(site))?;
-        let origin = Instant::now();
+        cluster.sky.site_named(&site).ok_or(OpenError::NoSuchSite(site))?;
+        let (origin, config) = (Instant::now(), cluster.caller(options.bind, token));
         let ground = Self {
-            endpoint: Endpoint::bind(cluster.caller(options.bind, token))?,
+            renewer: Renewer { identity: config.credential.identity(), net: config.shared.clone() },
+            endpoint: Endpoint::bind(config)?,
             rejection: None,
-            cluster: cluster.clone(),
+            token_is_refused: false,
+            cluster,
+            updates: Updates::new(origin),
             site,
             origin,
             sky_changes_at: origin,
@@ -90,18 +127,22 @@ impl Ground {
             match event {
                 Event::Datagram { from: Peer::Host(host), bytes, stamp } => match wire::decode(&bytes) {
                     Ok(message) => {
-                        self.rejection = None;
+                        (self.rejection, self.token_is_refused) = (None, false);
                         tap(Arrival { host, read_at: now, stamp }, &message);
                         client.handle(Time::at(now - self.origin), host, message);
                     }
                     Err(error) => tracing::warn!(host = host.0, %error, "ignored a host's message"),
                 },
+                Event::Message { from: Peer::Host(host), bytes, .. } => {
+                    self.updates.on_message(host, &bytes, &self.cluster, &mut self.endpoint);
+                }
                 Event::Connected(Peer::Host(host)) => {
                     for (_, hello) in self.greetings.extract_if(.., |(to, _)| *to == host) {
                         let _ = self.endpoint.send_datagram(host, &hello);
                     }
                 }
                 Event::Rejected { host, reason } => {
+                    self.token_is_refused = matches!(reason, Rejection::OwnCredential(_));
                     self.rejection = Some(format!("host {} {reason}", host.number()));
                 }
                 _ => {}
@@ -112,6 +153,7 @@ impl Ground {
     pub fn flush(&mut self, client: &mut Client) {
         let now = Instant::now();
         if now >= self.sky_changes_at {
+            self.follow_configuration(now);
             self.look_up(now);
             client.set_hosts_in_range(&self.in_range);
         }
@@ -135,9 +177,19 @@ impl Ground {
         self.origin + client.deadline().since(Time::ZERO).min(sky)
     }
 
+    fn follow_configuration(&mut self, now: Instant) {
+        let newest = self.cluster.newest();
+        if newest.configuration.stamp != self.cluster.configuration.stamp {
+            self.renewer.net.set_cluster(newest.file.book.clone(), newest.file.trust());
+            self.cluster = newest;
+        }
+        self.updates.poll(now, &self.cluster, &mut self.endpoint);
+    }
+
     fn look_up(&mut self, now: Instant) {
         let time = self.cluster.sky_time(now);
-        let windows = self.cluster.sky.windows(self.site, time, time + LOOK_AHEAD);
+        let (sky, until) = (&self.cluster.sky, time + LOOK_AHEAD);
+        let windows = sky.site_named(&self.site).map_or_else(Vec::new, |site| sky.windows(site, time, until));
         let changes = windows.iter().flat_map(|window| [window.rise, window.rise + self.reserve, window.set]);
         let changes = changes.filter(|at| *at > time);
         self.sky_changes_at = now + changes.map(|at| at - time).fold(LOOK_AHEAD, Duration::min);

@@ -24,11 +24,11 @@
 
 mod driver;
 mod ground;
-
 mod session;
+mod updates;
 
 pub use driver::{Arrival, Driver, wait_any};
-pub use ground::{OpenError, Options};
+pub use ground::{OpenError, Options, OtherGrant};
 
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};

@@ -11,7 +11,7 @@ use statite_protocol::wire::Refusal;
 use statite_protocol::{Client, ClientEvent, OfferError, Seq};
 
 use crate::Cluster;
-use crate::ground::{Ground, OpenError, Options};
+use crate::ground::{Ground, OpenError, Options, OtherGrant, Renewer};
 
 /// One client of one session. It follows the session from host to host by itself.
 ///
@@ -20,6 +20,7 @@ use crate::ground::{Ground, OpenError, Options};
 pub struct Session {
     shared: Arc<Shared>,
     waker: Waker,
+    renewer: Renewer,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -42,13 +43,15 @@ struct State {
 impl Session {
     /// Returns at once, and inputs can be sent at once. Opening never creates a session: one that does
     /// not exist, like one that cannot be reached, shows as [`ClientEvent::Refused`] within two seconds.
+    ///
+    /// Only if `cluster` lacks the token's site does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
         let (ground, client) = Ground::open(cluster, token, options)?;
         let state = Mutex::new(State { client, rejection: None, closing: false });
         let (shared, waker) = (Arc::new(Shared { state, changed: Condvar::new() }), ground.endpoint.waker());
-        let theirs = shared.clone();
+        let (theirs, renewer) = (shared.clone(), ground.renewer.clone());
         let thread = thread::Builder::new().name("statite-client".into()).spawn(move || run(ground, &theirs));
-        Ok(Self { shared, waker, thread: Some(thread.map_err(OpenError::Thread)?) })
+        Ok(Self { shared, waker, renewer, thread: Some(thread.map_err(OpenError::Thread)?) })
     }
 
     /// Numbers an input and keeps it until it is acknowledged. Blocks while too many are kept.
@@ -107,6 +110,12 @@ impl Session {
     /// Lets the session forget outputs up to `through`. Needed only without `confirm_on_delivery`.
     pub fn confirm(&self, through: Seq) {
         self.shared.state.lock().client.confirm(through);
+    }
+
+    /// Goes on with another token for the same client, on the connections that are open. It also ends a refusal that
+    /// was due to the old one's expiry.
+    pub fn renew(&self, token: Credential) -> Result<(), OtherGrant> {
+        self.renewer.renew(token)
     }
 
     /// The refusal that is in force, if any.

@@ -15,7 +15,7 @@ pub trait Environment: Send + Sync {
     }
 
     /// What apps read. The host itself reads it once, to place itself in the sky's schedule, and
-    /// keeps time monotonically from then on.
+    /// keeps time monotonically from then on. It is also one of the clocks by which credentials expire.
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
     }

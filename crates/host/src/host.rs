@@ -8,17 +8,18 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use rustix::thread::{Pid, gettid};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use statite_cluster::{ClusterFile, FileError, read_secret};
+use statite_cluster::{Cluster, Configuration, FileError, Unusable};
 use statite_courier::Courier;
-use statite_net::{BindError, Credential, Endpoint, Identity, Plane};
+use statite_net::{BindError, Config, Endpoint, Identity, Invalid, Plane, Shared};
 use statite_protocol::{Driver, HostId, Input};
 use statite_sky::{CellId, ProcessId};
 use statite_store::{LogEvent, Store, StoreError};
 use statite_sys::{Slices, prefer};
 
 use crate::clock::Clock;
+use crate::configuration::{Configurator, Gossip, Stored, read_credential};
 use crate::copy::{Copies, Donors, Supplies};
 use crate::desk::Desk;
 use crate::live::Live;
@@ -38,6 +39,10 @@ pub enum HostError {
     File(#[from] FileError),
     #[error("the cluster file is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),
+    #[error(transparent)]
+    Configuration(#[from] Unusable),
+    #[error("the new credential {0}")]
+    Credential(Invalid),
     #[error("this is host {}, but its credential is that of {holder}; correct `id`, `cell` or `credentials`", id.number())]
     NotThisHost { id: ProcessId, holder: Identity },
     #[error("the cluster file has {count} cells, numbered from 0, so there is no cell {cell}")]
@@ -68,6 +73,7 @@ pub enum HostError {
 /// A running host. Dropping it stops it as a crash would, without handing anything on.
 pub struct Host {
     stopper: Stopper,
+    configurator: Arc<Configurator>,
     live: Option<JoinHandle<Result<(), HostError>>>,
     live_id: Pid,
     monitor: Option<Monitor>,
@@ -94,29 +100,23 @@ impl Stopper {
 impl Host {
     /// Returns once the sockets are bound and the disk has been read.
     pub fn start(config: &HostConfig, environment: Arc<dyn Environment>) -> Result<Self, HostError> {
-        let (id, cluster) = (HostId(config.id), ClusterFile::load(&config.cluster)?);
-        let sky = cluster.sky.build()?;
-        if cluster.sky.elements.as_ref().is_some_and(|sets| sets.hosts.is_empty() || sets.time_zero.is_none())
-        {
-            tracing::warn!(
-                "set sky.elements.hosts and time_zero, or newer element sets will displace the hosts"
-            );
-        }
+        let (id, process) = (HostId(config.id), config.process());
+        let (file, credential) = (Configuration::load(&config.cluster)?, read_credential(config)?);
         config.release_mib_s.map(statite_membrane::pace_release).transpose()?;
-        let credential: Credential = read_secret(&config.credentials)?;
-        let (process, cells) = (config.process(), cluster.book.cells());
-        if credential.identity() != Identity::Host(process) {
-            return Err(HostError::NotThisHost { id: process, holder: credential.identity() });
-        }
-        if id.0 >= sky.host_count() {
-            return Err(HostError::NotInSky { id: id.0, count: sky.host_count() });
-        }
-
-        if config.cell >= cells {
-            return Err(HostError::NoSuchCell { cell: process.cell, count: cells });
-        }
         let ([log_directory, base_directory], locks) = directories::claim(config)?;
-        let endpoint = Endpoint::bind(cluster.endpoint(config.bind.live, Plane::Live, credential.clone()))?;
+        let remembered = Stored::new(&base_directory);
+        let cluster = Cluster::build(remembered.recall(file))?;
+        check_place(&cluster, process)?;
+
+        let machine = environment.clone();
+        let net = Shared::with_wall_clock(move || machine.wall_clock());
+        remembered.time().inspect(|&time| net.recall_time(time));
+        let port = |bind, plane| Config {
+            shared: net.clone(),
+            ..cluster.file.endpoint(bind, plane, credential.clone())
+        };
+        let (live, bulk) = (port(config.bind.live, Plane::Live), port(config.bind.bulk, Plane::Bulk));
+        let endpoint = Endpoint::bind(live)?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
         let (store, stored) = Store::open(
             environment.disk(),
@@ -134,9 +134,10 @@ impl Host {
         }
         tracing::info!(host = %process, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
 
-        let (sky, clock) = (Arc::new(sky), Clock::start(environment.wall_clock(), cluster.epoch));
-        let donors = Arc::new(Donors::new(id, sky.clone(), clock));
-        let bulk = cluster.endpoint(config.bind.bulk, Plane::Bulk, credential);
+        let clock = Clock::start(environment.wall_clock(), cluster.file.epoch);
+        let cells = cluster.file.book.cells();
+        let configurator = Configurator::new(cluster, net, credential, config, remembered, mailbox.clone());
+        let donors = Arc::new(Donors::new(id, configurator.cluster(), clock));
         let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
         let (log, bases, bundles) = (Arc::new(store.log), store.bases, store.bundles);
         let courier = Courier::start(id, bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
@@ -162,8 +163,19 @@ impl Host {
             copies: Copies::new(supplies, donors, &spawner),
             transfers: Transfers::new(courier, bases.clone(), telemetry.clone(), mailbox.clone(), &spawner),
             callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),
-            planner: Planner::new(sky, clock, telemetry.clone(), mailbox.clone(), &spawner),
+            planner: Planner::new(
+                &configurator.cluster(),
+                process.cell,
+                clock,
+                telemetry.clone(),
+                mailbox.clone(),
+                &spawner,
+            ),
+            gossip: Gossip::new(process, configurator.clone(), mailbox.clone(), &spawner),
+            configurator: configurator.clone(),
+            early_calls: Vec::new(),
             desk: Desk::new(
+                configurator.clone(),
                 log.clone(),
                 bases.clone(),
                 bundles.clone(),
@@ -187,11 +199,16 @@ impl Host {
             Ok(live.run(&tuning)?)
         })?;
         let live_id = live_id.recv().expect("the thread's first act");
-        Ok(Self { stopper, live: Some(live), live_id, monitor, _locks: locks })
+        Ok(Self { stopper, configurator, live: Some(live), live_id, monitor, _locks: locks })
     }
 
     pub fn stopper(&self) -> Stopper {
         self.stopper.clone()
+    }
+
+    /// Takes a renewed credential, and the cluster file if that is signed and newer. Problems are only logged.
+    pub fn reload(&self) {
+        self.configurator.reload();
     }
 
     /// Where `/metrics` and `/health` are served, if they are.
@@ -199,11 +216,18 @@ impl Host {
         self.monitor.as_ref().map(|monitor| monitor.address)
     }
 
-    /// Runs as the whole of a process. The first SIGTERM or SIGINT drains the host; the second stops it.
+    /// Runs as the whole of a process. SIGHUP reloads. The first SIGTERM or SIGINT drains the host; the second stops it.
     pub fn serve(self) -> Result<(), HostError> {
-        let (mut signals, stopper) = (Signals::new([SIGTERM, SIGINT])?, self.stopper());
+        let (mut signals, stopper) = (Signals::new([SIGTERM, SIGINT, SIGHUP])?, self.stopper());
+        let configurator = self.configurator.clone();
         thread::Builder::new().name("signals".into()).spawn(move || {
-            let mut signals = signals.forever();
+            let is_to_stop = |&signal: &_| {
+                if signal == SIGHUP {
+                    configurator.reload();
+                }
+                signal != SIGHUP
+            };
+            let mut signals = signals.forever().filter(is_to_stop);
             signals.next();
             tracing::info!("draining; signal again to stop at once");
             stopper.drain();
@@ -226,6 +250,27 @@ impl Drop for Host {
         self.stopper.stop();
         self.live.take().map(JoinHandle::join);
     }
+}
+
+fn check_place(cluster: &Cluster, process: ProcessId) -> Result<(), HostError> {
+    let (hosts, cells) = (cluster.sky.host_count(), cluster.file.book.cells());
+    if cluster
+        .file
+        .sky
+        .elements
+        .as_ref()
+        .is_some_and(|sets| sets.hosts.is_empty() || sets.time_zero.is_none())
+    {
+        tracing::warn!("set sky.elements.hosts and time_zero, or newer element sets will displace the hosts");
+    }
+    cluster.sky.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+    if process.host.0 >= hosts {
+        return Err(HostError::NotInSky { id: process.host.0, count: hosts });
+    }
+    if process.cell.0 >= cells {
+        return Err(HostError::NoSuchCell { cell: process.cell, count: cells });
+    }
+    Ok(())
 }
 
 fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {

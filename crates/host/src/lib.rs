@@ -11,6 +11,7 @@
 //! | the `desk`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
 //! | `planner` | Asks the sky where sessions should be |
+//! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |
 //! | `usher` | Finds the live thread a core of its own |
 //!
 //! A host knows nothing of emulation. All that it takes from its machine is an [`Environment`].
@@ -19,6 +20,7 @@ pub mod archive;
 mod bundles;
 mod clock;
 pub mod config;
+mod configuration;
 mod copy;
 mod desk;
 mod directories;

@@ -26,6 +26,15 @@ pub(crate) enum Mail {
         by: Peer,
         charter: Box<Charter>,
     },
+    /// A new version of the configuration is in force on the sockets.
+    Reconfigured,
+    /// A peer's offer of one has been dealt with, whatever came of it.
+    OfferHandled,
+    /// This host's offer, for a peer that asked.
+    Offer {
+        to: Peer,
+        offer: Vec<u8>,
+    },
     Examine(Sender<Vitals>),
     /// Hand every session on, and stop when that is done or the time is up.
     LeaveWithin(Duration),

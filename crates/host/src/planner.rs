@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use statite_admin::{Candidate, Happening};
+use statite_cluster::Cluster;
 use statite_protocol::{Input, SessionId};
-use statite_sky::{HostId, SiteName, Situation, Sky, SkyTime};
+use statite_sky::{CellId, HostId, SiteName, Situation, Sky, SkyTime};
 
 use crate::clock::Clock;
 use crate::mail::Mailbox;
@@ -14,6 +15,9 @@ use crate::threads::{Spawner, Worker};
 
 pub(crate) struct Planner {
     sky: Arc<Sky>,
+    cell: CellId,
+    /// The hosts of the sky that have been revoked, or have no address in this cell.
+    absent: Vec<HostId>,
     clock: Clock,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -24,14 +28,17 @@ pub(crate) struct Planner {
 
 impl Planner {
     pub fn new(
-        sky: Arc<Sky>,
+        cluster: &Cluster,
+        cell: CellId,
         clock: Clock,
         telemetry: Arc<Telemetry>,
         mailbox: Mailbox,
         spawner: &Spawner,
     ) -> Self {
         Self {
-            sky,
+            sky: cluster.sky.clone(),
+            cell,
+            absent: absent(cluster, cell),
             clock,
             telemetry,
             mailbox,
@@ -40,10 +47,15 @@ impl Planner {
         }
     }
 
-    pub fn plan(&mut self, session: SessionId, situation: Situation) {
+    pub fn reconfigure(&mut self, cluster: &Cluster) {
+        (self.sky, self.absent) = (cluster.sky.clone(), absent(cluster, self.cell));
+    }
+
+    pub fn plan(&mut self, session: SessionId, mut situation: Situation) {
         if !self.wishes.contains_key(&session) && !self.knows(situation.site) {
             tracing::error!(%session, "{}", unknown_site(situation.site));
         }
+        situation.avoid.extend(&self.absent);
         let wishes = (situation.avoid.clone(), situation.pinned);
         let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
         let (sky, clock) = (self.sky.clone(), self.clock);
@@ -68,6 +80,10 @@ impl Planner {
     pub fn forget(&mut self, session: SessionId) {
         self.wishes.remove(&session);
     }
+}
+
+fn absent(cluster: &Cluster, cell: CellId) -> Vec<HostId> {
+    cluster.sky.hosts().filter(|host| !cluster.file.is_usable(host.in_cell(cell))).collect()
 }
 
 /// The hosts that could take over at `fence`, with the facts that placement goes by.

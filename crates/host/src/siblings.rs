@@ -7,13 +7,19 @@ use statite_sky::ProcessId;
 const LEAST_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Siblings {
+    process: ProcessId,
     pub processes: Vec<ProcessId>,
     reported: Option<Instant>,
 }
 
 impl Siblings {
     pub fn new(own: ProcessId, cells: u16) -> Self {
-        Self { processes: own.host.processes(cells).filter(|&other| other != own).collect(), reported: None }
+        let processes = own.host.processes(cells).filter(|&other| other != own).collect();
+        Self { process: own, processes, reported: None }
+    }
+
+    pub fn set_cells(&mut self, cells: u16) {
+        self.processes = Self::new(self.process, cells).processes;
     }
 
     /// Whether to report now. An empty report keeps the connection ready.

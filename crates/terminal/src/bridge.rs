@@ -64,6 +64,7 @@ pub(crate) fn serve(mut socket: Socket, slot: &Slot, shared: &Shared) {
 
 struct Bridge<'a> {
     socket: &'a mut Socket,
+    shared: &'a Shared,
     driver: Driver,
     seat: Arc<Seat>,
     next_input: Seq,
@@ -74,7 +75,7 @@ struct Bridge<'a> {
 }
 
 impl<'a> Bridge<'a> {
-    fn open(socket: &'a mut Socket, shared: &Shared) -> Result<Self, End> {
+    fn open(socket: &'a mut Socket, shared: &'a Shared) -> Result<Self, End> {
         let deadline = Instant::now() + OPEN_WITHIN;
         let (token, resume) = loop {
             match FromHeadset::parse(read_by(socket, deadline)?)? {
@@ -83,13 +84,9 @@ impl<'a> Bridge<'a> {
                 None => {}
             }
         };
-        let token: Credential = token.parse().map_err(|error| Code::BadToken.because(error))?;
+        let token = check_token(&token, shared)?;
         let grant =
             token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
-        // Hosts check it too, but while none can be reached a forgery would hold a headset's place.
-        if shared.cluster.file.trust().check(&token).is_err() {
-            return Err(Code::BadToken.because("the token was not issued by this cluster").into());
-        }
         let site = grant.site.to_string();
         if shared.settings.site.is_some_and(|served| served != grant.site) {
             return Err(Code::BadToken.because(format!("the token is for another site, {site}")).into());
@@ -116,7 +113,17 @@ impl<'a> Bridge<'a> {
         blocked(socket.write(opened.into()))?;
         let now = Instant::now();
         let next_input = acknowledged.next();
-        Ok(Self { socket, driver, seat, next_input, digest, warned: false, heard_at: now, alive_at: now })
+        Ok(Self {
+            socket,
+            shared,
+            driver,
+            seat,
+            next_input,
+            digest,
+            warned: false,
+            heard_at: now,
+            alive_at: now,
+        })
     }
 
     fn run(mut self) -> End {
@@ -137,9 +144,11 @@ impl<'a> Bridge<'a> {
         while let Some(event) = self.driver.next_event() {
             self.tell(event)?;
         }
-        // The token's signature has been checked here, so it is the host that is wrong.
+        if let Some(rejection) = self.driver.rejection().filter(|_| self.driver.needs_new_token()) {
+            return Err(Code::BadToken.because(rejection).into());
+        }
         if let Some(rejection) = self.driver.rejection().filter(|_| !self.warned) {
-            tracing::warn!(rejection, "a host's address in the cluster file is wrong");
+            tracing::warn!(rejection, "a host has turned a connection down");
             self.warned = true;
         }
         self.keep_alive()?;
@@ -158,6 +167,10 @@ impl<'a> Bridge<'a> {
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
                 Some(FromHeadset::Confirm { through }) => self.driver.confirm(through),
+                Some(FromHeadset::Renew { token }) => self
+                    .driver
+                    .renew(check_token(&token, self.shared)?)
+                    .map_err(|it| Code::BadToken.because(it))?,
                 Some(FromHeadset::Open { .. }) => {
                     return Err(Code::BadMessage.because("a connection opens only once").into());
                 }
@@ -216,6 +229,13 @@ impl<'a> Bridge<'a> {
         }
         Ok(())
     }
+}
+
+/// Hosts check it too, but while none can be reached a forgery would hold a headset's place.
+fn check_token(text: &str, shared: &Shared) -> Result<Credential, Fault> {
+    let token = text.parse().map_err(|error| Code::BadToken.because(error))?;
+    let checked = shared.cluster.newest().file.trust().check(&token);
+    checked.map(|()| token).map_err(|invalid| Code::BadToken.because(format!("the token {invalid}")))
 }
 
 /// `None` if the socket would block. What was being written is then buffered, not lost.

@@ -16,6 +16,9 @@ pub(crate) enum FromHeadset {
     Confirm {
         through: Seq,
     },
+    Renew {
+        token: String,
+    },
     #[serde(skip)]
     Input {
         number: Seq,

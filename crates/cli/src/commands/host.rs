@@ -31,6 +31,7 @@ const BUFFERED_LINES: usize = 4096;
     subcommand_negates_reqs = true,
     after_help = "\
 SIGTERM or Ctrl-C hands the host's sessions on before it stops. A second one stops it at once.
+SIGHUP makes it read its credential and the cluster file again.
 
 Examples:
   statite host /etc/statite/host.toml --log-format json

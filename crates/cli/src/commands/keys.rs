@@ -11,11 +11,12 @@ use std::time::{Duration, SystemTime};
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::ClusterKey;
-use statite_cluster::{ClusterFile, write_secret};
-use statite_net::{AddressBook, CellId, HostAddress, HostId, ProcessId};
-use statite_sky::{SkyConfig, Train};
+use statite_cluster::{ClusterFile, Signed, write_secret};
+use statite_net::{AddressBook, CellId, HostAddress, HostId, Identity, ProcessId};
+use statite_sky::{SkyConfig, Train, WrittenPass};
 
-use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_key};
+use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_of};
+use crate::lifetime::Lifetime;
 
 /// Drag and manoeuvres take a low satellite seconds away from an element set that is this old.
 const STALE_AFTER: Duration = Duration::from_secs(7 * 86_400);
@@ -27,11 +28,15 @@ const STALE_AFTER: Duration = Duration::from_secs(7 * 86_400);
   statite keys new fleet --cells 2 --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400+10.0.1.3:7400
   statite keys host 4 --key fleet/cluster.key --out host-4.credential
   statite keys operator --key fleet/cluster.key --out alice.credential
+  statite keys renew --key fleet/cluster.key fleet/*.credential
 
 Clients get theirs from `statite token`.")]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
+    /// After how long the credentials expire, or `never`
+    #[arg(long, global = true, default_value = "365d", value_name = "TIME")]
+    expires: Lifetime,
 }
 
 #[derive(clap::Subcommand)]
@@ -60,6 +65,14 @@ enum Action {
     },
     /// Issue a credential for an operator
     Operator(Issue),
+    /// Give credentials a new expiry, in place. A host takes its own on SIGHUP, without a pause
+    Renew {
+        #[arg(required = true, value_name = "CREDENTIAL")]
+        files: Vec<PathBuf>,
+        /// The cluster's key
+        #[arg(long, env = "STATITE_KEY", default_value = KEY_FILE, value_name = "FILE")]
+        key: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -85,19 +98,37 @@ impl FromStr for HostAddresses {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let expires = args.expires.end(SystemTime::now());
     match args.action {
-        Action::New { directory, hosts, cells, sky } => new(&directory, &hosts, cells, sky.as_deref())?,
-        Action::Host { number, issue } => {
-            write_secret(&issue.out, &read_key(&issue.key)?.host(number)).into_diagnostic()?;
+        Action::New { directory, hosts, cells, sky } => {
+            new(&directory, &hosts, cells, sky.as_deref(), expires)?
         }
-        Action::Operator(issue) => {
-            write_secret(&issue.out, &read_key(&issue.key)?.operator()).into_diagnostic()?
+        Action::Host { number, issue } => issue.write(Identity::Host(number), expires)?,
+        Action::Operator(issue) => issue.write(Identity::Operator, expires)?,
+        Action::Renew { files, key } => {
+            let key = read_key(&key)?;
+            let old = files.iter().map(|path| read_credential(path)).collect::<Result<Vec<_>>>()?;
+            for (path, old) in files.iter().zip(old) {
+                write_secret(path, &key.renew(&old, expires)).into_diagnostic()?;
+            }
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn new(directory: &Path, hosts: &[HostAddresses], cells: Option<u16>, sky: Option<&Path>) -> Result<()> {
+impl Issue {
+    fn write(&self, identity: Identity, expires: Option<SystemTime>) -> Result<()> {
+        write_secret(&self.out, &read_key(&self.key)?.issue(identity, expires)).into_diagnostic()
+    }
+}
+
+fn new(
+    directory: &Path,
+    hosts: &[HostAddresses],
+    cells: Option<u16>,
+    sky: Option<&Path>,
+    expires: Option<SystemTime>,
+) -> Result<()> {
     let key_path = directory.join(KEY_FILE);
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
     ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
@@ -105,7 +136,7 @@ fn new(directory: &Path, hosts: &[HostAddresses], cells: Option<u16>, sky: Optio
     let mut sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
     sky.pin().into_diagnostic().context("the sky is wrong")?;
     let epoch = choose_epoch(&mut sky)?;
-    let in_sky = sky.build().into_diagnostic()?.host_count() as usize;
+    let in_sky = sky.build().inspect(warn_of).into_diagnostic()?.host_count() as usize;
     ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
 
     let key = ClusterKey::generate();
@@ -116,19 +147,23 @@ fn new(directory: &Path, hosts: &[HostAddresses], cells: Option<u16>, sky: Optio
         .into_diagnostic()
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write_secret(&key_path, &key).into_diagnostic()?;
-    write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
+    write_secret(&directory.join(CREDENTIAL_FILE), &key.issue(Identity::Operator, expires))
+        .into_diagnostic()?;
     for host in book.processes() {
-        write_secret(&directory.join(format!("host-{}.credential", host.number())), &key.host(host))
-            .into_diagnostic()?;
+        write_secret(
+            &directory.join(format!("host-{}.credential", host.number())),
+            &key.issue(Identity::Host(host), expires),
+        )
+        .into_diagnostic()?;
     }
-    let file = ClusterFile::new(key.authority(), epoch, book, sky);
-    file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
+    let file = ClusterFile { version: 1, ..ClusterFile::new(key.authority(), epoch, book, sky) };
+    Signed::new(&file, &key).save(&directory.join(CLUSTER_FILE), &file).into_diagnostic()?;
     println!(
         "Wrote to {}:
   cluster.toml         for every host, terminal and operator; it holds no secret
   host-N.credential    for host N alone; its process in cell C has host-N.C.credential
   operator.credential  for operators
-  cluster.key          signs credentials and tokens; keep it off the hosts",
+  cluster.key          signs credentials, tokens and changes; keep it off the hosts",
         directory.display()
     );
     Ok(())
@@ -174,12 +209,18 @@ fn address_book(hosts: &[HostAddresses], cells: Option<u16>) -> Result<AddressBo
     Ok(AddressBook::listing(entries))
 }
 
+/// Two hosts are always in range, so that a source has a standby.
 fn taking_turns(hosts: u32) -> SkyConfig {
-    SkyConfig {
-        sites: vec!["farm".into()],
-        train: Some(Train { hosts, ..Train::default() }),
-        ..SkyConfig::default()
+    let farm = SkyConfig { sites: vec!["farm".into()], ..SkyConfig::default() };
+    if hosts > 3 {
+        return SkyConfig { train: Some(Train { hosts, ..Train::default() }), ..farm };
     }
+    // A train needs a fourth host for that, because its windows vary. These are each away for 90 s in 360.
+    let pass = |host| {
+        let set_s = 120.0 * f64::from(host + 1);
+        WrittenPass { host, rise_s: set_s - 270.0, set_s, ..WrittenPass::default() }
+    };
+    SkyConfig { passes: (0..hosts).map(pass).collect(), period_s: Some(360.0), ..farm }
 }
 
 fn read_sky(path: &Path) -> Result<SkyConfig> {

@@ -1,6 +1,7 @@
 //! The subcommands. An error means that the command could not run.
 
 mod check;
+mod cluster;
 mod completions;
 mod demo;
 mod deploy;
@@ -39,6 +40,7 @@ pub enum Command {
     Sim(sim::Args),
     Host(host::Args),
     Status(status::Args),
+    Cluster(cluster::Args),
     Session(session::Args),
     New(new::Args),
     Check(check::Args),
@@ -65,6 +67,7 @@ impl Command {
             Self::Sim(args) => sim::run(args),
             Self::Host(args) => host::run(args),
             Self::Status(args) => status::run(args),
+            Self::Cluster(args) => cluster::run(args),
             Self::Session(args) => session::run(args),
             Self::New(args) => new::run(args),
             Self::Check(args) => check::run(args),

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use miette::{IntoDiagnostic, WrapErr};
 use statite_lab::sizing::{Machine, Sizing, demand};
 
+use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::scenario_args::ScenarioArgs;
 
@@ -37,7 +38,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let scenario = args.scenario.load()?;
-    let sky = scenario.sky.build().into_diagnostic()?;
+    let sky = scenario.sky.build().inspect(warn_of).into_diagnostic()?;
     let demand = demand(&scenario, &sky, 0);
     let title = format!(
         "{}: {} sessions, {} sites, {} hosts, {}",

@@ -11,6 +11,7 @@ use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
 
+use super::cluster::versions::Versions;
 use super::session::{condition, describe};
 use crate::cluster_files::hosts_or_processes;
 use crate::exit;
@@ -49,6 +50,7 @@ struct Row<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let survey = operator.survey().into_diagnostic()?;
+    let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
     let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
     let mut open = survey.sessions();
@@ -72,6 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     text += &format!("\n{} of {} open sessions are serving", open.len() - unserved.len(), open.len());
     text += &describe::waiting(&open);
+    text = format!("{}\n{}", text.trim_end(), versions.summary());
 
     let sourceless = open.iter().filter(|session| session.source().is_none());
     let without_source: Vec<_> = sourceless.map(|session| session.id().to_string()).collect();
@@ -79,8 +82,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (id, waits_for) = (it.id().to_string(), condition::waits_for(it));
         json!({ "id": id, "name": it.status().name, "state": it.state_name(), "waits_for": waits_for })
     };
+    let behind = versions.rows.iter().filter(|row| row.configuration == "behind");
     let json = json!({
         "hosts": rows, "open_sessions": open.len(), "without_source": without_source,
+        "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
         "not_serving": unserved.iter().map(halt).collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);

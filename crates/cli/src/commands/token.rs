@@ -5,23 +5,33 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use statite_admin::Operator;
-use statite_client::{CellId, Cluster, ClusterKey, Grant};
+use statite_client::{CellId, Grant};
+use statite_net::Identity;
 use statite_protocol::SessionId;
 
-use crate::cluster_files::{CLUSTER_FILE, KEY_FILE, choose_site, load_cluster, read_key};
+use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster, signing_key};
+use crate::lifetime::Lifetime;
 
-/// Print a token that opens one session as one client. With one cell, no host is asked
+/// Print a token that opens one session as one client. Another for the same client renews it
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
-  statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7
-  statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7 --client 1 --site north")]
+#[command(
+    after_help = "No host is asked if the session's whole id is given, and its site and cell are given or are the only ones.
+
+Examples:
+  statite token turbine-7
+  statite token 5f0c --client 1 --expires 12h
+  statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7 --site north"
+)]
 pub struct Args {
-    /// The session's whole id
-    session: SessionId,
+    /// The session's name, or its id or the start of that
+    session: String,
     /// The client's number. Each headset of a session needs its own
     #[arg(long, default_value_t = 0, value_name = "N")]
     client: u32,
-    /// The session's site [default: the only one]
+    /// After how long the token expires, or `never`
+    #[arg(long, default_value = "30d", value_name = "TIME")]
+    expires: Lifetime,
+    /// The session's site [default: the only one, or else the hosts are asked]
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
     /// The session's cell [default: the only one, or else the hosts are asked]
@@ -37,30 +47,31 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
-    let key_path = args.key.unwrap_or_else(|| args.cluster.with_file_name(KEY_FILE));
-    let key = read_key(&key_path)?;
-    ensure!(
-        key.authority() == cluster.file.authority,
-        "{} is not the key of the cluster in {}",
-        key_path.display(),
-        args.cluster.display()
-    );
-    let (_, site) = choose_site(&cluster.sky, args.site.as_deref())?;
+    let key = signing_key(&cluster, &args.cluster, args.key.as_deref())?;
+    let mut operator = Operator::new(&cluster, key.operator(), None).into_diagnostic()?;
     let cells = cluster.file.book.cells();
-    let cell = match args.cell.or((cells == 1).then_some(0)) {
-        Some(cell) => CellId(cell),
-        None => ask_for_cell(&cluster, &key, args.session)
-            .wrap_err("cannot find the session's cell; name it with --cell")?,
-    };
-    ensure!(cell.0 < cells, "the cluster has {cells} cells, numbered from 0");
-    println!("{}", key.token(Grant { session: args.session.0, client: args.client, site, cell }));
-    Ok(ExitCode::SUCCESS)
-}
+    ensure!(args.cell.is_none_or(|cell| cell < cells), "the cluster has {cells} cells, numbered from 0");
+    let cell = args.cell.or((cells == 1).then_some(0)).map(CellId);
+    let is_known = args.site.is_some() || cluster.sky.site_count() == 1;
+    let site =
+        is_known.then(|| choose_site(&cluster.sky, args.site.as_deref())).transpose()?.map(|(_, name)| name);
 
-fn ask_for_cell(cluster: &Cluster, key: &ClusterKey, session: SessionId) -> Result<CellId> {
-    let mut operator = Operator::new(cluster, key.operator(), None).into_diagnostic()?;
-    match operator.source_of(session) {
-        Ok(_) => Ok(operator.cell()),
-        Err(_) => operator.find(&session.to_string()).map(|found| found.cell).into_diagnostic(),
-    }
+    let (session, site, cell) = match (args.session.parse::<SessionId>(), site, cell) {
+        (Ok(session), Some(site), Some(cell)) => (session, site, cell),
+        _ => {
+            let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
+            let found = operator.find(&args.session).into_diagnostic().wrap_err(advice)?;
+            let site = found.status().site;
+            ensure!(args.site.is_none_or(|given| given == *site), "the session is at site {site}");
+            ensure!(
+                args.cell.is_none_or(|given| given == found.cell.0),
+                "the session is in cell {}",
+                found.cell
+            );
+            (found.id(), site, found.cell)
+        }
+    };
+    let grant = Grant { session: session.0, client: args.client, site, cell };
+    println!("{}", key.issue(Identity::Client(grant), args.expires.end(operator.time())));
+    Ok(ExitCode::SUCCESS)
 }

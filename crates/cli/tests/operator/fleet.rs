@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use statite_client::ProcessId;
 use tempfile::TempDir;
@@ -49,12 +51,15 @@ impl Fleet {
             |host| Vec::from_iter((host..count).step_by(HOSTS as usize).map(|it| ip(it) + ":7400")).join("+");
         let addresses: Vec<_> = (0..HOSTS).map(of_host).collect();
         fleet.text(&format!("keys new . --sky sky.toml --hosts {}", addresses.join(",")));
+        // As on machines of their own, hosts do not see what the operator does to the original.
+        fs::copy(fleet.path("cluster.toml"), fleet.path("installed.toml")).unwrap();
 
         for host in 0..count {
             let process = ProcessId::at_index(host as usize, HOSTS);
             let cell =
                 if process.cell.is_first() { String::new() } else { format!("\ncell = {}", process.cell) };
             let config = example_config()
+                .replace("cluster.toml", "installed.toml")
                 .replace("id = 0", &format!("id = {}{cell}", process.host.0))
                 .replace("host-0", &format!("host-{}", process.number()))
                 .replace("/var/lib/statite", &format!("data-{host}"))
@@ -68,10 +73,14 @@ impl Fleet {
         fleet
     }
 
-    fn spawn(&self, host: u32) -> Process {
+    pub fn spawn(&self, host: u32) -> Process {
         let log = fs::File::options().create(true).append(true).open(self.path(&format!("host-{host}.log")));
         let command = &mut self.command(&format!("host host-{host}.toml --log-format json"));
         Process(command.stderr(log.unwrap()).spawn().unwrap())
+    }
+
+    pub fn signal(&self, host: u32, signal: Signal) {
+        kill(Pid::from_raw(self.hosts[host as usize].0.id() as i32), signal).unwrap();
     }
 
     pub fn kill(&mut self, host: u32) {

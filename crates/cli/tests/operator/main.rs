@@ -1,8 +1,11 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
 mod cells;
+mod configuration;
+mod credentials;
 mod endings;
 mod fleet;
+mod load;
 mod owners;
 mod probe;
 mod recovery;

@@ -1,13 +1,13 @@
 //! What the courier sees of this host: copies to cut bases from, and the routes to other hosts.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
+use statite_cluster::Cluster;
 use statite_courier::{Base, Donor};
 use statite_membrane::Image;
 use statite_protocol::{HostId, SessionId};
-use statite_sky::{Link, Route, Sky};
+use statite_sky::{Link, Route};
 
 use super::Cutter;
 use crate::clock::Clock;
@@ -15,13 +15,13 @@ use crate::clock::Clock;
 pub(crate) struct Donors {
     pub(super) cutters: Mutex<HashMap<SessionId, Cutter>>,
     id: HostId,
-    sky: Arc<Sky>,
+    cluster: Cluster,
     clock: Clock,
 }
 
 impl Donors {
-    pub fn new(id: HostId, sky: Arc<Sky>, clock: Clock) -> Self {
-        Self { cutters: Mutex::default(), id, sky, clock }
+    pub fn new(id: HostId, cluster: Cluster, clock: Clock) -> Self {
+        Self { cutters: Mutex::default(), id, cluster, clock }
     }
 }
 
@@ -37,10 +37,10 @@ impl Donor for Donors {
     }
 
     fn route(&self, to: HostId) -> Option<Route> {
-        self.sky.route(self.id, to, self.clock.sky_time())
+        self.cluster.newest().sky.route(self.id, to, self.clock.sky_time())
     }
 
     fn parallel_links(&self, to: HostId) -> Vec<Link> {
-        self.sky.parallel_links(self.id, to, self.clock.sky_time())
+        self.cluster.newest().sky.parallel_links(self.id, to, self.clock.sky_time())
     }
 }

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use statite_admin::{Call, Reply};
 use statite_membrane::Bundle;
-use statite_net::Peer;
+use statite_net::{Endpoint, Peer};
+use statite_protocol::Charter;
 use statite_protocol::wire::{self, Request, Response};
 use statite_store::{Bases, Bundles, Log};
 
 use self::upload::Uploads;
 use crate::bundles;
+use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
@@ -30,6 +32,7 @@ pub(crate) struct Desk {
 }
 
 struct Clerk {
+    configurator: Arc<Configurator>,
     log: Arc<Log>,
     bases: Bases,
     bundles: Bundles,
@@ -40,6 +43,7 @@ struct Clerk {
 
 impl Desk {
     pub fn new(
+        configurator: Arc<Configurator>,
         log: Arc<Log>,
         bases: Bases,
         bundles: Bundles,
@@ -48,7 +52,7 @@ impl Desk {
         spawner: &Spawner,
     ) -> Self {
         let uploads = Uploads::new(bases.clone(), spawner.clone());
-        let clerk = Arc::new(Clerk { log, bases, bundles, uploads, telemetry, mailbox });
+        let clerk = Arc::new(Clerk { configurator, log, bases, bundles, uploads, telemetry, mailbox });
         Self { clerk, worker: Worker::new("clerk", spawner) }
     }
 
@@ -57,12 +61,20 @@ impl Desk {
         &mut self,
         operator: Peer,
         bytes: &Bytes,
+        endpoint: &Endpoint,
         operate: impl FnOnce(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
         Some(match call {
             Some(Call::Node(Request::Found(charter))) if !charter.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
+            }
+            Some(Call::Node(Request::Found(charter))) if let Err(why) = self.clerk.check_site(&charter) => {
+                Reply::Refused(why)
+            }
+            Some(Call::Standing) => Reply::Standing(self.clerk.configurator.standing()),
+            Some(Call::Certificates) => {
+                Reply::Certificates(endpoint.certificates().map(|it| it.bytes().to_vec()).collect())
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
             _ if self.worker.backlog() >= MOST_WAITING => {
@@ -90,10 +102,28 @@ impl Clerk {
         });
     }
 
+    fn check_site(&self, charter: &Charter) -> Result<(), String> {
+        let (cluster, site) = (self.configurator.cluster(), charter.site);
+        cluster.sky.site_named(&site).map(drop).ok_or_else(|| {
+            let version = cluster.file.version;
+            format!("version {version} of the configuration has no site {site:?}; add it with `statite cluster apply`")
+        })
+    }
+
     fn look_up(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bases, bundles, .. } = self;
         Ok(match call {
-            Call::Node(_) => return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes")),
+            Call::Node(_) | Call::Standing | Call::Certificates => {
+                return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes"));
+            }
+            Call::GetConfiguration => {
+                let known = self.configurator.cluster().configuration;
+                let unsigned = known.stamp.is_unsigned.then(|| known.file.shared_text());
+                Reply::Configuration { signed: known.offer(), unsigned }
+            }
+            Call::PutConfiguration(offer) => {
+                self.configurator.learn(&offer).map(|()| Reply::Done).map_err(|error| error.to_string())?
+            }
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
@@ -114,7 +144,10 @@ impl Clerk {
             Call::PutBase { session, offset, part } => {
                 self.uploads.add(session, offset, part).map(|()| Reply::Done)?
             }
-            Call::FoundFromBase(charter) => self.uploads.finish(charter.id()).map(|()| Reply::Done)?,
+            Call::FoundFromBase(charter) => {
+                self.check_site(&charter)?;
+                self.uploads.finish(charter.id()).map(|()| Reply::Done)?
+            }
             Call::ReadLog { session, from } => match log.read(session, from, PART_BYTES) {
                 Ok(entries) if entries.is_empty() => {
                     return Err(format!("its log does not hold entry {from}"));

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use statite_net::{Lane, Peer};
 use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMessage};
-use statite_protocol::{Action, Blueprint, ClientId, HostId, Origin, SessionId, Time};
+use statite_protocol::{Action, Blueprint, ClientId, HostId, Notice, Origin, SessionId, Time};
 
 use super::Live;
 use crate::copy::Seed;
@@ -49,7 +49,12 @@ impl Live {
                 self.report_to_siblings(Instant::now());
             }
             Action::Trial => self.copies.start_trial(),
-            Action::Notice { session, notice } => self.telemetry.notice(session, notice),
+            Action::Notice { session, notice } => {
+                if let Notice::TookOver { .. } = notice {
+                    self.log_revocations(self.clock.now(), session);
+                }
+                self.telemetry.notice(session, notice)
+            }
         }
         Ok(())
     }

@@ -6,14 +6,17 @@
 mod act;
 mod cadence;
 mod receive;
+mod reconfigure;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use statite_admin::{LANE, Reply};
-use statite_net::{Endpoint, Grant};
+use statite_cluster::gossip;
+use statite_net::{Endpoint, Grant, Peer};
 use statite_protocol::{ClientId, Driver, Input, SessionId, Time, wire};
 use statite_store::{Log, Submitter};
 use statite_sys::{Slices, prefer};
@@ -21,6 +24,7 @@ use statite_sys::{Slices, prefer};
 use self::cadence::Cadence;
 use crate::clock::Clock;
 use crate::config::Tuning;
+use crate::configuration::{Configurator, Gossip};
 use crate::copy::Copies;
 use crate::desk::Desk;
 use crate::mail::Mail;
@@ -47,6 +51,10 @@ pub(crate) struct Live {
     pub planner: Planner,
     pub siblings: Siblings,
     pub desk: Desk,
+    /// Operators' calls that came before this host could tell whether their credentials are revoked.
+    pub early_calls: Vec<(Peer, Bytes)>,
+    pub gossip: Gossip,
+    pub configurator: Arc<Configurator>,
     pub telemetry: Arc<Telemetry>,
 }
 
@@ -59,7 +67,7 @@ impl Live {
         while !self.has_left() {
             let (log_due, log_ready) =
                 submitter.as_ref().map(|it| it.wakes(Instant::now())).unwrap_or_default();
-            let until = [clock.instant(self.driver.deadline()), log_due];
+            let until = [clock.instant(self.driver.deadline()), log_due, self.gossip.deadline()];
             self.endpoint.wait_beside(log_ready, None, until.into_iter().flatten().min());
             let began = Instant::now();
 
@@ -72,6 +80,7 @@ impl Live {
                 let Ok(mail) = self.inbox.try_recv() else { break };
                 self.open(clock.now(), mail);
             }
+            self.follow_configuration(began);
             if let Some(ticket) = submitter.as_mut().and_then(Submitter::finish) {
                 self.driver.handle(clock.now(), Input::Synced(ticket));
             }
@@ -113,6 +122,9 @@ impl Live {
                 let reply = Reply::Node(self.driver.found_from_base(now, *charter));
                 let _ = self.endpoint.send(by, LANE, wire::encode(&reply));
             }
+            Mail::Reconfigured => self.reconfigure(now),
+            Mail::OfferHandled => self.gossip.on_offer_handled(),
+            Mail::Offer { to, offer } => _ = self.endpoint.send(to, gossip::LANE, offer),
             Mail::Examine(reply) => _ = reply.try_send(self.vitals(now)),
             Mail::LeaveWithin(time) => self.driver.leave_within(now, time),
         }
@@ -123,6 +135,9 @@ impl Live {
         Vitals {
             unknown_site: status.sessions.iter().map(|held| held.site).find(|&it| !self.planner.knows(it)),
             status,
+            version: self.gossip.cluster.file.version,
+            credential_expires: self.configurator.expires(),
+            credential_problem: self.configurator.own_credential_problem(),
             disk_failing: self.driver.is_disk_unfit(),
             damage: self.log.damage(),
             connections: self.endpoint.connections(),

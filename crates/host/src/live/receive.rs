@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use statite_admin::LANE;
+use statite_cluster::gossip;
 use statite_net::{Event, Grant, Peer};
 use statite_protocol::{ClientId, Input, SessionId, Time, wire};
 
@@ -18,20 +19,34 @@ impl Live {
             Event::Rejected { host, reason } => {
                 tracing::warn!("host {} {reason}", host.number());
             }
-            Event::Disconnected(Peer::Client(grant)) => {
-                let (session, client) = named_by(grant);
-                self.clients.remove(&(session, client));
-                self.driver
-                    .handle(now, Input::Client { session, client, message: wire::ClientMessage::Goodbye });
-            }
             // The protocol expects messages to be lost, and finds out about silence by itself.
-            Event::Connected(_) | Event::Disconnected(_) => {}
+            Event::Connected(peer) => self.gossip.on_connected(peer, &mut self.endpoint),
+            Event::Disconnected(peer) => {
+                self.gossip.on_disconnected(peer, &mut self.endpoint);
+                if let Peer::Client(grant) = peer {
+                    self.dismiss(now, grant);
+                }
+            }
         }
     }
 
-    fn hear(&mut self, now: Time, from: Peer, bytes: &Bytes) {
+    /// The session forgets that a client is there, until it is heard again.
+    pub(super) fn dismiss(&mut self, now: Time, grant: Grant) {
+        let (session, client) = named_by(grant);
+        self.clients.remove(&(session, client));
+        self.driver.handle(now, Input::Client { session, client, message: wire::ClientMessage::Goodbye });
+    }
+
+    pub(super) fn hear(&mut self, now: Time, from: Peer, bytes: &Bytes) {
+        if let Some(message) = gossip::Message::decode(bytes) {
+            return self.gossip.on_message(from, message, &mut self.endpoint);
+        }
         let input = match from {
             Peer::Host(host) => self.decode(from, bytes).map(|message| Input::Peer { from: host, message }),
+            Peer::Client(grant) if self.gossip.cluster.file.revoked.has_client(grant) => {
+                return self.refuse_revoked(from, bytes);
+            }
+            Peer::Client(_) if !self.gossip.admits_clients() => None,
             Peer::Client(grant) => {
                 let (session, client) = named_by(grant);
                 self.clients.insert((session, client), grant);
@@ -41,8 +56,10 @@ impl Live {
                 .decode(from, bytes)
                 .inspect(|_| _ = self.telemetry.metrics.sibling_reports.inc())
                 .map(Input::OtherCell),
+            Peer::Operator(_) if !self.gossip.admits_operators() => return self.defer_call(from, bytes),
             Peer::Operator(_) => {
-                let reply = self.desk.serve(from, bytes, |request| self.driver.operate(now, request));
+                let operate = |request| self.driver.operate(now, request);
+                let reply = self.desk.serve(from, bytes, &self.endpoint, operate);
                 return reply
                     .into_iter()
                     .for_each(|it| _ = self.endpoint.send(from, LANE, wire::encode(&it)));

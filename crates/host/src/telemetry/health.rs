@@ -1,5 +1,8 @@
 //! Whether a host is fit to serve.
 
+use std::time::SystemTime;
+
+use statite_net::Invalid;
 use statite_protocol::SiteName;
 use statite_protocol::wire::HostStatus;
 use statite_store::Damage;
@@ -10,6 +13,10 @@ pub(crate) struct Vitals {
     pub disk_failing: bool,
     pub damage: Damage,
     pub connections: usize,
+    /// Of the configuration.
+    pub version: u64,
+    pub credential_expires: Option<SystemTime>,
+    pub credential_problem: Option<Invalid>,
     /// The site of a session held here, if the cluster file lacks it.
     pub unknown_site: Option<SiteName>,
 }
@@ -22,6 +29,9 @@ pub(crate) fn complaint(vitals: Option<&Vitals>) -> Option<String> {
         Some(vitals) if !vitals.damage.is_healed() => {
             Some("the log is damaged, and has not healed yet".into())
         }
+        Some(Vitals { credential_problem: Some(problem), .. }) => {
+            Some(format!("this host's credential {problem}"))
+        }
         Some(vitals) if vitals.status.draining => Some("draining".into()),
         Some(vitals) => vitals.unknown_site.map(unknown_site),
     }
@@ -30,6 +40,6 @@ pub(crate) fn complaint(vitals: Option<&Vitals>) -> Option<String> {
 pub(crate) fn unknown_site(site: SiteName) -> String {
     format!(
         "a session's site {site:?} is not in this host's cluster file, so it is kept here but cannot be \
-         served; add the site and restart the host"
+         served; add the site with `statite cluster apply`"
     )
 }

@@ -42,13 +42,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    // This also brings the operator's configuration up to date.
+    let survey = operator.survey().into_diagnostic()?;
     let sky = operator.cluster().sky.clone();
     let (site, _) = choose_site(&sky, args.site.as_deref())?;
     let cells = operator.cluster().file.book.cells();
     if args.cell.is_some_and(|cell| cell >= cells) {
         bail!("the cluster has {cells} cells, numbered from 0");
     }
-    let survey = operator.survey().into_diagnostic()?;
     ensure_name_is_free(&survey, &args.name)?;
     let bundle = match blake3::Hash::from_hex(&args.app) {
         Ok(hash) => deployed(operator, survey.answering().map(|(process, _)| process), hash)?,

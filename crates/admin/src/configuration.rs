@@ -1,0 +1,72 @@
+//! Reading the cluster's configuration from hosts, and giving them a new one.
+
+use std::collections::BTreeSet;
+
+use statite_cluster::{Cluster, Configuration, Signed};
+use statite_net::{Certificate, ProcessId};
+
+use super::{Call, Operator, OperatorError, Reply, Standing, done};
+
+impl Operator {
+    /// The answers are in the order of `hosts`.
+    pub fn standing_of(&mut self, hosts: &[ProcessId]) -> Vec<Result<Standing, OperatorError>> {
+        let standing = |(host, reply): (&ProcessId, Result<_, _>)| match reply? {
+            Reply::Standing(standing) => Ok(standing),
+            _ => Err(OperatorError::Garbled(host.host)),
+        };
+        hosts.iter().zip(self.call_each(hosts, &Call::Standing)).map(standing).collect()
+    }
+
+    /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed.
+    pub fn catch_up_with(&mut self, hosts: &[ProcessId]) -> bool {
+        let stamps = self.standing_of(hosts).into_iter().map(|standing| standing.ok().map(|it| it.stamp));
+        let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
+        for (&host, stamp) in hosts.iter().zip(stamps) {
+            if let Some(stamp) = stamp.filter(|stamp| stamp.is_versioned() && !seen.contains(stamp))
+                && let Ok((offer, _)) = self.configuration_of(host)
+            {
+                seen.insert(stamp);
+                // `statite cluster show` names a host whose version this operator cannot use.
+                let _ = self.cluster.learn(&offer);
+            }
+        }
+        let before = self.cluster.configuration.stamp;
+        self.use_cluster(self.cluster.newest());
+        self.cluster.configuration.stamp != before
+    }
+
+    /// The signed versions that a host holds, and the text of its file if it goes by one that is not signed.
+    pub fn configuration_of(
+        &mut self,
+        host: ProcessId,
+    ) -> Result<(Vec<Signed>, Option<String>), OperatorError> {
+        match self.call(host, &Call::GetConfiguration)? {
+            Reply::Configuration { signed, unsigned } => Ok((signed, unsigned)),
+            _ => Err(OperatorError::Garbled(host.host)),
+        }
+    }
+
+    /// Succeeds for each host that has it in force and on disk. They pass it on to the others.
+    pub fn publish(
+        &mut self,
+        hosts: &[ProcessId],
+        configuration: &Configuration,
+    ) -> Vec<Result<(), OperatorError>> {
+        let replies = self.call_each(hosts, &Call::PutConfiguration(configuration.offer()));
+        hosts.iter().zip(replies).map(|(host, reply)| done(host.host, reply)).collect()
+    }
+
+    /// The certificates of all who are connected to those of `hosts` that answer.
+    pub fn certificates_at(&mut self, hosts: &[ProcessId]) -> Vec<Certificate> {
+        let replies = self.call_each(hosts, &Call::Certificates).into_iter();
+        let all =
+            replies.flat_map(|reply| if let Ok(Reply::Certificates(all)) = reply { all } else { Vec::new() });
+        all.collect::<BTreeSet<_>>().iter().filter_map(|bytes| Certificate::parse(bytes)).collect()
+    }
+
+    pub fn use_cluster(&mut self, cluster: Cluster) {
+        self.net.set_cluster(cluster.file.book.clone(), cluster.file.trust());
+        self.endpoint.flush();
+        self.cluster = cluster;
+    }
+}

@@ -1,0 +1,70 @@
+//! Whether a change of the configuration would leave a session with no way to be served.
+
+use std::time::Duration;
+
+use statite_cluster::Cluster;
+use statite_net::{CellId, HostId, Plane, ProcessId};
+use statite_sky::{SiteName, SkyTime};
+
+use super::{Sighting, Survey};
+
+/// A site counts as covered if a host is over it within this time.
+const SOON: Duration = Duration::from_secs(600);
+const CREW: usize = 3;
+
+/// The reasons, each with its remedy. Revocations are never among them.
+pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
+    let open = survey.sessions().into_iter().filter(Sighting::is_open);
+    let explain =
+        |it: Sighting| Some(format!("session {}: {}", it.status().name, reason(&it, old, new, now)?));
+    let mut reasons: Vec<_> = open.filter_map(explain).collect();
+    reasons.extend(CellId::all(old.file.book.cells()).filter_map(|cell| unseen(survey, old, new, cell)));
+    reasons
+}
+
+fn reason(session: &Sighting, old: &Cluster, new: &Cluster, now: SkyTime) -> Option<String> {
+    let (site, cell) = (session.status().site, session.cell);
+    let is_dropped = |host| is_dropped(old, new, HostId::in_cell(host, cell));
+    if old.sky.site_named(&site).is_some() && new.sky.site_named(&site).is_none() {
+        Some(format!("its site {site:?} would be removed; close it first"))
+    } else if cell.0 >= new.file.book.cells() {
+        Some(format!("its cell {cell} would be removed; close it first"))
+    } else if let Some(host) = session.status().crew.hosts().into_iter().find(|&host| is_dropped(host)) {
+        Some(format!(
+            "{host} is in its crew, and would be removed; run `statite host drain {}` first",
+            host.0
+        ))
+    } else if is_covered(old, site, cell, now, SOON) && !is_covered(new, site, cell, now, 2 * SOON) {
+        Some(format!(
+            "no host would be in range of its site {site:?} in the next {} minutes",
+            2 * SOON.as_secs() / 60
+        ))
+    } else {
+        None
+    }
+}
+
+/// With a whole crew silent there may be sessions that the survey did not show.
+fn unseen(survey: &Survey, old: &Cluster, new: &Cluster, cell: CellId) -> Option<String> {
+    let silent = survey.hosts.iter().filter(|(it, status)| it.cell == cell && status.is_err());
+    let silent: Vec<_> = silent.map(|&(process, _)| process).filter(|&it| old.file.is_usable(it)).collect();
+    let loses_site =
+        old.sky.sites().filter_map(|it| old.sky.site_name(it)).any(|it| new.sky.site_named(it).is_none());
+    (silent.len() >= CREW && (loses_site || silent.iter().any(|&it| is_dropped(old, new, it)))).then(|| {
+        format!(
+            "{} hosts of cell {cell} do not answer, and may hold sessions that need what is removed",
+            silent.len()
+        )
+    })
+}
+
+fn is_dropped(old: &Cluster, new: &Cluster, process: ProcessId) -> bool {
+    let has = |it: &Cluster| it.file.is_usable(process) && process.host.0 < it.sky.host_count();
+    has(old) && !has(new) && !new.file.revoked.hosts.contains(&process.host)
+}
+
+fn is_covered(cluster: &Cluster, site: SiteName, cell: CellId, now: SkyTime, within: Duration) -> bool {
+    let windows = cluster.sky.site_named(&site).map(|site| cluster.sky.windows(site, now, now + within));
+    let has_address = |host: HostId| cluster.file.book.address(host.in_cell(cell), Plane::Live);
+    windows.into_iter().flatten().any(|window| has_address(window.host).is_some())
+}

@@ -1,0 +1,118 @@
+//! `statite cluster diff` and `apply`.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use miette::{IntoDiagnostic, Result, bail, miette};
+use serde_json::json;
+use statite_admin::{Operator, stranded};
+use statite_cluster::{Cluster, ClusterFile};
+use statite_net::{CellId, Plane};
+
+use super::change::{Change, catch_up};
+use super::difference::differences;
+use crate::cluster_files::warn_of;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
+
+/// An edited file beside the version in force.
+struct Review {
+    file: ClusterFile,
+    changes: Vec<String>,
+    /// These cannot be overruled.
+    mistakes: Vec<String>,
+    stranded: Vec<String>,
+}
+
+pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
+    let mut operator = out.connect()?;
+    catch_up(&mut operator)?;
+    let Review { changes, mistakes, stranded, .. } =
+        review(&mut operator, path.unwrap_or(out.cluster_path()))?;
+    let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());
+    let mut text =
+        if changes.is_empty() { format!("It is the same as version {version}") } else { changes.join("\n") };
+    refusals.iter().for_each(|reason| text += &format!("\nIt would be refused: {reason}"));
+    out.print(json!({ "version": version, "changes": changes, "refusals": refusals }), &text);
+    Ok(exit::verdict(refusals.is_empty()))
+}
+
+pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force: bool) -> Result<ExitCode> {
+    let (mut change, path) = (Change::begin(out, key)?, path.unwrap_or(out.cluster_path()));
+    let Review { file, changes, mistakes, stranded } = review(&mut change.operator, path)?;
+    if !mistakes.is_empty() {
+        bail!("nothing was changed:\n{}", mistakes.join("\n"));
+    }
+    if !stranded.is_empty() && !force {
+        bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
+    }
+    change.updates_cluster_file |= path == out.cluster_path();
+    let is_signed = !change.operator.cluster().configuration.stamp.is_unsigned;
+    let outcome = if changes.is_empty() && is_signed { change.repeat() } else { change.commit(file)? };
+    let mut json = outcome.json();
+    json["changes"] = json!(changes);
+    out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));
+    Ok(exit::verdict(outcome.is_success()))
+}
+
+fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
+    let mut file = ClusterFile::load(path).into_diagnostic()?;
+    let wrong = |error| miette!("{} is wrong: {error}", path.display());
+    file.sky.pin().map_err(wrong)?;
+    let sky = file.sky.build().map_err(wrong)?;
+    warn_of(&sky);
+
+    let survey = operator.survey().into_diagnostic()?;
+    let mut old = operator.cluster().clone();
+    // Before the first signed version, only hosts can say what the file was before it was edited.
+    if old.configuration.stamp.is_unsigned
+        && let Some((host, _)) = survey.answering().next()
+        && let (_, Some(text)) = operator.configuration_of(host).into_diagnostic()?
+    {
+        let theirs: ClusterFile = toml::from_str(&text).into_diagnostic()?;
+        let sky = theirs.sky.build().into_diagnostic()?;
+        old = Cluster::new(theirs, sky);
+    }
+
+    file.revoked.extend(&old.file.revoked);
+    let new = Cluster::new(file.clone(), sky);
+    let changes = differences(&old.file, &file);
+    Ok(Review {
+        mistakes: if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new) },
+        stranded: stranded(&survey, &old, &new, old.sky_time(Instant::now())),
+        changes,
+        file,
+    })
+}
+
+fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster) -> Vec<String> {
+    let mut mistakes = Vec::new();
+    if new.version != old.version {
+        mistakes.push(format!(
+            "the file is from version {} and the cluster is at {1}, so it may undo other changes. Run `statite cluster \
+             pull` and edit it again, or check `statite cluster diff` and set `version = {1}`",
+            new.version, old.version
+        ));
+    }
+    if new.epoch != old.epoch || new.mtu != old.mtu {
+        mistakes.push("`epoch` and `mtu` cannot change while hosts run".into());
+    }
+    if new.trust().authorities != old.trust().authorities {
+        mistakes.push("authorities are changed by `statite cluster authority`".into());
+    }
+    let hosts = new.book.host_ids();
+    if let Some(host) = hosts.iter().find(|host| host.0 >= sky.host_count()) {
+        mistakes.push(format!("{host} has an address and is not in the sky; add it there"));
+    }
+    for cell in CellId::all(new.book.cells()) {
+        if let Some(host) = hosts.iter().find(|it| new.book.address(it.in_cell(cell), Plane::Live).is_none())
+        {
+            mistakes.push(format!("{host} has no address in cell {cell}; every host needs one in each"));
+        }
+    }
+    if hosts.len() < 3 {
+        mistakes.push(format!("a session needs three hosts, and the book has {}", hosts.len()));
+    }
+    mistakes
+}

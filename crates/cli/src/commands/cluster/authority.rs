@@ -1,0 +1,95 @@
+//! `statite cluster authority`: both keys are trusted until every credential has been renewed under the new one.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use miette::{IntoDiagnostic, Result, bail, ensure};
+use statite_cluster::{ClusterFile, write_secret};
+use statite_net::{Certificate, ClusterKey, Identity, Trust};
+
+use super::change::{Change, Outcome};
+use crate::cluster_files::read_key;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  statite cluster authority add new.key
+  statite keys renew --key new.key *.credential    # then give each host its own, and reload it
+  statite cluster authority retire --key new.key && mv new.key cluster.key")]
+pub enum Step {
+    /// Have the cluster trust a second key as well
+    Add {
+        /// It is made if it does not exist
+        new_key: PathBuf,
+    },
+    /// Stop trusting the first key, for good. --key names the second
+    Retire {
+        /// Even if that cuts off hosts or clients, as it should if the key has leaked
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCode> {
+    let mut change = Change::begin(out, key)?;
+    let outcome = match step {
+        Step::Add { new_key } => add(&mut change, &new_key)?,
+        Step::Retire { force } => retire(&mut change, force)?,
+    };
+    out.print(outcome.json(), &outcome.text());
+    Ok(exit::verdict(outcome.is_success()))
+}
+
+fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
+    if !path.exists() {
+        write_secret(path, &ClusterKey::generate()).into_diagnostic()?;
+    }
+    let (new, file) = (read_key(path)?.authority(), change.current());
+    ensure!(
+        !file.revoked.authorities.contains(&new.fingerprint()),
+        "that key has been retired; make another"
+    );
+    match &file.trust().authorities[..] {
+        trusted if trusted.contains(&new) => Ok(change.repeat()),
+        [only] => change.commit(ClusterFile { authority: only.clone(), next_authority: Some(new), ..file }),
+        _ => bail!("the cluster trusts two keys already; run `statite cluster authority retire` first"),
+    }
+}
+
+fn retire(change: &mut Change, force: bool) -> Result<Outcome> {
+    let (mut file, new) = (change.current(), change.key.authority());
+    ensure!(
+        file.next_authority.is_some(),
+        "the cluster has one key; run `statite cluster authority add` first"
+    );
+    ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
+    let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
+    ensure!(
+        cut_off.is_empty(),
+        "nothing was changed. Renew these under the new key, or use --force:\n{}",
+        cut_off.join("\n")
+    );
+    file.revoked.authorities.insert(file.authority.fingerprint());
+    change.commit(ClusterFile { authority: new, next_authority: None, ..file })
+}
+
+/// The hosts, and the clients that are connected, that may not have a credential which `trust` accepts.
+fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String> {
+    let mut hosts = file.book.processes();
+    hosts.retain(|&host| file.is_usable(host));
+    let mut reasons = Vec::new();
+    for (host, standing) in hosts.iter().zip(change.operator.standing_of(&hosts)) {
+        match standing.map(|it| Certificate::parse(&it.certificate)) {
+            Ok(certificate) if certificate.as_ref().is_some_and(|it| trust.has_issued(it)) => {}
+            Ok(_) => reasons.push(format!("host {} has a credential of the old key", host.number())),
+            Err(error) => reasons.push(error.to_string()),
+        }
+    }
+    let connected = change.operator.certificates_at(&hosts).into_iter();
+    let is_client =
+        |it: &Certificate| matches!(it.identity, Identity::Client(grant) if !file.revoked.has_client(grant));
+    let old = connected.filter(|it| is_client(it) && !trust.has_issued(it));
+    reasons.extend(old.map(|it| format!("{} has a token of the old key", it.identity)));
+    reasons
+}

@@ -1,0 +1,165 @@
+//! What every change goes through: find the version in force, sign the next, and give it to the hosts.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use miette::{IntoDiagnostic, Result, ensure};
+use serde_json::json;
+use statite_admin::{Operator, OperatorError};
+use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
+use statite_net::{ClusterKey, Plane, ProcessId};
+
+use crate::cluster_files::{load_cluster, signing_key};
+use crate::operator_args::OperatorArgs;
+use crate::output::{count, list};
+
+/// How many processes are asked for the version in force. Asking thousands would hold up a revocation.
+const ASKED: usize = 64;
+/// A host that is frozen must not hold one up either.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Change<'a> {
+    /// Its cluster is the version in force.
+    pub operator: Operator,
+    pub key: ClusterKey,
+    out: &'a OperatorArgs,
+    /// False if the cluster file has edits that are no part of this change.
+    pub updates_cluster_file: bool,
+}
+
+/// Who has the new version.
+pub struct Outcome {
+    version: u64,
+    confirmed: usize,
+    silent: Vec<ProcessId>,
+    problems: Vec<String>,
+}
+
+impl<'a> Change<'a> {
+    pub fn begin(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
+        let local = load_cluster(out.cluster_path())?;
+        let key = signing_key(&local, out.cluster_path(), key)?;
+        // Whoever has the key can revoke the operators' credential too, and must still hear the answer.
+        let mut operator = Operator::new(&local, key.operator(), None).into_diagnostic()?;
+        operator.timeout = TIMEOUT;
+        catch_up(&mut operator)?;
+        let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
+        let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
+        Ok(Self { operator, key, out, updates_cluster_file })
+    }
+
+    pub fn current(&self) -> ClusterFile {
+        ClusterFile::clone(&self.operator.cluster().file)
+    }
+
+    /// Signs `file` as the next version. It takes no revocation back.
+    pub fn commit(&mut self, mut file: ClusterFile) -> Result<Outcome> {
+        let old = self.operator.cluster().clone();
+        file.version = old.file.version + 1;
+        file.revoked.extend(&old.file.revoked);
+        let is_trusted = |file: &ClusterFile| file.trust().authorities.contains(&self.key.authority());
+        ensure!(
+            is_trusted(&old.file) && is_trusted(&file),
+            "this key has been replaced; name the new one with --key"
+        );
+        let signed = Signed::new(&file, &self.key);
+        old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
+        if self.updates_cluster_file {
+            signed.save(self.out.cluster_path(), &old.file).into_diagnostic()?;
+        }
+
+        // A host that is removed is told too, at its old address. One that has moved may be at either.
+        let new = old.newest();
+        let mut told = self.publish(&new.configuration, by_urgency(&old));
+        self.operator.use_cluster(new.clone());
+        let mut rest = by_urgency(&new);
+        rest.retain(|&it| old.file.book.address(it, Plane::Live) != new.file.book.address(it, Plane::Live));
+        rest.retain(|it| !told.iter().any(|(host, result)| host == it && result.is_ok()));
+        told.retain(|(host, _)| !rest.contains(host));
+        told.extend(self.publish(&new.configuration, rest));
+        let mut outcome = Outcome::new(&new.file, told);
+
+        catch_up(&mut self.operator)?;
+        let winner = &self.operator.cluster().configuration;
+        if winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
+            outcome.problems.push(
+                "another operator signed this version at the same time, and theirs stands. Revocations count all \
+                 the same; for anything else, run `statite cluster pull` and make the change again"
+                    .into(),
+            );
+        }
+        Ok(outcome)
+    }
+
+    /// Gives the hosts the version in force once more.
+    pub fn repeat(&mut self) -> Outcome {
+        let current = self.operator.cluster().clone();
+        Outcome::new(&current.file, self.publish(&current.configuration, by_urgency(&current)))
+    }
+
+    fn publish(&mut self, configuration: &Configuration, hosts: Vec<ProcessId>) -> Vec<Told> {
+        let results = self.operator.publish(&hosts, configuration);
+        hosts.into_iter().zip(results).collect()
+    }
+}
+
+type Told = (ProcessId, Result<(), OperatorError>);
+
+impl Outcome {
+    fn new(file: &ClusterFile, told: Vec<Told>) -> Self {
+        let mut outcome =
+            Self { version: file.version, confirmed: 0, silent: Vec::new(), problems: Vec::new() };
+        for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
+            match result {
+                Ok(()) => outcome.confirmed += 1,
+                Err(OperatorError::Unreachable(_)) => outcome.silent.push(host),
+                Err(error) => outcome.problems.push(error.to_string()),
+            }
+        }
+        outcome.silent.sort();
+        if outcome.confirmed == 0 {
+            outcome.problems.push("no host has it yet; run `statite cluster apply` when one answers".into());
+        }
+        outcome
+    }
+
+    pub fn is_success(&self) -> bool {
+        self.problems.is_empty()
+    }
+
+    pub fn json(&self) -> serde_json::Value {
+        let silent: Vec<_> = self.silent.iter().map(ToString::to_string).collect();
+        json!({ "version": self.version, "confirmed": self.confirmed, "silent": silent, "problems": self.problems })
+    }
+
+    pub fn text(&self) -> String {
+        let mut lines =
+            vec![format!("Version {} is in force on {}", self.version, count(self.confirmed as u64, "host"))];
+        if !self.silent.is_empty() {
+            lines.push(format!("These do not answer, and will get it from a peer: {}", list(&self.silent)));
+        }
+        lines.extend(self.problems.iter().map(|problem| format!("But {problem}")));
+        lines.join("\n")
+    }
+}
+
+/// Has the operator go by the newest signed version that hosts know, and not by edits to its own file.
+pub fn catch_up(operator: &mut Operator) -> Result<()> {
+    let mut hosts = by_urgency(operator.cluster());
+    hosts.truncate(ASKED);
+    operator.catch_up_with(&hosts);
+    let known = operator.cluster().configuration.clone();
+    if let Some(signed) = known.as_signed().filter(|_| known.stamp.is_unsigned) {
+        operator.use_cluster(Cluster::build(signed).into_diagnostic()?);
+    }
+    Ok(())
+}
+
+/// Every process, beginning with those that are over a site.
+fn by_urgency(cluster: &Cluster) -> Vec<ProcessId> {
+    let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
+    let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect();
+    let mut processes = cluster.file.book.processes();
+    processes.sort_by_cached_key(|process| !overhead.contains(&process.host));
+    processes
+}

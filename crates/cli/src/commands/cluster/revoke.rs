@@ -1,0 +1,86 @@
+//! `statite cluster revoke`. It is never refused, whatever it does to a crew.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use miette::{IntoDiagnostic, Result};
+use statite_admin::{Call, Operator, Reply};
+use statite_cluster::{Revoked, RevokedClient};
+use statite_net::Fingerprint;
+use statite_protocol::wire::{Request, Response};
+use statite_protocol::{ClientId, HostId, SessionId};
+
+use super::change::Change;
+use crate::cluster_files::read_credential;
+use crate::exit;
+use crate::operator_args::{OperatorArgs, host_id};
+
+const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Subcommand)]
+pub enum Target {
+    /// One client of a session, whichever token it holds
+    Client {
+        /// The session's name, or the start of its id
+        session: String,
+        number: u32,
+    },
+    /// A host's number, in every cell. To keep the number and replace a leaked credential, revoke the credential
+    Host {
+        #[arg(value_parser = host_id)]
+        host: HostId,
+    },
+    /// One credential or token, and its renewals
+    Credential {
+        /// Its file, or the fingerprint that `statite cluster show` prints
+        file_or_fingerprint: String,
+    },
+}
+
+pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
+    let mut change = Change::begin(out, key)?;
+    let (mut revoked, mut barred) = (Revoked::default(), None);
+    match target {
+        Target::Client { session, number } => {
+            let session = session.parse().or_else(|_| change.operator.find(&session).map(|it| it.id()));
+            let session: SessionId = session.into_diagnostic()?;
+            revoked.clients.insert(RevokedClient { session: session.0, client: number });
+            barred = Some((session, ClientId(number)));
+        }
+        Target::Host { host } => _ = revoked.hosts.insert(host),
+        Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
+    }
+    let mut file = change.current();
+    let outcome = if file.revoked.extend(&revoked) { change.commit(file)? } else { change.repeat() };
+
+    let (mut json, mut text) = (outcome.json(), outcome.text());
+    if let Some((session, client)) = barred {
+        let is_logged = await_logging(&mut change.operator, session, client);
+        json["logged"] = is_logged.into();
+        text += if is_logged {
+            "\nThe session has logged it"
+        } else {
+            "\nThe session will log it when it next can"
+        };
+    }
+    out.print(json, &text);
+    Ok(exit::verdict(outcome.is_success()))
+}
+
+fn fingerprint(text: &str) -> Result<Fingerprint> {
+    text.parse().or_else(|_| Ok(read_credential(Path::new(text))?.certificate().fingerprint))
+}
+
+fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
+    let (call, give_up) = (Call::Node(Request::Bar { session, client }), Instant::now() + LOGGING_TIMEOUT);
+    while Instant::now() < give_up {
+        let reply = operator.source_of(session).and_then(|(source, _)| operator.call(source, &call));
+        if matches!(reply, Ok(Reply::Node(Response::Done))) {
+            return true;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    false
+}

@@ -1,0 +1,114 @@
+//! Which version of the configuration each host goes by, and what else about it may need attention.
+
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use statite_admin::{Operator, OperatorError, Standing};
+use statite_cluster::Stamp;
+use statite_net::{CellId, Certificate, HostId, ProcessId};
+
+use crate::output::{list, or_dash};
+
+const EXPIRES_SOON: Duration = Duration::from_secs(30 * 86_400);
+
+pub struct Versions {
+    pub newest: u64,
+    pub rows: Vec<Row>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Row {
+    host: u32,
+    cell: CellId,
+    /// `current`, `behind`, `edited`, `silent` or `faulty`.
+    pub configuration: &'static str,
+    pub version: Option<u64>,
+    build: Option<String>,
+    protocol: Option<String>,
+    fingerprint: Option<String>,
+    expires: Option<String>,
+    expires_soon: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+impl Versions {
+    pub fn ask(operator: &mut Operator, hosts: &[ProcessId]) -> Self {
+        let (standings, own) = (operator.standing_of(hosts), operator.cluster().configuration.stamp);
+        let is_ahead =
+            |standing: &Result<Standing, _>| standing.as_ref().is_ok_and(|it| own.may_lack(&it.stamp));
+        let ahead = hosts.iter().zip(&standings).filter(|(_, standing)| is_ahead(standing));
+        operator.catch_up_with(&ahead.map(|(&host, _)| host).collect::<Vec<_>>());
+        let known = &operator.cluster().configuration;
+        let newest = known.as_signed().map_or(known.stamp, |signed| signed.stamp);
+        let rows = hosts.iter().zip(standings).map(|(&host, standing)| Row::new(host, standing, newest));
+        Self { newest: newest.version, rows: rows.collect() }
+    }
+
+    pub fn table(&self) -> String {
+        let line = |row: &Row| {
+            let texts =
+                [&row.build, &row.protocol, &row.fingerprint, &row.expires].map(|it| or_dash(it.as_ref()));
+            format!(
+                "{}\t{}\t{}\t{}\n",
+                row.process(),
+                or_dash(row.version),
+                row.configuration,
+                texts.join("\t")
+            )
+        };
+        let lines: String = self.rows.iter().map(line).collect();
+        format!("HOST\tVERSION\tSTATE\tBUILD\tPROTOCOL\tCREDENTIAL\tEXPIRES\n{lines}")
+    }
+
+    /// A line for each thing that is amiss.
+    pub fn summary(&self) -> String {
+        let line = |what: &str, is_one: fn(&Row) -> bool| {
+            let hosts: Vec<_> = self.rows.iter().filter(|row| is_one(row)).map(Row::process).collect();
+            (!hosts.is_empty()).then(|| format!("{what}: {}\n", list(hosts)))
+        };
+        let lines = [
+            line(&format!("Behind version {} of the configuration", self.newest), |row| {
+                row.configuration == "behind"
+            }),
+            line("With a cluster file that was edited and not applied", |row| row.configuration == "edited"),
+            line("With a credential that expires within 30 days", |row| row.expires_soon),
+        ];
+        lines
+            .into_iter()
+            .flatten()
+            .chain(self.rows.iter().filter_map(|row| Some(row.error.clone()? + "\n")))
+            .collect()
+    }
+}
+
+impl Row {
+    fn new(process: ProcessId, standing: Result<Standing, OperatorError>, newest: Stamp) -> Self {
+        let row = Self { host: process.host.0, cell: process.cell, ..Self::default() };
+        let Standing { stamp, build, protocol, certificate, time } = match standing {
+            Ok(standing) => standing,
+            Err(OperatorError::Unreachable(_)) => return Self { configuration: "silent", ..row },
+            Err(error) => return Self { configuration: "faulty", error: Some(error.to_string()), ..row },
+        };
+        let certificate = Certificate::parse(&certificate);
+        let expires = certificate.as_ref().and_then(|it| it.expires);
+        Self {
+            configuration: match stamp {
+                _ if stamp == newest => "current",
+                Stamp { is_unsigned: true, version, .. } if version >= newest.version => "edited",
+                _ => "behind",
+            },
+            version: Some(stamp.version),
+            build: Some(build),
+            protocol: Some(protocol.to_string()),
+            fingerprint: certificate.map(|it| it.fingerprint.to_string()),
+            expires: expires.map(|end: SystemTime| humantime::format_rfc3339_seconds(end).to_string()),
+            expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < time),
+            ..row
+        }
+    }
+
+    pub fn process(&self) -> ProcessId {
+        HostId(self.host).in_cell(self.cell)
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeping a client's configuration as new as the hosts'.
+
+use std::net::SocketAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use statite_cluster::gossip::Message;
+use statite_cluster::{Cluster, Signed, Stamp};
+use statite_net::{Credential, Endpoint, Event, HostId, Peer};
+
+/// A client that has reached no host for this long may be looking for them by old orbits or addresses.
+const SEARCH_AFTER: Duration = Duration::from_secs(2);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
+const CATCH_UP_HOSTS: usize = 16;
+
+pub(crate) struct Updates {
+    /// The host that last claimed to have more.
+    ahead: Option<(HostId, Stamp)>,
+    connected_at: Instant,
+}
+
+impl Updates {
+    pub fn new(now: Instant) -> Self {
+        Self { ahead: None, connected_at: now }
+    }
+
+    pub fn on_message(&mut self, host: HostId, bytes: &[u8], cluster: &Cluster, endpoint: &mut Endpoint) {
+        match Message::decode(bytes) {
+            Some(Message::Have(stamp)) if cluster.configuration.stamp.may_lack(&stamp) => {
+                self.ahead = Some((host, stamp));
+                self.poll(Instant::now(), &cluster.newest(), endpoint);
+            }
+            Some(Message::Offer(offer)) if self.ahead.take().is_some() => {
+                let (cluster, thread) =
+                    (cluster.clone(), thread::Builder::new().name("statite-update".into()));
+                if let Err(error) = thread.spawn(move || learn(&cluster, &offer)) {
+                    tracing::warn!(%error, "cannot start a thread to read the cluster's new configuration");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// To be called about once a second, with the newest version.
+    pub fn poll(&mut self, now: Instant, cluster: &Cluster, endpoint: &mut Endpoint) {
+        let own = cluster.configuration.stamp;
+        self.ahead.take_if(|(host, stamp)| !own.may_lack(stamp) || !endpoint.is_connected(*host));
+        if let Some((host, _)) = self.ahead.filter(|_| cluster.take_turn_to_ask(now)) {
+            let _ = endpoint.send_datagram(host, &Message::Want.encode());
+        }
+        if endpoint.peers().next().is_some() {
+            self.connected_at = now;
+        } else if own.is_versioned()
+            && now >= self.connected_at + SEARCH_AFTER
+            && cluster.take_turn_to_ask(now)
+            && let Some(&host) = cluster.file.book.host_ids().choose(&mut rand::rng())
+        {
+            let _ = endpoint.connect(host);
+        }
+    }
+}
+
+/// Asks some hosts for a newer configuration and waits for it, for a token that names something that `cluster` lacks.
+pub(crate) fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>) {
+    let Ok(mut endpoint) = Endpoint::bind(cluster.caller(bind, token.clone())) else { return };
+    let (sky, began) = (&cluster.sky, Instant::now());
+    let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, cluster.sky_time(began))).collect();
+    let mut hosts = cluster.file.book.host_ids();
+    hosts.shuffle(&mut rand::rng());
+    hosts.sort_by_cached_key(|&host| !overhead.iter().any(|window| window.host == host));
+    hosts.into_iter().take(CATCH_UP_HOSTS).for_each(|host| _ = endpoint.connect(host));
+
+    let mut events = Vec::new();
+    while began.elapsed() < CATCH_UP_TIMEOUT {
+        endpoint.flush();
+        endpoint.wait(Some(began + CATCH_UP_TIMEOUT));
+        endpoint.receive(&mut events);
+        for event in events.drain(..) {
+            let Event::Message { from: from @ Peer::Host(_), bytes, .. } = event else { continue };
+            match Message::decode(&bytes) {
+                Some(Message::Have(stamp)) if cluster.configuration.stamp.may_lack(&stamp) => {
+                    let _ = endpoint.send_datagram(from, &Message::Want.encode());
+                }
+                Some(Message::Offer(offer)) => return learn(cluster, &offer),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn learn(cluster: &Cluster, offer: &[Signed]) {
+    match cluster.learn(offer) {
+        Ok(true) => {
+            tracing::info!(version = cluster.newest().file.version, "the cluster's configuration has changed")
+        }
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, "cannot take a host's configuration"),
+    }
+}

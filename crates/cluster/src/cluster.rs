@@ -1,0 +1,105 @@
+//! A configuration with its sky built.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use statite_net::{Config, Credential, Plane};
+use statite_sky::{ConfigError, Sky, SkyTime};
+
+use crate::configuration::Configuration;
+use crate::file::{self, ClusterFile, FileError};
+use crate::signed::{Signed, Unusable};
+
+const LEAST_ASKING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// One version of the cluster. It is cheap to clone and never changes, but what any clone [learns](Self::learn) can be
+/// had from all of them as the [newest](Self::newest).
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub file: Arc<ClusterFile>,
+    pub sky: Arc<Sky>,
+    pub configuration: Arc<Configuration>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Debug)]
+struct Shared {
+    newest: Mutex<(Arc<Configuration>, Arc<Sky>)>,
+    /// Held while a sky is built, which `newest` must not wait for.
+    learning: Mutex<()>,
+    asked_at: Mutex<Option<Instant>>,
+    /// The wall clock is read once, so a later jump does not move the sky.
+    read_at: (Instant, SystemTime),
+}
+
+impl Cluster {
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::build(Configuration::load(path)?).map_err(|error| file::wrong(path, error))
+    }
+
+    pub fn build(configuration: Configuration) -> Result<Self, ConfigError> {
+        let sky = configuration.file.sky.build()?;
+        Ok(Self::assemble(configuration.into(), sky.into()))
+    }
+
+    /// For a caller that has already built `file.sky`.
+    pub fn new(file: ClusterFile, sky: impl Into<Arc<Sky>>) -> Self {
+        Self::assemble(Configuration::unsigned(file).into(), sky.into())
+    }
+
+    fn assemble(configuration: Arc<Configuration>, sky: Arc<Sky>) -> Self {
+        let shared = Shared {
+            newest: Mutex::new((configuration.clone(), sky.clone())),
+            learning: Mutex::default(),
+            asked_at: Mutex::default(),
+            read_at: (Instant::now(), SystemTime::now()),
+        };
+        Self { file: configuration.file.clone(), sky, configuration, shared: shared.into() }
+    }
+
+    pub fn newest(&self) -> Self {
+        let (configuration, sky) = self.shared.newest.lock().clone();
+        Self { file: configuration.file.clone(), sky, configuration, shared: self.shared.clone() }
+    }
+
+    /// Merges an offer into the newest version, and returns whether that changed. It may have to build a sky, so a
+    /// thread that serves must leave it to another.
+    pub fn learn(&self, offer: &[Signed]) -> Result<bool, Unusable> {
+        let _one_at_a_time = self.shared.learning.lock();
+        let before = self.newest();
+        let merged = before.configuration.merge(offer)?;
+        let sky =
+            if merged.file.sky == before.file.sky { before.sky } else { merged.file.sky.build()?.into() };
+        let has_changed = merged.stamp != before.configuration.stamp;
+        *self.shared.newest.lock() = (merged.into(), sky);
+        Ok(has_changed)
+    }
+
+    /// Whether it is this clone's turn to ask a host for an offer. A terminal's clients all hear of a change at once, and
+    /// one copy does for all.
+    pub fn take_turn_to_ask(&self, now: Instant) -> bool {
+        let mut asked_at = self.shared.asked_at.lock();
+        let is_due = asked_at.is_none_or(|at| now >= at + LEAST_ASKING_INTERVAL);
+        *asked_at = if is_due { Some(now) } else { *asked_at };
+        is_due
+    }
+
+    /// Zero until the epoch.
+    pub fn sky_time(&self, at: Instant) -> SkyTime {
+        let (instant, wall) = self.shared.read_at;
+        (wall + at.saturating_duration_since(instant)).duration_since(self.file.epoch).unwrap_or_default()
+    }
+
+    /// The settings of a client's or an operator's endpoint. `bind` overrides the file's.
+    pub fn caller(&self, bind: Option<SocketAddr>, credential: Credential) -> Config {
+        let any = match self.file.book.hosts.first() {
+            Some(host) if host.live.is_ipv6() => (Ipv6Addr::UNSPECIFIED, 0).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        };
+        let at_site = credential.grant().and_then(|grant| self.file.site_binds.get(&grant.site).copied());
+        self.file.endpoint(bind.or(at_site).or(self.file.bind).unwrap_or(any), Plane::Live, credential)
+    }
+}

@@ -1,0 +1,179 @@
+//! The cluster file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use statite_net::{AddressBook, Authority, Config, Credential, Fingerprint, Plane, ProcessId, Trust};
+use statite_sky::{SiteName, SkyConfig};
+
+use crate::revoked::Revoked;
+use crate::signed::Signed;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// Rises with each change that an operator applies. A file that has never been signed has none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub version: u64,
+    /// The certificate that has signed every credential.
+    pub authority: Authority,
+    /// The one that is replacing it. Both are trusted meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_authority: Option<Authority>,
+    /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
+    #[serde(with = "humantime_serde")]
+    pub epoch: SystemTime,
+    /// The largest IP packet that every path carries.
+    #[serde(default = "default_mtu")]
+    pub mtu: u16,
+    /// The local address from which clients and operators send, if it matters which.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bind: Option<SocketAddr>,
+    /// By site, the local address from which its clients send instead.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_binds: BTreeMap<SiteName, SocketAddr>,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    pub revoked: Revoked,
+    pub book: AddressBook,
+    pub sky: SkyConfig,
+}
+
+fn default_mtu() -> u16 {
+    1500
+}
+
+fn is_zero(version: &u64) -> bool {
+    *version == 0
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write {}: {cause}", path.display())]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("{} is wrong: {problem}", path.display())]
+    Wrong { path: PathBuf, problem: String },
+}
+
+impl ClusterFile {
+    pub fn new(authority: Authority, epoch: SystemTime, book: AddressBook, sky: SkyConfig) -> Self {
+        let (version, next_authority, bind, site_binds, revoked) = <_>::default();
+        Self {
+            version,
+            authority,
+            next_authority,
+            epoch,
+            mtu: default_mtu(),
+            bind,
+            site_binds,
+            revoked,
+            book,
+            sky,
+        }
+    }
+
+    /// Whatever the file says, signed or not.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        read(path).map(|(file, _)| file)
+    }
+
+    /// Without a signature.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).map_err(|error| wrong(path, error))?;
+        fs::write(path, text).map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+    }
+
+    pub fn trust(&self) -> Trust {
+        let mut authorities: Vec<_> = self.authorities().cloned().collect();
+        authorities.retain(|authority| !self.revoked.authorities.contains(&authority.fingerprint()));
+        Trust {
+            authorities,
+            revoked_hosts: self.revoked.hosts.clone(),
+            revoked_keys: self.revoked.credentials.clone(),
+        }
+    }
+
+    /// Whether sessions can be placed on a process.
+    pub fn is_usable(&self, process: ProcessId) -> bool {
+        !self.revoked.hosts.contains(&process.host) && self.book.address(process, Plane::Live).is_some()
+    }
+
+    /// The settings of an endpoint in this cluster.
+    pub fn endpoint(&self, bind: SocketAddr, plane: Plane, credential: Credential) -> Config {
+        let config = Config::new(bind, plane, self.book.clone(), self.trust(), credential);
+        Config { mtu: self.mtu, ..config }
+    }
+
+    /// All but the settings that are one machine's own.
+    pub fn shared_text(&self) -> String {
+        let shared = Self { bind: None, site_binds: BTreeMap::new(), ..self.clone() };
+        toml::to_string(&shared).expect("what was read from TOML can be written to it")
+    }
+
+    /// Those settings, as lines that may come before any others.
+    pub(crate) fn local_text(&self) -> String {
+        let site = |(site, bind): (&SiteName, _)| {
+            format!("site_binds.{} = \"{bind}\"\n", toml::Value::from(&**site))
+        };
+        self.bind
+            .map(|bind| format!("bind = \"{bind}\"\n"))
+            .into_iter()
+            .chain(self.site_binds.iter().map(site))
+            .collect()
+    }
+
+    pub(crate) fn with_local_settings_of(&self, other: &Self) -> Self {
+        Self { bind: other.bind, site_binds: other.site_binds.clone(), ..self.clone() }
+    }
+
+    /// Present and past.
+    pub(crate) fn every_authority(&self) -> BTreeSet<Fingerprint> {
+        self.authorities()
+            .map(Authority::fingerprint)
+            .chain(self.revoked.authorities.iter().copied())
+            .collect()
+    }
+
+    fn authorities(&self) -> impl Iterator<Item = &Authority> {
+        [&self.authority].into_iter().chain(&self.next_authority)
+    }
+}
+
+/// Also returns the part of it that claims to be signed.
+pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<Signed>), FileError> {
+    let (text, signed) = Signed::split(&read_text(path)?);
+    let mut file: ClusterFile = toml::from_str(&text).map_err(|error| wrong(path, error))?;
+    file.sky.embed_files(path.parent().unwrap_or(path)).map_err(|error| wrong(path, error))?;
+    Ok((file, signed))
+}
+
+/// A crash leaves either the old contents or the new.
+pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), FileError> {
+    let draft = path.with_added_extension("new");
+    let replace = || {
+        // An existing file would keep its permissions. If it cannot be removed, creating it says why.
+        let _ = fs::remove_file(&draft);
+        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        fs::File::open(path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+    };
+    replace().map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.to_owned(), cause })
+}
+
+pub(crate) fn wrong(path: &Path, problem: impl Display) -> FileError {
+    FileError::Wrong { path: path.to_owned(), problem: problem.to_string() }
+}

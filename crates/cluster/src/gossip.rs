@@ -1,0 +1,31 @@
+//! How the configuration spreads over connections that exist anyway.
+//!
+//! A host states what it has when a connection opens, and again when that changes. Whoever lacks something asks for it.
+
+use serde::{Deserialize, Serialize};
+use statite_net::Lane;
+
+use crate::{Signed, Stamp};
+
+/// After every lane of the log, so that an offer never holds up an entry. Clients have no lanes, and send datagrams.
+pub const LANE: Lane = Lane(Lane::COUNT - 1);
+/// The first byte of each message. That of the protocol's own messages is their format's version.
+const TAG: u8 = 0xC0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Have(Stamp),
+    Want,
+    Offer(Vec<Signed>),
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![TAG]).expect("every sequence in it knows its length")
+    }
+
+    /// `None` for any other kind of message.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[TAG])?).ok()
+    }
+}

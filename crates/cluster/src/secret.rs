@@ -1,0 +1,34 @@
+//! Files that hold a key or a credential.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::str::FromStr;
+
+use crate::file::{FileError, read_text, wrong};
+
+/// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`](statite_net::ClusterKey) from its one-line file, and makes
+/// that private if a copy or an editor has left it open to others.
+pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError> {
+    let secret = read_text(path)?.parse().map_err(|error| wrong(path, error))?;
+    let mode = fs::metadata(path).ok().filter(fs::Metadata::is_file).map_or(0, |it| it.permissions().mode());
+    // A file that belongs to somebody else can be read only because they chose to share it with a group.
+    if mode & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700))
+        && mode & 0o007 != 0
+    {
+        tracing::warn!(path = %path.display(), %error, "anybody can read this secret; run `chmod 600` on it");
+    }
+    Ok(secret)
+}
+
+/// Writes one to a file that only its owner can read, replacing any that was there.
+pub fn write_secret(path: &Path, secret: &impl Display) -> Result<(), FileError> {
+    // An existing file would keep its permissions. If it cannot be removed, creating it says why.
+    let _ = fs::remove_file(path);
+    let file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))
+        .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+}

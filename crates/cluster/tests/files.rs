@@ -1,0 +1,115 @@
+//! Cluster files, their versions, and how those are merged.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::SystemTime;
+
+use statite_cluster::*;
+use statite_net::{AddressBook, AddressRule, ClusterKey, Credential, HostId};
+
+#[test]
+fn files_read_back_as_written_and_secrets_are_private() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
+    let rule = AddressRule { base: [127, 1, 0, 1].into(), count: 9, cells: 2, live_port: 1, bulk_port: 2 };
+    let file =
+        ClusterFile::new(key.authority(), SystemTime::now(), AddressBook::following(rule), <_>::default());
+    let path = directory.path().join("file");
+    file.save(&path).unwrap();
+    assert_eq!(ClusterFile::load(&path).unwrap(), file);
+
+    write_secret(&path, &key).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    read_secret::<ClusterKey>(&path).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(read_secret::<ClusterKey>(&path).unwrap().authority(), key.authority());
+    assert!(read_secret::<Credential>(&path).unwrap_err().to_string().contains("not a token"));
+}
+
+fn version(key: &ClusterKey, version: u64) -> ClusterFile {
+    ClusterFile {
+        version,
+        ..ClusterFile::new(key.authority(), SystemTime::UNIX_EPOCH, <_>::default(), <_>::default())
+    }
+}
+
+fn revoking(host: u32, mut file: ClusterFile) -> ClusterFile {
+    file.revoked.hosts.insert(HostId(host));
+    file
+}
+
+/// Signs a file, and loads it again after an edit.
+fn loaded(file: &ClusterFile, key: &ClusterKey, edit: impl Fn(String) -> String) -> Configuration {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.toml");
+    Signed::new(file, key).save(&path, file).unwrap();
+    fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
+    Configuration::load(&path).unwrap()
+}
+
+#[test]
+fn local_settings_are_outside_the_signature_and_outlast_versions() {
+    let (key, bind) = (ClusterKey::generate(), "10.0.0.9:0".parse().unwrap());
+    let site_binds = [("St. John's".parse().unwrap(), bind)].into();
+    let local = ClusterFile { bind: Some(bind), site_binds, ..version(&key, 1) };
+    let configuration = loaded(&local, &key, |text| text);
+    assert_eq!(configuration.stamp, loaded(&version(&key, 1), &key, |text| text).stamp);
+    let newer = configuration.merge(&[Signed::new(&version(&key, 2), &key)]).unwrap();
+    assert_eq!(*newer.file, ClusterFile { version: 2, ..local });
+}
+
+#[test]
+fn an_edit_counts_only_where_it_was_made_and_only_until_the_next_version() {
+    let key = ClusterKey::generate();
+    let edited = loaded(&version(&key, 1), &key, |text| text.replace("1500", "1400"));
+    assert!(edited.stamp.is_unsigned && edited.offer().is_empty());
+    let mtu_after = |number| edited.merge(&[Signed::new(&version(&key, number), &key)]).unwrap().file.mtu;
+    assert_eq!((mtu_after(1), mtu_after(2)), (1400, 1500));
+}
+
+#[test]
+fn rival_versions_merge_to_the_same_in_any_order_and_no_revocation_is_lost() {
+    let key = ClusterKey::generate();
+    let files = [revoking(7, version(&key, 2)), revoking(8, version(&key, 2)), version(&key, 3)];
+    let (first, signed) =
+        (loaded(&version(&key, 1), &key, |text| text), files.map(|it| Signed::new(&it, &key)));
+    let after =
+        |order: &[usize]| order.iter().fold(first.clone(), |it, &at| it.merge(&signed[at..=at]).unwrap());
+    let all = after(&[0, 1, 2]);
+    assert_eq!((all.file.version, all.file.revoked.hosts.len()), (3, 2));
+    for order in [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        assert_eq!(after(&order).stamp, all.stamp);
+    }
+
+    // Any two that differ end up the same, if each asks only when the other's stamp says so.
+    let states: Vec<_> = [&[][..], &[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]].map(after).into();
+    for (mut a, mut b) in states.iter().flat_map(|a| states.iter().map(|b| (a.clone(), b.clone()))) {
+        for _ in 0..4 {
+            if a.stamp.may_lack(&b.stamp) {
+                a = a.merge(&b.offer()).unwrap();
+            }
+            std::mem::swap(&mut a, &mut b);
+        }
+        assert!(a.stamp == b.stamp && !a.stamp.may_lack(&b.stamp));
+    }
+}
+
+#[test]
+fn only_a_trusted_authority_changes_anything_and_a_retired_one_stays_retired() {
+    let (old, new) = (ClusterKey::generate(), ClusterKey::generate());
+    let first = loaded(&version(&old, 1), &old, |text| text);
+    let both = ClusterFile { next_authority: Some(new.authority()), ..version(&old, 2) };
+    assert!(matches!(first.merge(&[Signed::new(&both, &new)]), Err(Unusable::Untrusted)));
+    assert!(first.recall(vec![Signed::new(&version(&new, 9), &new)]).is_err());
+
+    let mut retired = version(&new, 3);
+    retired.revoked.authorities.insert(old.authority().fingerprint());
+    let last = first.merge(&[Signed::new(&retired, &new), Signed::new(&both, &old)]).unwrap();
+    assert_eq!(first.recall(last.offer()).unwrap().stamp, last.stamp);
+    let revival = ClusterFile { version: 4, ..both };
+    assert!(last.merge(&[Signed::new(&revival, &old)]).is_err());
+    assert_eq!(
+        last.merge(&[Signed::new(&revival, &new)]).unwrap().file.trust().authorities,
+        [new.authority()]
+    );
+}

@@ -1,0 +1,71 @@
+//! What the live thread does about the cluster's configuration.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use statite_cluster::RevokedClient;
+use statite_net::Peer;
+use statite_protocol::wire::{self, ClientMessage, HostMessage, Reason, Refusal, Request};
+use statite_protocol::{ClientId, Removal, SessionId, Time};
+
+use super::Live;
+
+const MOST_EARLY_CALLS: usize = 64;
+
+impl Live {
+    pub(super) fn follow_configuration(&mut self, now: Instant) {
+        self.gossip.poll(now, &mut self.endpoint);
+        if !self.gossip.admits_clients() {
+            // These were heard while the host was alone.
+            Vec::from_iter(self.clients.values().copied())
+                .into_iter()
+                .for_each(|it| self.dismiss(self.clock.now(), it));
+        }
+        if !self.early_calls.is_empty() && self.gossip.admits_operators() {
+            // This closes the connections of those that are revoked.
+            self.endpoint.flush();
+            for (operator, call) in std::mem::take(&mut self.early_calls) {
+                if self.endpoint.is_connected(operator) {
+                    self.hear(self.clock.now(), operator, &call);
+                }
+            }
+        }
+    }
+
+    pub(super) fn defer_call(&mut self, operator: Peer, call: &Bytes) {
+        if self.early_calls.len() < MOST_EARLY_CALLS {
+            self.early_calls.push((operator, call.clone()));
+        } else {
+            self.endpoint.disconnect(operator);
+        }
+    }
+
+    pub(super) fn reconfigure(&mut self, now: Time) {
+        self.gossip.on_reconfigured(&mut self.endpoint);
+        let cluster = self.gossip.cluster.clone();
+        self.planner.reconfigure(&cluster);
+        self.siblings.set_cells(cluster.file.book.cells());
+        let revoked = self.clients.values().copied().filter(|&grant| cluster.file.revoked.has_client(grant));
+        Vec::from_iter(revoked).into_iter().for_each(|grant| self.dismiss(now, grant));
+        self.driver.status(now).sessions.iter().for_each(|held| self.log_revocations(now, held.session));
+    }
+
+    /// Has a session's source bar its revoked clients. It then frees their outputs, and refuses them on any host.
+    pub(super) fn log_revocations(&mut self, now: Time, session: SessionId) {
+        let of = |client| RevokedClient { session: session.0, client };
+        for revoked in self.gossip.cluster.file.revoked.clients.range(of(0)..=of(u32::MAX)) {
+            self.driver.operate(now, Request::Bar { session, client: ClientId(revoked.client) });
+        }
+    }
+
+    /// Any host can say this, since no later version takes a revocation back.
+    pub(super) fn refuse_revoked(&mut self, client: Peer, message: &[u8]) {
+        if let Ok(ClientMessage::Hello(hello)) = wire::decode(message) {
+            let refusal =
+                Refusal { reason: Reason::Removed(Removal::Barred), saved_through: hello.acknowledged };
+            let answer =
+                HostMessage::Refused { term: hello.term.max(hello.recovery), holder: hello.holder, refusal };
+            let _ = self.endpoint.send_datagram(client, &wire::encode(&answer));
+        }
+    }
+}
