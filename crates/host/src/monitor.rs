@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Few, since they take descriptors that the log needs.
 const MAX_CONNECTIONS: usize = 32;
 const TEXT: &str = "text/plain";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0";
+const METRICS: &str = "text/plain; version=0.0.4";
 
 /// Where the answers come from.
 pub(crate) struct Sources {
@@ -68,11 +68,7 @@ fn page(request: &Request, sources: &Sources) -> (&'static str, &'static str, St
     match [&*request.method, &*request.path] {
         ["GET", "/metrics"] => {
             let (vitals, log_bytes) = (examine(sources), sources.log.disk_bytes());
-            (
-                "200 OK",
-                OPEN_METRICS,
-                sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes),
-            )
+            ("200 OK", METRICS, sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes))
         }
         ["GET", "/health"] => match complaint(examine(sources).as_ref()) {
             None => ("200 OK", TEXT, "ok\n".into()),

@@ -6,6 +6,7 @@ mod credentials;
 mod endings;
 mod fleet;
 mod load;
+mod metrics;
 mod owners;
 mod probe;
 mod recovery;

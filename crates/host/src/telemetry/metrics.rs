@@ -1,20 +1,24 @@
 //! What a host counts. `docs/operating.md` lists the same names.
 
-use prometheus_client::encoding::text::encode;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use prometheus_client::encoding::prometheus_text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use statite_protocol::Notice;
 use statite_protocol::wire::{Duty, Role, State};
+use statite_protocol::{Notice, Term};
 use statite_sky::ProcessId;
 
 use super::health::{Vitals, complaint};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
+
+const TROUBLES: [&str; 5] = ["diverged", "copy_failed", "passed_over", "turn_failed", "sealed"];
 
 pub(crate) struct Metrics {
     pub turns_run: Counter,
@@ -47,18 +51,28 @@ impl Metrics {
             sibling_reports: Counter::default(),
             round_seconds: from(1e-3 / 64.0),
             cut_stop_seconds: from(1e-3 / 64.0),
-            takeovers: Family::default(),
-            troubles: Family::default(),
+            takeovers: counters("by", &["founding", "fence", "election"]),
+            troubles: counters("kind", &TROUBLES),
             fence_stop_seconds: from(1e-3 / 8.0),
             catch_up_seconds: from(1.0 / 256.0),
         }
     }
 
     pub fn count(&self, notice: &Notice) {
-        let trouble = |kind| _ = self.troubles.get_or_create(&[("kind", kind)]).inc();
+        let trouble = |kind| {
+            debug_assert!(
+                TROUBLES.contains(&kind),
+                "list {kind} in TROUBLES, so that it is exported from the start"
+            );
+            self.troubles.get_or_create(&[("kind", kind)]).inc();
+        };
         match notice {
-            Notice::TookOver { fenced_from, .. } => {
-                let by = if fenced_from.is_some() { "fence" } else { "election" };
+            Notice::TookOver { fenced_from, term, .. } => {
+                let by = match fenced_from {
+                    Some(_) => "fence",
+                    None if *term == Term(1) => "founding",
+                    None => "election",
+                };
                 self.takeovers.get_or_create(&[("by", by)]).inc();
             }
             Notice::SteppedDown { stopped: Some(time) } => {
@@ -74,7 +88,7 @@ impl Metrics {
         }
     }
 
-    /// In the OpenMetrics text format. `vitals` is missing if the live thread did not answer.
+    /// In Prometheus's text format. `vitals` is missing if the live thread did not answer.
     pub fn render(&self, process: ProcessId, vitals: Option<&Vitals>, log_bytes: u64) -> String {
         let mut registry = Registry::with_prefix("statite");
         let labels = [("host", process.host.0.to_string()), ("cell", process.cell.to_string())];
@@ -115,6 +129,13 @@ impl Metrics {
     }
 }
 
+/// Each starts at zero. One that first appeared at 1 would never be seen to rise.
+fn counters(label: &'static str, values: &[&'static str]) -> Labelled<Counter> {
+    let family = Labelled::default();
+    values.iter().for_each(|&value| drop(family.get_or_create(&[(label, value)])));
+    family
+}
+
 fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
     let (sessions, by_role) = (&vitals.status.sessions, Labelled::<Gauge>::default());
     for role in ["source", "successor", "standby", "witness", "remnant"] {
@@ -136,7 +157,11 @@ fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
     let copies = sessions.iter().filter(|session| session.lag.is_some());
     let state_bytes: u64 = copies.map(|session| session.needs.state_bytes).sum();
     let lag = sessions.iter().filter_map(|session| session.lag).max().unwrap_or_default();
+    let since_1970 = |end: SystemTime| end.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    let expiry = vitals.credential_expires.map_or(f64::INFINITY, since_1970);
     for (name, help, value) in [
+        ("configuration_version", "The version of the cluster's configuration", vitals.version as f64),
+        ("credential_expiry_timestamp_seconds", "When this host's credential expires", expiry),
         ("state_bytes", "Memory in live copies", state_bytes as f64),
         ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),

@@ -1,0 +1,97 @@
+# Each alert is silent until the first event, and fires on it.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'statite_troubles_total{kind="diverged",instance="h0"}', values: 0x4 1x30 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteDiverged }
+      - eval_time: 6m
+        alertname: StatiteDiverged
+        exp_alerts:
+          - exp_labels: { instance: h0, kind: diverged, severity: page }
+            exp_annotations:
+              summary: A copy differs from its log, which means a bug or failing hardware
+  - interval: 1m
+    input_series:
+      - { series: 'statite_takeovers_total{by="election",instance="h0"}', values: 0x4 1x30 }
+      - { series: 'statite_takeovers_total{by="fence",instance="h0"}', values: 0+1x30 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteSourceLost }
+      - eval_time: 6m
+        alertname: StatiteSourceLost
+        exp_alerts:
+          - exp_labels: { instance: h0, by: election, severity: ticket }
+            exp_annotations:
+              summary: A session lost its source, and this host was elected
+  - interval: 1m
+    input_series:
+      - { series: 'statite_session_states{state="suspended",instance="h0"}', values: 0 1 0 0 1x30 }
+      - { series: 'statite_session_states{state="serving",instance="h0"}', values: 3x30 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: StatiteSessionNotServing }
+      - eval_time: 7m
+        alertname: StatiteSessionNotServing
+        exp_alerts:
+          - exp_labels: { instance: h0, state: suspended, severity: page }
+            exp_annotations:
+              summary: A session is suspended; `statite status` says what it waits for
+  - interval: 1m
+    input_series:
+      - { series: 'statite_healthy{instance="h0"}', values: 1x4 0x30 }
+      - { series: 'statite_healthy{instance="h1"}', values: 0x30 }
+      - { series: 'statite_draining{instance="h1"}', values: 1x30 }
+    alert_rule_test:
+      - { eval_time: 6m, alertname: StatiteHostUnhealthy }
+      - eval_time: 8m
+        alertname: StatiteHostUnhealthy
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: page }
+            exp_annotations:
+              summary: The host is unhealthy; its /health says why
+  - interval: 1m
+    input_series:
+      - { series: 'statite_disk_failing{instance="h0"}', values: 0x4 1x30 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteDiskFailing }
+      - eval_time: 5m
+        alertname: StatiteDiskFailing
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: page }
+            exp_annotations:
+              summary: The log's disk is full or failing, so the host is draining itself
+  - interval: 1m
+    input_series:
+      - { series: 'statite_log_damage_total{instance="h0"}', values: 0x4 1x30 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteLogDamaged }
+      - eval_time: 6m
+        alertname: StatiteLogDamaged
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: ticket }
+            exp_annotations:
+              summary: Damage was found in the log; replace the disk if it goes on
+  - interval: 1m
+    input_series:
+      - { series: 'statite_credential_expiry_timestamp_seconds{instance="h0"}', values: 2592300x30 }
+      - { series: 'statite_credential_expiry_timestamp_seconds{instance="h1"}', values: Inf Inf Inf Inf Inf Inf Inf }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteCredentialExpiring }
+      - eval_time: 6m
+        alertname: StatiteCredentialExpiring
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: ticket }
+            exp_annotations:
+              summary: The host's credential expires within 30 days; see `statite keys renew`
+  - interval: 1m
+    input_series:
+      - { series: 'statite_configuration_version{instance="h0"}', values: 1x30 }
+      - { series: 'statite_configuration_version{instance="h1"}', values: 1x4 2x30 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: StatiteConfigurationBehind }
+      - eval_time: 11m
+        alertname: StatiteConfigurationBehind
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: ticket }
+            exp_annotations:
+              summary: The host has an old configuration; its log says if it cannot take the new one

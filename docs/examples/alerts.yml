@@ -1,0 +1,47 @@
+# Alerts for one cluster. `promtool test rules alerts.test.yml` checks them.
+groups:
+  - name: statite
+    rules:
+      - alert: StatiteDiverged
+        expr: increase(statite_troubles_total{kind="diverged"}[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A copy differs from its log, which means a bug or failing hardware
+      - alert: StatiteSourceLost
+        expr: increase(statite_takeovers_total{by="election"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A session lost its source, and this host was elected
+      - alert: StatiteSessionNotServing
+        expr: statite_session_states{state!~"serving|closed"} > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: A session is {{ $labels.state }}; `statite status` says what it waits for
+      - alert: StatiteHostUnhealthy
+        expr: statite_healthy == 0 unless statite_draining == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The host is unhealthy; its /health says why
+      - alert: StatiteDiskFailing
+        expr: statite_disk_failing == 1
+        labels: { severity: page }
+        annotations:
+          summary: The log's disk is full or failing, so the host is draining itself
+      - alert: StatiteLogDamaged
+        expr: increase(statite_log_damage_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Damage was found in the log; replace the disk if it goes on
+      - alert: StatiteCredentialExpiring
+        expr: statite_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The host's credential expires within 30 days; see `statite keys renew`
+      - alert: StatiteConfigurationBehind
+        expr: statite_configuration_version < scalar(max(statite_configuration_version))
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The host has an old configuration; its log says if it cannot take the new one
