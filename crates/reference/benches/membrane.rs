@@ -1,4 +1,4 @@
-//! What the membrane costs: `cargo bench -p statite-reference [turns|cuts|images|sqlite]`.
+//! What the membrane costs: `cargo bench -p statite-reference --bench membrane [turns|cuts|images|sqlite]`.
 
 use std::{
     thread,
