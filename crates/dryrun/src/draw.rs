@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use statite_lab::scenario::{self, Aftermath, Cells, Fault, Kind, Scenario, SessionGroup, Target};
-use statite_sky::{HostId, SkyConfig, Topology, WrittenLink, WrittenPass};
+use statite_lab::scenario::{self, Aftermath, Cells, Fault, Kind, LinkDown, Scenario, SessionGroup, Target};
+use statite_sky::{SkyConfig, Topology, WrittenLink, WrittenPass};
 
 use crate::load::Load;
 use crate::setup::{Error, Setup};
@@ -51,14 +51,14 @@ pub fn draw(seed: u64) -> Result<Setup, Error> {
 
     // Early enough that the load from then on says something.
     let lost_at = Duration::from_secs_f64((BEFORE_S + between(random, 0.05, 0.5) * available_s).round());
-    let lost_link = match draw_loss(random, &shape, lost_at - scenario.warm_up) {
-        Some(Loss::Link(host)) => Some([host, host + shape.plane_size()].map(HostId)),
-        Some(Loss::Host(fault)) => {
-            scenario.faults.push(fault);
-            None
+    match draw_loss(random, &shape, lost_at - scenario.warm_up) {
+        Some(Loss::Link(host)) => {
+            let between = [host, host + shape.plane_size()];
+            scenario.links.down.push(LinkDown { between, at: lost_at, lasts: None });
         }
-        None => None,
-    };
+        Some(Loss::Host(fault)) => scenario.faults.push(fault),
+        None => {}
+    }
 
     let widths: Vec<_> = (0..shape.plane_size()).map(|_| between(random, 0.7, 1.3)).collect();
     let with_links = |mbit: f64| {
@@ -68,8 +68,7 @@ pub fn draw(seed: u64) -> Result<Setup, Error> {
             delay_ms: None,
             mbit: Some((mbit * width * 10.0).round() / 10.0),
         }));
-        let mut setup = Setup::new(scenario)?;
-        lost_link.map_or(Ok(()), |link| setup.lose_link(lost_at, link)).map(|()| setup)
+        Setup::new(scenario)
     };
     let (least, most) = LOADS[seed as usize % LOADS.len()];
     let wanted = between(random, least, most);

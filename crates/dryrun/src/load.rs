@@ -95,7 +95,7 @@ fn losses(setup: &Setup) -> impl Iterator<Item = Loss> {
         _ => None,
     });
     kills
-        .chain(setup.rerouted.iter().map(|&(at, _)| Loss { at, host: None }))
+        .chain(setup.scenario.links.down.iter().map(|down| Loss { at: down.at, host: None }))
         .filter(|it| it.at < setup.end())
 }
 
@@ -109,8 +109,8 @@ fn passes(setup: &Setup, loss: Option<Loss>) -> Vec<Pass<'_>> {
     let passes =
         passes.into_iter().filter(|&(deadline, _)| deadline > lost_at).map(|(deadline, crossings)| {
             let earliest = crossings.iter().map(|it| it.earliest).min().unwrap_or_default().max(lost_at);
-            let sky = if loss.is_some() { setup.routing(deadline) } else { &setup.sky };
-            let least_s = least_seconds(sky, &crossings, deadline - PRECISION.min(deadline));
+            let down = if loss.is_some() { setup.scenario.links.down_at(deadline) } else { Vec::new() };
+            let least_s = least_seconds(&setup.sky, &down, &crossings, deadline - PRECISION.min(deadline));
             Pass { crossings, earliest, deadline, least_s }
         });
     passes.collect()
@@ -161,10 +161,11 @@ enum Node {
 }
 
 /// Any of the pass's old hosts may send any session, over any link that routes between old and new hosts use.
-fn least_seconds(sky: &statite_sky::Sky, pass: &[Crossing], at: SkyTime) -> f64 {
+fn least_seconds(sky: &statite_sky::Sky, down: &[[HostId; 2]], pass: &[Crossing], at: SkyTime) -> f64 {
     let old: BTreeSet<_> = pass.iter().flat_map(|crossing| &crossing.from).copied().collect();
     let new: BTreeSet<_> = pass.iter().flat_map(|crossing| &crossing.to).copied().collect();
-    let routes = old.iter().flat_map(|&from| new.iter().filter_map(move |&to| sky.route(from, to, at)));
+    let routes =
+        old.iter().flat_map(|&from| new.iter().filter_map(move |&to| sky.route_around(from, to, at, down)));
     let links: BTreeSet<_> = routes.flat_map(|route| route.links).collect();
     let mut groups = BTreeMap::<&[HostId], (f64, f64)>::new();
     for Crossing { session, to, .. } in pass {

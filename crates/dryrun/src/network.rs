@@ -124,7 +124,7 @@ impl<'a> Network<'a> {
     /// The light time, the time in queues, and whether one of those is full.
     fn survey(&mut self, from: HostId, to: HostId, now: Duration) -> Option<(Duration, Duration, bool)> {
         if self.routes.get(&(from, to)).is_none_or(|route| now >= route.until) {
-            let route = self.setup.routing(now).route(from, to, now);
+            let route = self.setup.route(from, to, now);
             let way =
                 route.map(|route| (route.delay, route.links.iter().map(|it| self.number(it)).collect()));
             self.routes.insert((from, to), Route { until: now + ROUTE_LIFE, way });

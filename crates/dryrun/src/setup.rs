@@ -9,7 +9,7 @@ use statite_check::{Overload, Resource};
 use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Role, Scenario, Target};
 use statite_lab::sizing::demand;
 use statite_protocol::Speed;
-use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime, Topology};
+use statite_sky::{CellId, ConfigError, HostId, Route, SiteId, Sky, SkyTime};
 
 use crate::costs::{Costs, trial_slowness};
 use crate::{load, processors};
@@ -20,8 +20,6 @@ pub enum Error {
     Sky(#[from] ConfigError),
     #[error("cannot create session {0}: no three hosts in reach of its site would take it")]
     NoCrew(String),
-    #[error("cannot take down the link between {0} and {1}: the sky must be \"listed\", and list that link")]
-    NoSuchLink(HostId, HostId),
     #[error("cannot read {0}: {1}. Name the directory that `statite run --out` wrote on one machine")]
     RealRun(PathBuf, String),
 }
@@ -33,8 +31,6 @@ pub struct Setup {
     /// When the first input is offered.
     pub start: SkyTime,
     pub(crate) changes: Vec<(SkyTime, Change)>,
-    /// The sky by which traffic is routed from some instant on, since a link is down. Hosts are not told.
-    pub(crate) rerouted: Option<(SkyTime, Sky)>,
     /// The scenario's faults that a dry run cannot inject, by their place in its list.
     pub left_out: Vec<usize>,
 }
@@ -72,7 +68,7 @@ impl Setup {
         });
         let (sessions, start) = (sessions.collect(), scenario.warm_up);
         let (changes, left_out) = Default::default();
-        let mut setup = Self { scenario, sky, sessions, start, changes, rerouted: None, left_out };
+        let mut setup = Self { scenario, sky, sessions, start, changes, left_out };
         for (number, fault) in setup.scenario.faults.iter().enumerate() {
             match setup.changes_of(fault) {
                 Some(changes) => setup.changes.extend(changes),
@@ -82,23 +78,13 @@ impl Setup {
         Ok(setup)
     }
 
-    /// Takes a link down for good. Traffic goes round it at once, as far as it can.
-    pub fn lose_link(&mut self, at: SkyTime, [a, b]: [HostId; 2]) -> Result<(), Error> {
-        let mut sky = self.scenario.sky.clone();
-        sky.links.retain(|link| link.between != [a.0, b.0] && link.between != [b.0, a.0]);
-        if sky.topology != Topology::Listed || sky.links.len() == self.scenario.sky.links.len() {
-            return Err(Error::NoSuchLink(a, b));
-        }
-        self.rerouted = Some((at, sky.build()?));
-        Ok(())
-    }
-
     pub(crate) fn end(&self) -> SkyTime {
         self.start + self.scenario.duration
     }
 
-    pub(crate) fn routing(&self, now: SkyTime) -> &Sky {
-        self.rerouted.as_ref().filter(|(since, _)| now >= *since).map_or(&self.sky, |(_, sky)| sky)
+    /// Traffic goes round a link that is down at once. Hosts are not told.
+    pub(crate) fn route(&self, from: HostId, to: HostId, now: SkyTime) -> Option<Route> {
+        self.sky.route_around(from, to, now, &self.scenario.links.down_at(now))
     }
 
     /// As it is at `now`, with the changes made until then.

@@ -1,7 +1,5 @@
 //! One plane of three hosts gives way to another, across three links. Figures are checked against sums done by hand.
 
-use std::time::Duration;
-
 use statite_dryrun::{Cause, Load, Report, Setup, draw, run};
 use statite_lab::scenario::Source;
 use statite_sky::HostId;
@@ -58,8 +56,7 @@ fn the_load_is_the_time_to_cross_over_the_time_available() {
 
 #[test]
 fn after_a_loss_the_load_is_counted_from_that_instant_on_what_is_left() {
-    let mut setup = pass(20.0, [1.0; 3], "");
-    setup.lose_link(Duration::from_secs(15), [HostId(1), HostId(4)]).unwrap();
+    let setup = pass(20.0, [1.0; 3], "links.down = [{ between = [1, 4], at = '15s' }]");
     let load = Load::of(&setup);
     assert_load(load.planned, 60.0, AVAILABLE_S);
     assert_load(load.after_loss.unwrap(), 40.0, 20.0);
@@ -113,8 +110,7 @@ fn hosts_that_cannot_keep_up_are_found_out_and_their_bases_counted() {
 
 #[test]
 fn a_lost_link_carries_nothing_more() {
-    let mut setup = pass(1000.0, [1.0; 3], "");
-    setup.lose_link(Duration::from_secs(1), [HostId(0), HostId(3)]).unwrap();
+    let setup = pass(1000.0, [1.0; 3], "links.down = [{ between = [0, 3], at = '5s' }]");
     let report = run(&setup, None).unwrap();
     assert!(report.refusals() == 0 && between_planes(&report).all(|link| link.from != HostId(0)), "{report}");
 }
@@ -141,4 +137,11 @@ fn drawn_setups_have_the_loads_that_their_seeds_stand_for() {
         let load = Load::of(&draw(seed).unwrap()).highest();
         assert!(loads.contains(&load), "seed {seed} has a load of {load}");
     }
+}
+
+#[test]
+fn a_drawn_scenario_with_a_lost_link_can_be_written_down_and_read_back() {
+    let drawn = (0..).map(|seed| draw(seed).unwrap()).find(|it| !it.scenario.links.down.is_empty()).unwrap();
+    let source = Source { name: "drawn".into(), text: toml::to_string(&drawn.scenario).unwrap() };
+    assert_eq!(Load::of(&Setup::new(source.parse(&[]).unwrap()).unwrap()), Load::of(&drawn));
 }

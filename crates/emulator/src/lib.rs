@@ -6,9 +6,9 @@
 //!
 //! 1. the faults in force ([`Rule`]);
 //! 2. the sky: no window or no path, no delivery;
-//! 3. random loss;
+//! 3. random loss, bursts of loss and links that are down ([`Impairments`]);
 //! 4. the first-in, first-out queue of every directed link on its path;
-//! 5. light time and jitter;
+//! 5. light time, jitter, and any other delay, reordering or duplication that links have;
 //! 6. if its destination lives on another machine, the trunk to that machine's relay.
 //!
 //! It arrives with its sender's address as its source. The relay never delivers early, and records
@@ -22,6 +22,7 @@ mod departures;
 mod door;
 mod emulator;
 mod error;
+mod impairment;
 mod link;
 mod path;
 mod polling;
@@ -40,6 +41,7 @@ mod worker;
 pub use address::{Addresses, Lane, MAX_PROCESSES, Party, TerminalId};
 pub use emulator::Emulator;
 pub use error::Error;
+pub use impairment::{Bursts, Impairment, Impairments, LinkOutage};
 pub use link::LinkId;
 pub use polling::{IdleMeter, IdleTimes};
 pub use record::{Bytes, Drops, Lateness, LinkRecord, PeerTraffic, Record, TrunkRecord};

@@ -21,7 +21,7 @@ pub struct Bytes {
 pub struct Drops {
     /// The sky had no window or path for them.
     pub no_path: u64,
-    /// Random loss, as the settings ask.
+    /// Random loss, bursts of loss and links that are down, as the settings ask.
     pub lost: u64,
     /// A rule, or a terminal's change of address.
     pub fault: u64,

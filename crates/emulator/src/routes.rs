@@ -58,5 +58,7 @@ impl Routes {
 }
 
 fn search(from: HostId, to: HostId, at: Nanos, shared: &Shared) -> Option<Arc<Route>> {
-    shared.sky.route(from, to, shared.clock.sky_time(at)).map(Arc::new)
+    let at = shared.clock.sky_time(at);
+    let down: Vec<_> = shared.settings.impairments.down(at).collect();
+    shared.sky.route_around(from, to, at, &down).map(Arc::new)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use statite_sky::SiteId;
 
 use crate::address::{MAX_PROCESSES, MAX_TERMINALS};
-use crate::{Error, Party};
+use crate::{Error, Impairments, Party};
 
 /// Everything that the sky itself does not decide.
 #[derive(Clone, Debug)]
@@ -26,6 +26,7 @@ pub struct Settings {
     pub ground: Quality,
     /// Between two hosts.
     pub laser: Quality,
+    pub impairments: Impairments,
     /// A packet that would wait longer than this for a link is dropped.
     pub queue: Duration,
     /// The largest packet that links carry, its 28 bytes of IP and UDP headers included.
@@ -103,6 +104,7 @@ impl Settings {
             doors: Vec::new(),
             ground: reference,
             laser: reference,
+            impairments: Impairments::default(),
             queue: Duration::from_millis(20),
             mtu: 1500,
             live_threads: (cores / 4).clamp(2, 6),

@@ -206,8 +206,10 @@ impl Worker {
         };
         let departure = Some(Departure { earliest: sent, latest: sent });
         let mut train = Train { from, to, stride, bytes: bytes.to_vec(), departure };
-        if path.loss > 0.0 {
-            drops.lost += train.thin(|| self.random.random_bool(path.loss));
+        let Shared { settings, clock, .. } = &*self.shared;
+        let loss = settings.impairments.loss(&path, settings.seed, || clock.sky_time(sent));
+        if loss > 0.0 {
+            drops.lost += train.thin(|| self.random.random_bool(loss));
         }
         if self.shared.rules.cover(sender, receiver) {
             for train in train.uncouple() {
@@ -251,9 +253,12 @@ impl Worker {
     /// Sends a train that has entered its last queue on its flight.
     fn set_out(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
         self.tally.carried(&path, train.wire_bytes());
-        let due = cleared + path.delay + self.random.random_range(0..=path.jitter);
+        let Shared { settings, clock, .. } = &*self.shared;
+        let traced = settings.impairments.delay(&path, settings.seed, || clock.sky_time(cleared));
+        let due = cleared + path.delay + traced + self.random.random_range(0..=path.jitter);
         let consignment = Consignment { train, due, in_order: true, judged: fate.is_some() };
-        self.dispatch(consignment, fate.unwrap_or_default(), path.machine);
+        let fate = settings.impairments.disturb(&path, fate.unwrap_or_default(), &mut self.random);
+        self.dispatch(consignment, fate, path.machine);
     }
 
     /// Takes in what another machine's relay has sent.

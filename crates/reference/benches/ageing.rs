@@ -30,7 +30,8 @@ fn memories(incompressible: f64) -> Vec<Vec<u8>> {
             inputs += 1;
             let mut payload = vec![0; if inputs % 8 == 0 { 1200 } else { 80 }];
             random.fill_bytes(&mut payload);
-            wasm.record(&Event::Input { client, payload: payload.into() }, &mut Vec::new(), &mut Vec::new()).unwrap();
+            wasm.record(&Event::Input { client, payload: payload.into() }, &mut Vec::new(), &mut Vec::new())
+                .unwrap();
         }
         wasm.image().unwrap().memory().to_vec()
     };

@@ -73,6 +73,9 @@ pub(crate) trait Geometry: Send + Sync {
     /// Every other host within `limit_ms` of `from` over the links, with its delay.
     fn near(&self, from: HostId, t: f64, limit_ms: f64) -> Vec<(HostId, f64)>;
 
+    /// The same as `route`, without the links between the pairs that are `down`.
+    fn detour(&self, from: HostId, to: HostId, t: f64, down: &[[HostId; 2]]) -> Option<Route>;
+
     /// Whether any path joins two hosts.
     fn connected(&self, a: HostId, b: HostId) -> bool;
 

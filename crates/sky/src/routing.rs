@@ -17,6 +17,11 @@ pub struct Link {
 }
 
 impl Link {
+    /// Whether it joins one of these pairs, in either direction.
+    pub fn is_among(&self, pairs: &[[HostId; 2]]) -> bool {
+        pairs.contains(&[self.from, self.to]) || pairs.contains(&[self.to, self.from])
+    }
+
     pub(crate) fn new(from: HostId, to: HostId, delay_ms: f64, mbit: f64) -> Self {
         Self {
             from,
@@ -89,6 +94,19 @@ pub(crate) trait Graph {
             close
         });
         found
+    }
+}
+
+/// A graph less the links between some pairs of hosts.
+pub(crate) struct Without<'a, G>(pub &'a G, pub &'a [[HostId; 2]]);
+
+impl<G: Graph> Graph for Without<'_, G> {
+    fn host_count(&self) -> u32 {
+        self.0.host_count()
+    }
+
+    fn links_from(&self, host: HostId) -> impl Iterator<Item = Link> {
+        self.0.links_from(host).filter(|link| !link.is_among(self.1))
     }
 }
 

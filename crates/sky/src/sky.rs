@@ -157,6 +157,16 @@ impl Sky {
         self.has_host(host) && self.geometry.reach(host, t).is_some_and(|reach| reach.contains(t))
     }
 
+    /// The [route](Self::route) that traffic takes while the links between some pairs of hosts are `down`.
+    pub fn route_around(&self, from: HostId, to: HostId, t: SkyTime, down: &[[HostId; 2]]) -> Option<Route> {
+        let usual = self.route(from, to, t)?;
+        if usual.links.iter().any(|link| link.is_among(down)) {
+            self.geometry.detour(from, to, self.timing.orbit_time(t), down)
+        } else {
+            Some(usual)
+        }
+    }
+
     /// The quickest path between two hosts, if there is one at `t`. It searches the links, so a
     /// caller that asks for every packet should keep the answer for a while.
     pub fn route(&self, from: HostId, to: HostId, t: SkyTime) -> Option<Route> {

@@ -3,5 +3,6 @@
 
 mod faults;
 mod fleet;
+mod impairments;
 mod links;
 mod world;

@@ -175,7 +175,7 @@ fn emulation(
     Blueprint { scenario, sky, clock, fleet, terminals, doors, .. }: &Blueprint,
     cores: &Cores,
 ) -> emulator::Settings {
-    let quality = |link: LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
+    let quality = |link: &LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
     let trunks = || emulator::Fleet {
         machines: fleet.place.machines.clone(),
         this: fleet.place.this,
@@ -190,8 +190,9 @@ fn emulation(
     emulator::Settings {
         cells: scenario.hosts.cells,
         doors: doors.clone(),
-        ground: quality(scenario.links.ground),
-        laser: quality(scenario.links.laser),
+        ground: quality(&scenario.links.ground),
+        laser: quality(&scenario.links.laser),
+        impairments: scenario.links.impairments(),
         queue: millis(scenario.links.queue_ms),
         mtu: scenario.links.mtu,
         live_threads: cores.relay_threads(scenario, sky, usual.live_threads),

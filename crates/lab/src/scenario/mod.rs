@@ -4,6 +4,7 @@
 
 mod fault;
 mod fleet;
+mod links;
 mod load;
 mod source;
 mod validate;
@@ -21,6 +22,7 @@ use statite_sky::SkyConfig;
 
 pub use self::fault::{Aftermath, Cells, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
 pub use self::fleet::{FleetSettings, Outage};
+pub use self::links::{LinkDown, LinkQuality, Links};
 pub use self::load::{Load, SessionGroup, SessionPlan};
 pub use self::source::{Override, ScenarioError, Source};
 
@@ -90,47 +92,6 @@ impl Scenario {
     pub fn limits(&self) -> statite_check::Limits {
         let least_handovers = if self.expect.timing { self.expect.handovers as usize } else { 0 };
         statite_check::Limits { lossy: self.links.are_lossy(), least_handovers, ..<_>::default() }
-    }
-}
-
-/// What links do to packets, beyond the delay and capacity that the sky gives them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Links {
-    /// Between a site and a host.
-    pub ground: LinkQuality,
-    /// Between two hosts.
-    pub laser: LinkQuality,
-    /// A packet that would wait longer than this for a link is dropped.
-    pub queue_ms: f64,
-    /// The largest packet, headers included.
-    pub mtu: usize,
-}
-
-impl Default for Links {
-    fn default() -> Self {
-        Self { ground: LinkQuality::default(), laser: LinkQuality::default(), queue_ms: 20.0, mtu: 1500 }
-    }
-}
-
-impl Links {
-    pub fn are_lossy(&self) -> bool {
-        self.ground.loss > 0.0 || self.laser.loss > 0.0
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct LinkQuality {
-    /// Each packet is delayed by up to this much more than light time.
-    pub jitter_ms: f64,
-    /// The chance, from 0 to 1, that a packet is lost.
-    pub loss: f64,
-}
-
-impl Default for LinkQuality {
-    fn default() -> Self {
-        Self { jitter_ms: 0.3, loss: 0.0 }
     }
 }
 

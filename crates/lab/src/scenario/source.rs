@@ -68,6 +68,7 @@ impl Source {
         let directory = Path::new(&self.name).parent().unwrap_or(Path::new(""));
         let embedded = scenario.sky.embed_files(directory);
         embedded.map_err(|error| explain(Mistake::new(format!("sky.{}", error.key), error.problem)))?;
+        scenario.links.embed_files(directory).map_err(explain)?;
         scenario.validate().map_err(explain)?;
         Ok(scenario)
     }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use statite_emulator::MAX_PROCESSES;
 use statite_protocol::MAX_PAYLOAD;
-use statite_sky::Sky;
+use statite_sky::{HostId, Sky};
 
-use super::{Aftermath, Cells, Fault, Kind, Load, Peers, Role, Scenario, SessionPlan, Target};
+use super::{
+    Aftermath, Cells, Fault, Kind, LinkDown, LinkQuality, Load, Peers, Role, Scenario, SessionPlan, Target,
+};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
@@ -56,9 +58,12 @@ impl Scenario {
         require(!self.duration.is_zero(), "duration", "give a time, such as \"90s\"")?;
         within("clients.batch_ms", self.clients.batch_ms, 0.0..=100.0)?;
         within("clients.buffer_kib", self.clients.buffer_kib, 1..=1 << 24)?;
-        for (name, quality) in [("ground", self.links.ground), ("laser", self.links.laser)] {
-            within(&format!("links.{name}.jitter_ms"), quality.jitter_ms, MILLIS)?;
-            within(&format!("links.{name}.loss"), quality.loss, SHARE)?;
+        for (name, quality) in [("ground", &self.links.ground), ("laser", &self.links.laser)] {
+            quality.validate().map_err(|mistake| mistake.under(format!("links.{name}")))?;
+        }
+        for (i, down) in self.links.down.iter().enumerate() {
+            down.validate(&sky, self.duration)
+                .map_err(|mistake| mistake.under(format!("links.down[{i}]")))?;
         }
         within("links.queue_ms", self.links.queue_ms, MILLIS)?;
         within("links.mtu", self.links.mtu, 1500..=59_000)?;
@@ -103,6 +108,43 @@ impl Scenario {
         }
         group.mix.iter().try_for_each(|(name, &share)| within(&format!("mix.{name}"), share, SHARE))?;
         require(group.mix.values().sum::<f64>() <= 1.0 + 1e-9, "mix", "the shares add up to more than 1")
+    }
+}
+
+impl LinkQuality {
+    fn validate(&self) -> Checked {
+        within("jitter_ms", self.jitter_ms, MILLIS)?;
+        within("loss", self.loss, SHARE)?;
+        if let Some(bursts) = self.bursts {
+            within("bursts.every_s", bursts.every_s, 0.001..=1e6)?;
+            within("bursts.lasts_ms", bursts.lasts_ms, 0.0..=bursts.every_s * 1e3 / 2.0)?;
+            within("bursts.loss", bursts.loss, SHARE)?;
+        }
+        for (name, sometimes) in [("reorder", self.reorder), ("duplicate", self.duplicate)] {
+            let Some(it) = sometimes else { continue };
+            within(&format!("{name}.chance"), it.chance, SHARE)?;
+            within(&format!("{name}.within_ms"), it.within_ms, MILLIS)?;
+        }
+        let Some(samples) = self.delay_trace.as_ref().map(|trace| &trace.samples) else { return Ok(()) };
+        let rises = samples.len() > 1 && samples.is_sorted_by(|a, b| a[0] < b[0]);
+        require(rises, "delay_trace", "give two samples or more, in order of time")?;
+        samples.iter().try_for_each(|&[s, ms]| {
+            within("delay_trace", s, 0.0..=1e10).and(within("delay_trace", ms, MILLIS))
+        })
+    }
+}
+
+impl LinkDown {
+    fn validate(&self, sky: &Sky, duration: Duration) -> Checked {
+        bounded("for", self.lasts)?;
+        require(self.at < duration, "at", "the run is over by then; give an earlier time")?;
+        let [a, b] = self.between.map(HostId);
+        let is_used = sky.route(a, b, self.at).is_some_and(|route| route.links.len() == 1);
+        require(
+            is_used,
+            "between",
+            "no link carries traffic between these hosts at that time; name two neighbours",
+        )
     }
 }
 

@@ -15,7 +15,7 @@ pub use self::walker::Shell;
 use crate::advice::{HostId, SiteId};
 use crate::config::{ConfigError, SkyConfig};
 use crate::geometry::{Geometry, Span};
-use crate::routing::{Graph, Link, Route};
+use crate::routing::{Graph, Link, Route, Without};
 use crate::sites::{Location, Place};
 
 /// Windows begin and end on multiples of this, so that every search finds exactly the same ones.
@@ -173,6 +173,10 @@ impl Geometry for Orbital {
 
     fn near(&self, from: HostId, t: f64, limit_ms: f64) -> Vec<(HostId, f64)> {
         Lasers { sky: self, t }.near(from, limit_ms)
+    }
+
+    fn detour(&self, from: HostId, to: HostId, t: f64, down: &[[HostId; 2]]) -> Option<Route> {
+        Without(&Lasers { sky: self, t }, down).route(from, to)
     }
 
     fn connected(&self, a: HostId, b: HostId) -> bool {

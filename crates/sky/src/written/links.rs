@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::DELAYS_MS;
 use crate::advice::HostId;
 use crate::config::{CAPACITY_MBIT, ConfigError, SkyConfig, within};
-use crate::routing::{Graph, Link, Route, islands, millis};
+use crate::routing::{Graph, Link, Route, Without, islands, millis};
 
 /// A link is thin beside those that are this many times as wide.
 const THIN: u64 = 4;
@@ -151,6 +151,16 @@ impl Links {
             .map(|to| (HostId(to), millis(self.direct(from, HostId(to), usual).delay)))
             .filter(|&(to, delay_ms)| to != from && delay_ms <= limit_ms)
             .collect()
+    }
+
+    /// In a mesh, a pair whose own link is down goes by way of one other host.
+    pub fn detour(&self, from: HostId, to: HostId, down: &[[HostId; 2]]) -> Option<Route> {
+        let Some(usual) = self.mesh else { return Without(&self.listed, down).route(from, to) };
+        let others = (0..self.listed.host_count).map(HostId).filter(|&via| via != from && via != to);
+        others
+            .map(|via| Route::over(vec![self.direct(from, via, usual), self.direct(via, to, usual)]))
+            .filter(|route| !route.links.iter().any(|link| link.is_among(down)))
+            .min_by_key(|route| route.delay)
     }
 
     pub fn connected(&self, a: HostId, b: HostId) -> bool {

@@ -209,6 +209,10 @@ impl Geometry for Written {
         self.links.near(from, limit_ms)
     }
 
+    fn detour(&self, from: HostId, to: HostId, _: f64, down: &[[HostId; 2]]) -> Option<Route> {
+        self.links.detour(from, to, down)
+    }
+
     fn connected(&self, a: HostId, b: HostId) -> bool {
         self.links.connected(a, b)
     }
