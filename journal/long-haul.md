@@ -6,6 +6,9 @@ after one minute and after 34.
 
     statite run scenarios/long-haul.toml [--seed 2]
 
+Its state is incompressible from the start. The runs below had the reference state, and their scenario is now
+[`long-haul-ageing.toml`](../scenarios/long-haul-ageing.toml); [the last section](#a-state-that-does-not-age) says why.
+
 Each run had a virtual machine with 8 AMD EPYC cores to itself. Hosts used 2.8 of them and the lab 1.4.
 
 | | `a822f8a`, seed 1 | `a822f8a`, seed 2 |
@@ -54,3 +57,28 @@ and now a base starts 29% smaller and creeps back. I did not confirm this with a
 | `--set load.incompressible=1.0` | Failed on the pause | 1.02 | 1.00 | 1.06 | 281 | **12.1**, 10.6 |
 
 So nothing in the runtime grows. With bases unpacked the scenario would probably pass, by sending 281 MB where it now sends 229. I have kept the smaller bases.
+
+## A state that does not age
+
+`long-haul.toml` now sets `incompressible = 1.0`, and differs from the old scenario in nothing else. Promise 14 is about what the runtime does per handover,
+and the old scenario measured a change in the workload as well. The limits are the same, and each handover moves more bytes than before.
+
+**Does ageing also explain processor time**, which grew by 15% and 18% in single runs? Only a small part. `cargo bench --profile dev -p statite-reference --bench ageing`
+runs the app to each age and times one base, hash included. These are medians of 15 on a shared AMD EPYC, with the ages taking turns.
+
+| Age, minutes | Base, MB | Packing, ms | Unpacking, ms | The same if incompressible |
+|---|---|---|---|---|
+| 0 | 182 | 127 | 78 | 268, 43, 40 |
+| 5, which the promise takes as early | 200 | 125 | 75 | 268, 44, 41 |
+| 15 | 215 | 152 | 82 | 268, 44, 41 |
+| 25 | 230 | 175 | 89 | 268, 43, 41 |
+| 32, which it takes as late | 237 | 183 | 91 | 268, 44, 40 |
+
+So the base grows by 18.5%, which is the growth of link bytes, and packing and unpacking it by 74 ms. But hosts spend 3.8 s on a stay, nearly all of it on inputs, so that is 2%.
+
+The further bytes must also be sent and stored. Two runs of 150 s with two sessions, side by side on one machine, had `incompressible` at 0.715 and 0.85. They sent 219 and 282 MB per handover,
+and an input cost 148.2 and 150.0 µs. The second one's bases were not worth packing, which saved it about 3%. So 63 MB cost about 4%, and the 37 MB of ageing between 2 and 3%.
+
+**Ageing accounts for 4 or 5 points of the 18.** The rest has another cause. I think that it is the machine: the same scenario has given 0.96, 1.05, 1.05 and 1.15, and
+with a state that does not age it gave 1.06. That is not proved, since those runs did not measure the machine. A report now has `compute_us_per_input.by_minute`,
+the time of the same fixed work throughout the run. If it stays flat while `growth.cpu` rises, the runtime is at fault.

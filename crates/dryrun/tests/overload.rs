@@ -49,7 +49,7 @@ fn there_is_never_room_if_the_old_hosts_go_out_of_reach_first() {
 #[test]
 fn scenarios_that_are_older_than_the_promise_are_excused_nothing() {
     let older = "all-too-slow baseline cost crowded demo dev farm faults fleet-150 fleet-24 fleet-300 fleet idle \
-        long-haul lossy plane-pass short-notice slow-successor smoke source-loss";
+        long-haul long-haul-ageing lossy plane-pass short-notice slow-successor smoke source-loss";
     for name in older.split_whitespace() {
         assert_eq!(overloads(&named(name)).unwrap(), [], "{name}");
     }
