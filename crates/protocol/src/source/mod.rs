@@ -84,6 +84,8 @@ pub(crate) struct Source {
     turns_wait_until: Time,
     ended_at: Option<Time>,
     lingers: bool,
+    /// The session was already closed when this source took over.
+    inherits_close: bool,
     brief_at: Time,
     unhurried: Vec<MemberId>,
     log_paths: LogPaths,
@@ -126,6 +128,7 @@ impl Source {
             turns_wait_until: Time::ZERO,
             ended_at: None,
             lingers: true,
+            inherits_close: member.consensus.knows_closed(),
             brief_at: ctx.now,
             unhurried: Vec::new(),
             log_paths: LogPaths::default(),
@@ -360,6 +363,10 @@ impl Source {
             }
         }
         if handover.is_stopping() {
+            // Each source lingers afresh, so a closed session that kept moving would never be deleted.
+            if let Some(tombstone) = member.tombstone().filter(|_| self.inherits_close) {
+                return Some(Departure::Disbanded(tombstone));
+            }
             return handover.try_fence(ctx, &mut member.consensus, &self.roster);
         }
         if let Some(service) = &mut self.service {

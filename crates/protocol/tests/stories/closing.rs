@@ -71,6 +71,19 @@ fn a_forced_close_abandons_what_is_owed() {
 }
 
 #[test]
+fn a_closed_session_is_deleted_even_if_no_source_stays_for_long() {
+    let mut stage = Stage::serving();
+    stage.close(true);
+    stage.await_state(|state| *state == State::Closed);
+    for next in [1, 2, 0] {
+        stage.run(5000);
+        stage.wanted_source = Some(next);
+    }
+    stage.run(1000);
+    assert!(stage.is_deleted());
+}
+
+#[test]
 fn a_close_runs_no_more_inputs_and_tells_the_client_exactly_how_far_it_got() {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
