@@ -91,7 +91,7 @@ Writing the stories found four bugs, and the mutants none. Each of these stories
 
 `cargo xtask mutants` over all of the safety code at `3bcd52d`, in two batches, caught **1,404 of 1,417** viable mutants (99%), four of them by hanging.
 Eight survivors are among those explained above. The other five were real gaps, and now have tests: four in `Confirmation::is_disputed`, which decides whether a recovered session may give
-its state to a restored copy, and the check that a report is from the present copy. The code for owners of restored copies (`owner.rs`, `node/owner.rs`) and the driver are not in the list yet.
+its state to a restored copy, and the check that a report is from the present copy. The code for owners of restored copies (`owner.rs`, `node/owner.rs`) and the driver joined the list after this run, and have not been mutated yet.
 
 ## How it runs
 

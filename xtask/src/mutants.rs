@@ -12,7 +12,7 @@ use crate::{repository, shell};
 
 const PACKAGE: &str = "statite-protocol";
 const SOURCES: &str = "crates/protocol/src";
-/// Consensus, lease and fence; recovery; the ledger, and emitting.
+/// Consensus, lease and fence; recovery; the ledger, and emitting; the driver; restored copies.
 const SAFETY_CODE: &[&str] = &[
     "crew.rs",
     "member/consensus.rs",
@@ -39,6 +39,12 @@ const SAFETY_CODE: &[&str] = &[
     "source/gate.rs",
     "source/service.rs",
     "source/testimony.rs",
+    "driver/copies.rs",
+    "driver/mod.rs",
+    "driver/runner.rs",
+    "driver/transfers.rs",
+    "owner.rs",
+    "node/owner.rs",
 ];
 const LEAST_CAUGHT_PERCENT: usize = 95;
 /// A mutant may loop, and allocate as it goes.
