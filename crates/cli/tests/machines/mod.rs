@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use serde_json::Value;
 
@@ -37,7 +37,8 @@ pub fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
     // Errors are not wrapped, so that a phrase stays on one line.
     command.env("NO_GRAPHICS", "1");
     command.env("STATITE_FLEET_SECRET", "what the machines of these tests know each other by");
-    Machine(command.stderr(Stdio::piped()).spawn().unwrap())
+    // The merged report says all that a machine prints of its own results.
+    Machine(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap())
 }
 
 pub fn await_line(machine: &mut Machine, wanted: &str) {
@@ -53,6 +54,9 @@ pub fn await_line(machine: &mut Machine, wanted: &str) {
 
 pub fn report(out: &Path, machines: impl Iterator<Item = usize>) -> (Option<i32>, Value) {
     let directories = machines.map(|machine| out.join(machine.to_string()));
-    let status = statite().arg("report").args(directories).arg("--out").arg(out).status().unwrap();
+    let Output { status, stdout, stderr } =
+        statite().arg("report").args(directories).arg("--out").arg(out).output().unwrap();
+    // Some reports are meant to fail. What a test prints itself is shown only if the test does.
+    println!("{}", String::from_utf8_lossy(&[stderr, stdout].concat()));
     (status.code(), serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap())
 }
