@@ -13,7 +13,10 @@ use bytemuck::bytes_of;
 use maintenance_format::{Args, FINAL_INPUT, Head, MOST_SHARED, OVERLAY_TIMER, Reading, SHARE_PREFIX};
 use statite_sdk::{self as host, App, Client, Level};
 
-use crate::{model::Model, vibration::Filters};
+use crate::{
+    model::{Model, RECORD_BYTES},
+    vibration::Filters,
+};
 
 /// Three kinds of call at this many each still fit in a head's count.
 const MOST_CALLS_PER_INPUT: f64 = 80.0;
@@ -29,6 +32,7 @@ struct Maintenance {
     random_draws: Rate,
     probes: Rate,
     effects: Rate,
+    records: Rate,
     /// This turn's host-call results.
     readings: Vec<Reading>,
     output: Vec<u8>,
@@ -71,6 +75,7 @@ impl App for Maintenance {
             random_draws: Rate::new(args.random_draws_per_input),
             probes: Rate::new(args.probes_per_input),
             effects: Rate::new(args.effects_per_input),
+            records: Rate::new(args.growth_bytes_per_input / RECORD_BYTES as f64),
             readings: Vec::new(),
             output: Vec::new(),
         }
@@ -142,6 +147,9 @@ impl Maintenance {
         }
         if self.args.filter_steps > 0 {
             self.model.absorb(self.filters.run(payload, self.args.filter_steps).to_bits());
+        }
+        for _ in 0..self.records.due() {
+            self.model.add_record();
         }
         self.model.update();
         for _ in 0..self.effects.due() {

@@ -1,4 +1,5 @@
-//! The large state: a ring of recent packets, followed by a model of the turbine that they update.
+//! The large state: a ring of recent packets, followed by a model of the turbine that they update, and a history
+//! that may grow.
 
 use maintenance_format::Args;
 
@@ -9,10 +10,14 @@ const BLOCK_WORDS: usize = (1 << 30) / WORD;
 /// How far the hot region moves with each input: its own size in about a minute at the reference load.
 const DRIFT_WORDS: usize = 4;
 const SCATTERED_READS: usize = 2;
+pub const RECORD_BYTES: usize = 16 * PAGE_WORDS * WORD;
 
 pub struct Model {
     blocks: Vec<Vec<u64>>,
     words: usize,
+    history: Vec<Vec<u64>>,
+    /// How many words of each new page are noise.
+    noisy: usize,
     ring_bytes: usize,
     ring_at: usize,
     hot_words: usize,
@@ -35,30 +40,36 @@ fn fold(digest: u64, word: u64) -> u64 {
     (digest ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
 }
 
+/// Each page is part noise and part one repeated word, and none is zero or equal to another.
+fn fill<'a>(pages: impl Iterator<Item = &'a mut [u64]>, noisy: usize, seed: u64) {
+    let mut counter = mix(seed);
+    let mut noise = || {
+        counter = counter.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        mix(counter)
+    };
+    for page in pages {
+        let (rough, smooth) = page.split_at_mut(noisy.min(page.len()));
+        rough.fill_with(&mut noise);
+        smooth.fill(noise());
+    }
+}
+
 impl Model {
     pub fn new(args: &Args) -> Self {
         let words = ((args.state_bytes / WORD as u64) as usize).max(4 * PAGE_WORDS);
         let starts = (0..words).step_by(BLOCK_WORDS);
         let mut blocks: Vec<_> = starts.map(|start| vec![0; BLOCK_WORDS.min(words - start)]).collect();
 
-        // Each page is part noise and part one repeated word, and none is zero or equal to another.
         let noisy = (args.incompressible * PAGE_WORDS as f64).ceil() as usize;
-        let mut counter = mix(args.seed);
-        let mut noise = || {
-            counter = counter.wrapping_add(0x9e37_79b9_7f4a_7c15);
-            mix(counter)
-        };
-        for page in blocks.iter_mut().flat_map(|block| block.chunks_mut(PAGE_WORDS)) {
-            let (rough, smooth) = page.split_at_mut(noisy.min(page.len()));
-            rough.fill_with(&mut noise);
-            smooth.fill(noise());
-        }
+        fill(blocks.iter_mut().flat_map(|block| block.chunks_mut(PAGE_WORDS)), noisy, args.seed);
 
         let at_most_a_quarter = |bytes: u64| (bytes / WORD as u64).clamp(1, words as u64 / 4) as usize;
         let ring_words = at_most_a_quarter(args.ring_bytes);
         Self {
             blocks,
             words,
+            history: Vec::new(),
+            noisy,
             ring_bytes: ring_words * WORD,
             ring_at: 0,
             hot_words: at_most_a_quarter(args.hot_bytes),
@@ -85,7 +96,20 @@ impl Model {
     }
 
     pub fn absorb_everything(&mut self) {
-        self.absorb(self.blocks.iter().flatten().fold(0, |digest, &word| fold(digest, word)));
+        self.absorb(
+            self.blocks.iter().chain(&self.history).flatten().fold(0, |digest, &word| fold(digest, word)),
+        );
+    }
+
+    /// Lengthens the history, by a record that depends on an earlier one.
+    pub fn add_record(&mut self) {
+        if !self.history.is_empty() {
+            let (record, word) = (self.draw_below(self.history.len()), self.draw_below(RECORD_BYTES / WORD));
+            self.absorb(self.history[record][word]);
+        }
+        let mut record = vec![0; RECORD_BYTES / WORD];
+        fill(record.chunks_mut(PAGE_WORDS), self.noisy, self.draw());
+        self.history.push(record);
     }
 
     /// Writes a payload into the ring, which is the start of the first block.

@@ -144,6 +144,11 @@ impl Operator {
         self.tell_source(session, &Request::Move { session, to })
     }
 
+    /// Starts closing a session, which first delivers what it owes. Returns the source that agreed to it.
+    pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
+        self.tell_source(session, &Request::Close { session, force: false })
+    }
+
     /// Deletes a session from every host that was seen to hold it, with no source's help.
     pub fn discard(&mut self, session: &Sighting) -> Result<(), OperatorError> {
         let holders = session.processes();

@@ -179,6 +179,11 @@ impl<O: Oracle> SessionCheck<O> {
         (self.offered, self.served)
     }
 
+    /// `None` once the session has differed from it.
+    pub fn oracle(&mut self) -> Option<&mut O> {
+        self.safety.oracle()
+    }
+
     /// The host that the latest outputs came from.
     pub fn source(&self) -> Option<(HostId, Term)> {
         self.pauses.source()

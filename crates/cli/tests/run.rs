@@ -133,6 +133,37 @@ fn hosts_with_too_few_cores_make_an_overload_in_which_not_all_are_served_in_time
 }
 
 #[test]
+fn sessions_open_grow_fall_quiet_and_close_over_imperfect_links() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&[
+        "duration=36s",
+        "sky.speedup=10",
+        "links.ground={bursts={every_s=1, lasts_ms=20, loss=1}, duplicate={chance=0.05, within_ms=5}, \
+                       delay_trace={file='traces/busy-machine.csv'}}",
+        "links.laser={reorder={chance=0.05, within_ms=3}, delay_trace={samples=[[0, 0], [0.1, 10], [9, 10]]}}",
+        "links.down=[{between=[0, 1], at='3s', for='9s'}]",
+        "profiles={growing={growth_mib_per_s=32}, quiet={quiet=[{at='1s', for='34s'}], state_mib=1}}",
+        "sessions=[{count=1, profile='quiet'}, {count=1, profile='growing', opens='1s', closes='6s'}]",
+        "faults=[]",
+        "expect={timing=false}",
+    ]);
+    assert_eq!(status, Some(0), "{printed}");
+    let report = smoke.report();
+    let figure =
+        |key: &str| report.pointer(key).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {key}"));
+    // At 400 a second, one session has inputs for 2 s and the other for at most 4.
+    assert!((801.0..2500.0).contains(&figure("/inputs/offered")), "{printed}");
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    assert_eq!(["open_s", "close_s"].map(|key| figure(&format!("/lifetimes/{key}/count"))), [1.0, 1.0]);
+    assert!(figure("/lifetimes/reclaimed/0/most_memory_mib") > 0.0);
+    assert!(figure("/link/drops/lost") > 0.0 && figure("/coverage/samples/one_value") > 0.0);
+    assert!(figure("/above_floor_ms/p50") > 15.0, "an entry and its acknowledgement are each 10 ms late");
+    assert!(
+        figure("/compute_us_per_input/measured") > 0.0 && figure("/compute_us_per_input/nominal") == 10.0
+    );
+}
+
+#[test]
 fn a_fault_that_never_fires_fails_the_run() {
     let smoke = Smoke::new();
     let (status, printed) = smoke.run(&["duration=1s", "expect={timing=false}"]);

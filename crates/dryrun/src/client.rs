@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{ClientMessage, HostMessage};
+use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
 use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, HostId, Input, SessionId, Start, Time,
+    Client, ClientEvent, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time,
 };
 use statite_sim::Alarm;
 
@@ -16,6 +16,8 @@ pub(crate) struct Terminal {
     number: usize,
     pub session: SessionId,
     client: Client,
+    /// When its first input is due.
+    start: Duration,
     pub alarm: Alarm,
     /// How many inputs have fallen due, and how many of those the client's buffer has had no room for yet.
     due: u64,
@@ -24,22 +26,35 @@ pub(crate) struct Terminal {
 }
 
 impl Terminal {
-    pub fn new(outside: &mut Outside, number: usize, session: SessionId) -> Self {
+    /// It does nothing until it is opened.
+    pub fn new(number: usize) -> Self {
+        let client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
+        let (session, start, alarm, outgoing) = Default::default();
+        Self { number, session, client, start, alarm, owed: 0, due: 0, outgoing }
+    }
+
+    pub fn open(&mut self, outside: &mut Outside, session: SessionId) {
         let setup = outside.setup;
         let settings =
             ClientSettings { buffer_bytes: setup.scenario.clients.buffer_kib << 10, ..<_>::default() };
-        let client = Client::new(Start::Fresh, settings, outside.random.u64(..), outside.time());
-        let phase = setup.sessions[number].costs.step.mul_f64(outside.random.f64());
-        outside.agenda.at(setup.start + phase, Event::Offer(number));
-        let mut terminal =
-            Self { number, session, client, alarm: Alarm::default(), owed: 0, due: 0, outgoing: Vec::new() };
-        terminal.look(outside);
-        terminal.wake_at_deadline(outside);
-        terminal
+        self.client = Client::new(Start::Fresh, settings, outside.random.u64(..), outside.time());
+        (self.session, self.start) = (session, outside.now() + setup.scenario.warm_up);
+        let phase = setup.sessions[self.number].costs.step.mul_f64(outside.random.f64());
+        outside.agenda.at(self.start + phase, Event::Offer(self.number));
+        self.look(outside);
+        self.wake_at_deadline(outside);
     }
 
     pub fn is_refused(&self) -> bool {
-        self.client.refusal().is_some()
+        self.client.refusal().is_some() && !self.is_closed()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.client.refusal().is_some_and(|refusal| refusal.reason == Reason::Ended(Ending::Closed))
+    }
+
+    pub fn is_served(&self) -> bool {
+        self.due == self.client.acknowledged().0
     }
 
     pub fn look(&mut self, outside: &Outside) {
@@ -48,8 +63,9 @@ impl Terminal {
     }
 
     pub fn offer(&mut self, outside: &mut Outside) {
-        let costs = &outside.setup.sessions[self.number].costs;
-        if outside.now() < outside.setup.end() {
+        let (session, now) = (&outside.setup.sessions[self.number], outside.now());
+        let costs = &session.costs;
+        if now < outside.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
             outside.watch.on_wait(self.number, costs.step.mul_f64(waiting as f64));
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
@@ -89,7 +105,7 @@ impl World<'_> {
         self.terminals[session].poll(&mut self.outside);
         while let Some(event) = self.terminals[session].client.next_event() {
             match event {
-                ClientEvent::Refused(_) => self.note_refusal(session),
+                ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
                 ClientEvent::Reopened => self.outside.watch.on_reopened(self.outside.now(), session),
                 _ => {}
             }

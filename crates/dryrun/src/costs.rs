@@ -42,7 +42,7 @@ pub(crate) fn zeros(length: usize) -> Bytes {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Costs {
-    load: Load,
+    pub load: Load,
     /// The share of a core that a copy needs under Cranelift at speed 1.
     cores: f64,
     pub step: Duration,
@@ -68,6 +68,23 @@ impl Costs {
 
     pub fn state_bytes(&self) -> u64 {
         self.load.state_bytes()
+    }
+
+    /// How many times its first size the state is after so many turns. A base grows with it.
+    pub fn growth(&self, turns: u64) -> f64 {
+        self.growth_after(self.step.mul_f64(turns as f64))
+    }
+
+    pub fn growth_after(&self, inputs_for: Duration) -> f64 {
+        self.load.state_bytes_after(inputs_for) as f64 / self.state_bytes() as f64
+    }
+
+    pub fn state_bytes_after(&self, turns: u64) -> u64 {
+        (self.state_bytes() as f64 * self.growth(turns)) as u64
+    }
+
+    pub fn base_bytes_after(&self, turns: u64) -> u64 {
+        (self.base_bytes as f64 * self.growth(turns)) as u64
     }
 
     /// What an operator tells hosts to expect.
@@ -124,6 +141,6 @@ impl Costs {
         let ring = (load.bytes_per_second() * seconds).min(region(load.ring_mib));
         let near = ring + hit(written * load.hot_share, region(load.hot_mib));
         let changed = near + hit(written * (1.0 - load.hot_share), state - near);
-        (changed / state * self.base_bytes as f64) as u64
+        ((changed / state + self.growth(turns) - 1.0) * self.base_bytes as f64) as u64
     }
 }

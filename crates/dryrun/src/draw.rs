@@ -110,7 +110,7 @@ fn draw_sessions(random: &mut Rng, shape: &Shape, scenario: &mut Scenario) -> f6
         let site = site_name((random.f64().powf(unevenness) * f64::from(shape.sites)) as u32);
         let profile = format!("session{number}");
         scenario.profiles.insert(profile.clone(), load);
-        let group = SessionGroup { site: Some(site), count: 1, profile: Some(profile), mix: <_>::default() };
+        let group = SessionGroup { site: Some(site), count: 1, profile: Some(profile), ..<_>::default() };
         scenario.sessions.push(group);
     }
     heaviest

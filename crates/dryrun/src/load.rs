@@ -64,6 +64,8 @@ struct Crossing<'a> {
     from: Vec<HostId>,
     to: Vec<HostId>,
     earliest: SkyTime,
+    /// As it is by then.
+    base_bytes: f64,
 }
 
 /// Crossings with one deadline make a pass, and share the links.
@@ -144,8 +146,15 @@ fn crossings(setup: &Setup, number: usize, loss: Option<Loss>) -> Vec<(SkyTime, 
         {
             earliest -= PRECISION;
         }
-        crossings
-            .push((deadline, Crossing { session, number, from: hosts(&old), to: hosts(&new), earliest }));
+        let age = session.costs.load.active_during(earliest.saturating_sub(setup.inputs(session).start));
+        let base_bytes = session.costs.base_bytes as f64 * session.costs.growth_after(age);
+        let crossing = Crossing { session, number, from: hosts(&old), to: hosts(&new), earliest, base_bytes };
+        // A session that opens once the new hosts are in range can be founded on them.
+        let opens = session.lifetime.opens.map(|opens| setup.start + opens);
+        let is_founded_across = opens.is_some_and(|opens| new.iter().any(|window| window.rise <= opens));
+        if setup.is_open(session, deadline) && !is_founded_across {
+            crossings.push((deadline, crossing));
+        }
         (since, old) = (deadline, new);
     }
     crossings
@@ -168,9 +177,9 @@ fn least_seconds(sky: &statite_sky::Sky, down: &[[HostId; 2]], pass: &[Crossing]
         old.iter().flat_map(|&from| new.iter().filter_map(move |&to| sky.route_around(from, to, at, down)));
     let links: BTreeSet<_> = routes.flat_map(|route| route.links).collect();
     let mut groups = BTreeMap::<&[HostId], (f64, f64)>::new();
-    for Crossing { session, to, .. } in pass {
+    for Crossing { session, to, base_bytes, .. } in pass {
         let (bytes, log_rate) = groups.entry(to).or_default();
-        *bytes += session.costs.base_bytes as f64 * BULK_OVERHEAD;
+        *bytes += base_bytes * BULK_OVERHEAD;
         *log_rate += session.costs.log_rate;
     }
 

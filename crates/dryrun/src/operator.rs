@@ -1,4 +1,4 @@
-//! Creates sessions as the lab's operator does, all at the first instant.
+//! Creates and closes sessions as the lab's operator does. Most are created at the first instant.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,45 +11,85 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::client::Terminal;
 use crate::setup::{Error, Session};
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// How many crews are weighed for a session.
 const SALTS: u64 = 8;
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 impl World<'_> {
     pub(crate) fn create_sessions(&mut self) -> Result<(), Error> {
-        let setup = self.outside.setup;
-        let mut led = BTreeMap::<ProcessId, u64>::new();
+        let (setup, mut led) = (self.outside.setup, BTreeMap::new());
         for (number, session) in setup.sessions.iter().enumerate() {
-            let salt = xxh3_64_with_seed(&(number as u32).to_le_bytes(), setup.scenario.seed);
-            let charter =
-                self.charter(session, salt, &led).ok_or_else(|| Error::NoCrew(session.name.clone()))?;
-            let founders = charter.founders.map(|founder| founder.host().in_cell(session.cell));
-            *led.entry(founders[0]).or_default() += session.costs.state_bytes();
-            self.outside.numbers.insert(charter.id(), number);
-            for founder in founders {
-                self.with_process(founder, |process, outside| {
-                    process.operate(outside, Request::Found(charter.clone()))
-                });
+            self.terminals.push(Terminal::new(number));
+            match session.lifetime.opens {
+                Some(opens) => self.outside.agenda.at(setup.start + opens, Event::Open(number)),
+                None => self.create(number, &mut led).ok_or_else(|| Error::NoCrew(session.name.clone()))?,
             }
-            self.terminals.push(Terminal::new(&mut self.outside, number, charter.id()));
         }
         Ok(())
+    }
+
+    pub(crate) fn open(&mut self, number: usize) {
+        let (setup, mut led) = (self.outside.setup, BTreeMap::<ProcessId, u64>::new());
+        for (other, session) in
+            setup.sessions.iter().enumerate().filter(|&(other, _)| !self.terminals[other].is_closed())
+        {
+            if let Some(source) = self.outside.watch.source(other) {
+                *led.entry(source.in_cell(session.cell)).or_default() += session.costs.state_bytes();
+            }
+        }
+        if self.create(number, &mut led).is_none() {
+            self.outside.watch.on_declined(self.outside.now(), number);
+            self.outside.agenda.after(ASK_EVERY, Event::Open(number));
+        }
+    }
+
+    /// Asks once every input is acknowledged, and until the client is told.
+    pub(crate) fn close(&mut self, number: usize) {
+        let (terminal, cell) = (&self.terminals[number], self.outside.setup.sessions[number].cell);
+        if terminal.is_closed() {
+            return;
+        }
+        if let Some(source) = self.outside.watch.source(number).filter(|_| terminal.is_served()) {
+            let request = Request::Close { session: terminal.session, force: false };
+            self.with_process(source.in_cell(cell), |process, outside| process.operate(outside, request));
+        }
+        self.outside.agenda.after(ASK_EVERY, Event::Close(number));
+    }
+
+    /// `led` is the state that each process leads.
+    fn create(&mut self, number: usize, led: &mut BTreeMap<ProcessId, u64>) -> Option<()> {
+        let (setup, now) = (self.outside.setup, self.outside.now());
+        let session = &setup.sessions[number];
+        let salt = xxh3_64_with_seed(&(number as u32).to_le_bytes(), setup.scenario.seed);
+        let charter = self.charter(session, salt, led)?;
+        let founders = charter.founders.map(|founder| founder.host().in_cell(session.cell));
+        *led.entry(founders[0]).or_default() += session.costs.state_bytes();
+        self.outside.numbers.insert(charter.id(), number);
+        for founder in founders {
+            self.with_process(founder, |process, outside| {
+                process.operate(outside, Request::Found(charter.clone()))
+            });
+        }
+        self.terminals[number].open(&mut self.outside, charter.id());
+        if let Some(closes) = session.lifetime.closes {
+            self.outside.agenda.at(now.max(setup.start + closes), Event::Close(number));
+        }
+        Some(())
     }
 
     /// Of the crews that the sky likes, takes the one whose source leads the least state. A host that declines is avoided,
     /// and the choice is made again for as long as it brings a host whose speed was not known.
     fn charter(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<Charter> {
-        let (sky, mut avoid) = (&self.outside.setup.sky, Vec::new());
+        let (sky, now, mut avoid) = (&self.outside.setup.sky, self.outside.now(), Vec::new());
         let (setup, needs, mut busy) =
             (self.outside.setup, session.costs.declared_needs(), BusyShares::default());
         loop {
-            let crews = (0..SALTS).filter_map(|n| {
-                sky.first_crew_given(&busy, session.site, salt.wrapping_add(n), &avoid, Duration::ZERO)
-            });
+            let crews = (0..SALTS)
+                .filter_map(|n| sky.first_crew_given(&busy, session.site, salt.wrapping_add(n), &avoid, now));
             let crew = crews.min_by_key(|crew| led.get(&crew[0].in_cell(session.cell)))?;
-            let report =
-                |host| SpeedReport { speed: setup.trial(host, Duration::ZERO), corrections: Vec::new() };
+            let report = |host| SpeedReport { speed: setup.trial(host, now), corrections: Vec::new() };
             let measured = busy.0.len();
             busy.0.extend(crew.map(|host| (host, report(host).busy_share(&needs))));
             if busy.0.len() > measured {

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_check::{Overload, Resource};
+use statite_lab::scenario::Lifetime;
 use statite_sky::{ProcessId, SkyTime};
 
 use crate::flow::Graph;
-use crate::setup::Setup;
+use crate::setup::{Session, Setup};
 
 /// Flows are counted in this fraction of a turn per second.
 const UNIT: f64 = 1e-3;
@@ -46,16 +47,27 @@ pub(crate) fn overloads(setup: &Setup) -> Vec<Overload> {
     overloads
 }
 
-/// The times in which no host rises, sets or changes.
+/// The times in which no host rises, sets or changes, and no session's inputs begin or end.
 fn periods(setup: &Setup) -> Vec<(SkyTime, SkyTime)> {
     if setup.scenario.hosts.capped.iter().all(|cap| cap.cores.is_none()) {
         return Vec::new();
     }
     let windows = setup.sky.sites().flat_map(|site| setup.sky.windows(site, Duration::ZERO, setup.end()));
     let changes = windows.flat_map(|it| [it.rise, it.set]).chain(setup.changes.iter().map(|&(at, _)| at));
+    let changes = changes.chain(setup.sessions.iter().flat_map(|session| {
+        let (inputs, Lifetime { opens, closes }) = (setup.inputs(session), session.lifetime);
+        let quiet = session.costs.load.quiet.iter().flat_map(|it| [it.at, it.at + it.lasts]);
+        quiet
+            .map(move |at| inputs.start + at)
+            .chain(opens.into_iter().chain(closes).map(|at| setup.start + at))
+    }));
     let times: BTreeSet<_> =
         changes.filter(|&at| at < setup.end()).chain([Duration::ZERO, setup.end()]).collect();
     times.iter().copied().zip(times.iter().copied().skip(1)).collect()
+}
+
+fn has_inputs(setup: &Setup, session: &Session, at: SkyTime) -> bool {
+    setup.is_open(session, at) && !session.costs.load.is_quiet(at.saturating_sub(setup.inputs(session).start))
 }
 
 /// By how much the processors would have to grow.
@@ -76,7 +88,7 @@ fn load_at(setup: &Setup, at: SkyTime) -> f64 {
 fn short_of_time(setup: &Setup, at: SkyTime, scale: f64) -> BTreeSet<u32> {
     let (at, hosts) = (at + Duration::from_millis(1), &setup.scenario.hosts);
     let (mut graph, mut processes) = (Graph::new(), BTreeSet::new());
-    for (number, session) in setup.sessions.iter().enumerate() {
+    for (number, session) in setup.sessions.iter().enumerate().filter(|(_, it)| has_inputs(setup, it, at)) {
         let in_range = setup.sky.in_range(session.site, at).into_iter().map(|window| window.host);
         let up: Vec<_> = in_range.filter(|&host| !setup.is_down(host, at)).collect();
         if !up.is_empty() {

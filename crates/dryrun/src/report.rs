@@ -41,6 +41,10 @@ pub struct SessionReport {
     pub never_reopened: bool,
     /// By then no host within reach had a copy of it.
     pub out_of_reach: bool,
+    /// How often it could not be created, if it opens during the run.
+    pub declined: u32,
+    /// If it closes, the hosts that still have a copy or a base of it at the end.
+    pub left_behind: Option<u32>,
     pub late_successors: u32,
     /// By reason.
     pub passed_over: BTreeMap<String, u32>,
@@ -155,6 +159,10 @@ impl fmt::Display for Report {
         }
         let (closed, gone) = (self.sum(|it| it.never_reopened.into()), self.sum(|it| it.out_of_reach.into()));
         writeln!(f, "refused for good           {closed}, of which {gone} are out of reach")?;
+        writeln!(f, "new sessions declined      {}", self.sum(|it| (it.declined > 0).into()))?;
+        let (ended, left) =
+            (self.sum(|it| it.left_behind.is_some().into()), self.sum(|it| it.left_behind.unwrap_or(0)));
+        writeln!(f, "sessions closed            {ended}, leaving state on {left} hosts")?;
         writeln!(f, "state never refused        {:.0}%", 100.0 * self.share_never_refused())?;
         writeln!(f, "longest wait of an input   {:.2} s", self.longest_wait_s())?;
         writeln!(f, "late successors            {}", self.sum(|it| it.late_successors))?;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use statite_check::{Overload, Resource};
-use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Role, Scenario, Target};
+use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Lifetime, Role, Scenario, Target};
 use statite_lab::sizing::demand;
 use statite_protocol::Speed;
 use statite_sky::{CellId, ConfigError, HostId, Route, SiteId, Sky, SkyTime};
@@ -40,6 +40,7 @@ pub(crate) struct Session {
     pub site: SiteId,
     pub cell: CellId,
     pub costs: Costs,
+    pub lifetime: Lifetime,
     /// Replaces the one that comes from the session's identity.
     pub salt: Option<u64>,
 }
@@ -61,6 +62,7 @@ impl Setup {
         let plans = scenario.session_plans(&sky).into_iter().zip(demand(&scenario, &sky, 0).sessions);
         let sessions = plans.map(|(plan, demand)| Session {
             costs: Costs::new(&plan.load, &demand),
+            lifetime: plan.lifetime,
             name: plan.name,
             site: plan.site,
             cell: demand.cell,
@@ -80,6 +82,16 @@ impl Setup {
 
     pub(crate) fn end(&self) -> SkyTime {
         self.start + self.scenario.duration
+    }
+
+    pub(crate) fn is_open(&self, session: &Session, at: SkyTime) -> bool {
+        session.lifetime.is_open(at.saturating_sub(self.start))
+    }
+
+    /// When a session's inputs begin and end, if it opens on time.
+    pub(crate) fn inputs(&self, Session { lifetime, .. }: &Session) -> Range<SkyTime> {
+        let begin = lifetime.opens.map_or(Duration::ZERO, |opens| opens + self.scenario.warm_up);
+        self.start + begin..self.start + lifetime.closes.unwrap_or(self.scenario.duration)
     }
 
     /// Traffic goes round a link that is down at once. Hosts are not told.
@@ -127,14 +139,18 @@ impl Setup {
         sessions: BTreeSet<u32>,
     ) -> Overload {
         let (load, room_s) = (load.is_finite().then_some(load), room.map(|at| at.as_secs_f64()));
+        let is_new = |&number: &u32| {
+            let opens = self.sessions[number as usize].lifetime.opens;
+            opens.is_some_and(|opens| (from..until).contains(&(self.start + opens)))
+        };
         Overload {
             of,
             load,
             from,
             until,
             room_s,
+            new_sessions: sessions.iter().copied().filter(is_new).collect(),
             sessions: sessions.into_iter().collect(),
-            new_sessions: Vec::new(),
         }
     }
 

@@ -116,6 +116,11 @@ impl<'a> Watch<'a> {
         report.longest_wait_s = report.longest_wait_s.max(wait.as_secs_f64());
     }
 
+    pub fn on_declined(&mut self, now: Duration, session: usize) {
+        self.tell(now, session, format_args!("declined"));
+        self.sessions[session].report.declined += 1;
+    }
+
     pub fn on_reopened(&mut self, now: Duration, session: usize) {
         self.tell(now, session, format_args!("reopened"));
         self.sessions[session].report.reopenings.push(now.as_secs_f64());
@@ -127,7 +132,7 @@ impl<'a> Watch<'a> {
         for (session, watched) in self.setup.sessions.iter().zip(&mut self.sessions) {
             let own = windows[session.site.0 as usize].iter().find(|it| Some(it.host) == watched.source);
             let is_due = |set: &Duration| {
-                *set <= now + self.margin && *set != watched.judged && now < self.setup.end()
+                *set <= now + self.margin && *set != watched.judged && now < self.setup.inputs(session).end
             };
             let Some(set) = own.map(|window| window.set).filter(is_due) else { continue };
             watched.judged = set;
@@ -167,7 +172,12 @@ impl World<'_> {
                 && process.is_some_and(|process| process.has_copy(terminal.session))
         };
         let is_out_of_reach = terminal.is_refused() && !setup.sky.hosts().any(has_copy);
+        let processes =
+            setup.sky.hosts().filter_map(|host| self.process(host.in_cell(setup.sessions[number].cell)));
+        let holders =
+            processes.filter(|it| it.has_copy(terminal.session) || it.has_base(terminal.session)).count();
         let watched = &mut self.outside.watch.sessions[number];
+        watched.report.left_behind = setup.sessions[number].lifetime.closes.map(|_| holders as u32);
         (watched.report.never_reopened, watched.report.out_of_reach) =
             (terminal.is_refused(), is_out_of_reach);
         watched.end_refusal(now);

@@ -36,6 +36,8 @@ pub(crate) enum Event {
         from: HostId,
         message: HostMessage,
     },
+    Open(usize),
+    Close(usize),
     Offer(usize),
     WakeClient(usize),
     Retry(StreamId),
@@ -143,6 +145,8 @@ impl<'a> World<'a> {
                 self.terminals[session].receive(&self.outside, from, message);
                 self.poll_client(session);
             }
+            Event::Open(session) => self.open(session),
+            Event::Close(session) => self.close(session),
             Event::Offer(session) => {
                 self.terminals[session].offer(&mut self.outside);
                 self.poll_client(session);

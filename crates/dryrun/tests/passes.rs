@@ -145,3 +145,35 @@ fn a_drawn_scenario_with_a_lost_link_can_be_written_down_and_read_back() {
     let source = Source { name: "drawn".into(), text: toml::to_string(&drawn.scenario).unwrap() };
     assert_eq!(Load::of(&Setup::new(source.parse(&[]).unwrap()).unwrap()), Load::of(&drawn));
 }
+
+/// The same pass, with some of its keys overridden.
+fn changed(mbit: f64, sets: &[&str]) -> Setup {
+    let source =
+        Source { name: "pass".into(), text: toml::to_string(&pass(mbit, [1.0; 3], "").scenario).unwrap() };
+    Setup::new(source.parse(&Vec::from_iter(sets.iter().map(|set| set.parse().unwrap()))).unwrap()).unwrap()
+}
+
+#[test]
+fn only_the_sessions_that_are_open_at_a_pass_must_cross() {
+    let groups = "sessions=[{count=2}, {count=3, closes='5s', every='10s'}, {count=2, opens='36s'}]";
+    assert_load(Load::of(&changed(20.0, &[groups, "duration=55s"])).planned, 60.0, AVAILABLE_S);
+
+    let report = run(&changed(1000.0, &[groups, "duration=55s"]), None).unwrap();
+    assert_eq!((report.refusals(), report.sum(|it| it.declined)), (0, 0), "{report}");
+    let endings: Vec<_> = report.sessions.iter().map(|it| it.left_behind).collect();
+    assert_eq!(endings, [None, None, Some(0), Some(0), Some(0), None, None]);
+    assert!(report.sessions[5..].iter().all(|it| it.handovers == 0 && it.longest_wait_s < 0.1), "{report}");
+}
+
+#[test]
+fn state_that_grows_makes_larger_bases_and_a_quiet_client_a_shorter_log() {
+    let [usual, growing, quiet] = ["seed=1", "load.growth_mib_per_s=16", "load.quiet=[{at='2s', for='40s'}]"]
+        .map(|set| run(&changed(1000.0, &[set]), None).unwrap());
+    assert!(
+        (growing.load.planned / usual.load.planned - 2.0).abs() < 0.05,
+        "it doubles in the 4 s before it can cross"
+    );
+    assert!(growing.bulk_bytes > 2 * usual.bulk_bytes && growing.refusals() == 0, "{growing}");
+    assert!(quiet.live_bytes < usual.live_bytes / 3, "{quiet}");
+    assert_eq!((quiet.refusals(), quiet.sum(|it| it.handovers)), (0, 2), "{quiet}");
+}

@@ -155,7 +155,13 @@ mod tests {
     fn threads_follow_batches_and_not_inputs() {
         let threads = |sessions: usize, telemetry_rate| {
             let load = Load { video_rate: 0.0, telemetry_rate, ..Load::default() };
-            let plan = SessionPlan { name: String::new(), site: SiteId(0), profile: None, load };
+            let plan = SessionPlan {
+                name: String::new(),
+                site: SiteId(0),
+                profile: None,
+                load,
+                lifetime: <_>::default(),
+            };
             threads_for(&Scenario::default(), &vec![plan; sessions])
         };
         assert_eq!([threads(24, 4000.0), threads(24, 12_000.0), threads(96, 1000.0)], [2, 2, 8]);

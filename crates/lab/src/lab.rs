@@ -206,6 +206,7 @@ impl Lab {
     fn gather_evidence(&mut self) -> Result<Evidence, Error> {
         let fleet = self.world.fleet.clone();
         self.world.feed.publish(Event::Stage { stage: Stage::CreatingSessions });
+        let idle = self.world.testbed.hosts.values().map(|host| host.usage()).sum();
         let first_client = fleet.place.machines.len();
         let mut terminals = (first_client as u32..).map(TerminalId);
         for ((number, plan), &machine) in
@@ -216,11 +217,11 @@ impl Lab {
             }
             let terminals = terminals.by_ref().take(plan.load.clients as usize).collect();
             if machine == fleet.place.this {
-                self.world.create(number, plan, terminals)?;
+                self.world.add(number, plan, terminals)?;
             }
         }
         fleet.pass(Milestone::SessionsCreated, Duration::ZERO)?;
-        let mut evidence = run::run(&self.world, &self.injected)?;
+        let mut evidence = Evidence { idle, ..run::run(&self.world, &self.injected)? };
         if let Some(probe) = self.probe.take() {
             evidence.bare_paths =
                 probe.records(&self.world.scenario, self.handle.clock, evidence.start_s, evidence.duration_s);

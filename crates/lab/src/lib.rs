@@ -10,6 +10,7 @@
 //! | one on the disk's core, if the lab has reserved `cores` | Keep that core awake, by checking too |
 //! | the `sink`'s | Answer effects |
 //! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
+//! | one for each session that opens or closes meanwhile (`lifetime`) | Act as its operator |
 //! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
 //!
@@ -29,6 +30,7 @@ pub mod feed;
 mod fleet;
 mod hearsay;
 mod lab;
+mod lifetime;
 mod load;
 mod machine_load;
 mod meter;

@@ -66,9 +66,9 @@ impl LoadMeter {
             self.load.seconds.push(MachineSecond { at_s, busy, stolen, ..network });
         }
         for session in &world.sessions {
-            let members = world.hearsay.roles(session.id).members().into_iter();
-            let machines =
-                members.map(|host| world.fleet.layout.machine_of(host.in_cell(session.cell))).collect();
+            let Some((id, cell)) = session.home() else { continue };
+            let members = world.hearsay.roles(id).members().into_iter();
+            let machines = members.map(|host| world.fleet.layout.machine_of(host.in_cell(cell))).collect();
             let changes = self.load.crews.entry(session.number).or_default();
             if changes.last().is_none_or(|(_, known)| *known != machines) {
                 changes.push((at_s, machines));

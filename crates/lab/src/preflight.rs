@@ -28,7 +28,7 @@ impl Needs {
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
         let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
         for SessionPlan { load, site, .. } in sessions {
-            let state = load.state_bytes();
+            let state = load.state_bytes_after(load.active_during(scenario.duration));
             // Beside each member's copy there is a base being cut.
             needs.memory += (MEMBERS + 1) * state;
             needs.bases += (MEMBERS + 1) * (state as f64 * load.incompressible) as u64;

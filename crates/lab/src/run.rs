@@ -17,11 +17,12 @@ use crate::error::{Doing, Error};
 use crate::faults::Director;
 use crate::feed::{Event, Stage};
 use crate::fleet::Milestone;
+use crate::lifetime::{self, LifetimeRecord};
 use crate::load::SharedChecker;
 use crate::machine_load::LoadMeter;
 use crate::report::Evidence;
-use crate::scenario::Fault;
-use crate::world::World;
+use crate::scenario::{Fault, Lifetime};
+use crate::world::{Session, World};
 use crate::{load, meter, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -33,6 +34,7 @@ const WARM_UP_PATIENCE: Duration = Duration::from_secs(30);
 struct Attendants<'scope> {
     offering: Vec<ScopedJoinHandle<'scope, Result<Distribution, Error>>>,
     checking: Vec<ScopedJoinHandle<'scope, Result<Findings, Error>>>,
+    operating: Vec<ScopedJoinHandle<'scope, LifetimeRecord>>,
     /// The thread on the disk's core ends when this is dropped.
     disk_core: Option<Sender<Infallible>>,
 }
@@ -63,6 +65,7 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
         for checking in attendants.checking {
             evidence.findings.merge(joined(checking)?);
         }
+        evidence.lifetimes.extend(attendants.operating.into_iter().map(joined));
         loaded
     })?;
 
@@ -77,7 +80,9 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
-    evidence.cells = world.sessions.iter().map(|session| (session.number, session.cell)).collect();
+    evidence.cells = world.sessions.iter().filter_map(|it| Some((it.number, it.home()?.1))).collect();
+    let compute = |it: &Session| (it.number, it.gauges.progress.lock().compute_us.clone());
+    evidence.compute_us = world.sessions.iter().map(compute).collect();
     evidence.overloads.clone_from(&world.limits.overloads);
     evidence.links = world.testbed.emulator.record();
     evidence.problems.append(&mut world.hearsay.crashes.lock());
@@ -103,6 +108,12 @@ impl<'scope> Attendants<'scope> {
             self.checking
                 .push(named(format!("check-{}", session.number)).spawn_scoped(scope, check).doing(doing)?);
         }
+        for session in world.sessions.iter().filter(|it| it.plan.lifetime != Lifetime::default()) {
+            let operate = || lifetime::operate(world, session);
+            self.operating.push(
+                named(format!("operate-{}", session.number)).spawn_scoped(scope, operate).doing(doing)?,
+            );
+        }
         if let Some(core) = world.testbed.cores.disk {
             let (running, stop) = mpsc::channel();
             let check = move || load::check_on_disk_core(world, core, checkers, &stop);
@@ -117,10 +128,12 @@ fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// Waits until every session answers, and fixes when the load starts.
+/// Waits until every session that is open from the start answers, and fixes when the load starts.
 fn warm_up(world: &World, attendants: &Attendants) -> Result<SkyTime, Error> {
     let clock = world.testbed.clock;
-    for (session, checking) in world.sessions.iter().zip(&attendants.checking) {
+    for (session, checking) in
+        world.sessions.iter().zip(&attendants.checking).filter(|(it, _)| it.plan.lifetime.opens.is_none())
+    {
         while !(session.gauges.welcomed.load(Relaxed) && session.gauges.checking.load(Relaxed)) {
             // A checker also ends when its session's clients give up.
             let gave_up = checking.is_finished();

@@ -1,7 +1,7 @@
 //! Everything that the threads of a run share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
@@ -41,8 +41,7 @@ pub(crate) struct World {
 
 pub(crate) struct Session {
     pub number: u32,
-    pub id: SessionId,
-    pub cell: CellId,
+    home: OnceLock<(SessionId, CellId)>,
     pub plan: SessionPlan,
     /// Decides its state and its inputs.
     pub seed: u64,
@@ -53,16 +52,30 @@ pub(crate) struct Session {
     pub gauges: Gauges,
 }
 
+impl Session {
+    /// Its identity and its cell, once it has been created.
+    pub fn home(&self) -> Option<(SessionId, CellId)> {
+        self.home.get().copied()
+    }
+}
+
 impl World {
-    /// Creates a session, as an operator would.
-    pub fn create(
-        &mut self,
-        number: u32,
-        plan: SessionPlan,
-        terminals: Vec<TerminalId>,
-    ) -> Result<(), Error> {
-        let load = &plan.load;
+    /// Creates the session too, unless it opens later.
+    pub fn add(&mut self, number: u32, plan: SessionPlan, terminals: Vec<TerminalId>) -> Result<(), Error> {
         let seed = xxh3_64_with_seed(&number.to_le_bytes(), self.scenario.seed);
+        let (presence, (home, journal, gauges)) = (AtomicCell::new(Presence::Here), Default::default());
+        let session = Session { number, home, plan, seed, terminals, presence, journal, gauges };
+        if session.plan.lifetime.opens.is_none() {
+            self.create(&session)?;
+        }
+        self.sessions.push(session);
+        Ok(())
+    }
+
+    /// Creates a session, as an operator would.
+    pub fn create(&self, session: &Session) -> Result<(), Error> {
+        let &Session { number, seed, ref plan, .. } = session;
+        let load = &plan.load;
         let cores = (load.input_rate() * load.compute_us / 1e6) as f32;
         let new = NewSession {
             args: app_settings(load, seed).encode(),
@@ -76,15 +89,14 @@ impl World {
             cell: self.fleet.layout.cells.get(number as usize).copied(),
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
         };
-        let operator = self.operator.get_mut();
+        let mut operator = self.operator.lock();
         let charter = operator.create(&new).doing(format_args!("create session {}", plan.name))?;
 
-        let (id, cell, journal) = (charter.id(), operator.cell(), Arc::<Journal>::default());
+        let (id, cell) = (charter.id(), operator.cell());
         self.fleet.created(number, id, cell, charter.founders);
-        self.sink.open_account(id, journal.clone());
+        self.sink.open_account(id, session.journal.clone());
         self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
-        let (presence, gauges) = (AtomicCell::new(Presence::Here), Gauges::default());
-        self.sessions.push(Session { number, id, cell, plan, seed, terminals, presence, journal, gauges });
+        session.home.get_or_init(|| (id, cell));
         Ok(())
     }
 

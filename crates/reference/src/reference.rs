@@ -4,6 +4,7 @@
 //! clients' outputs by turn gives the session's history; payloads come from the clients' own inputs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use maintenance_format::OVERLAY_TIMER;
@@ -14,6 +15,8 @@ use crate::{Kind, Output, Settings};
 
 /// How far one witness may be ahead of another: many minutes of the reference load.
 const MOST_WAITING: usize = 4 << 20;
+/// One turn in this many is timed. It is prime, so as not to keep step with the kinds of input.
+const TIMED_EVERY: u64 = 31;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
@@ -97,6 +100,8 @@ pub struct Reference {
     /// Here it is the app that saw, and the sink that says what to expect.
     answers: Pair<(u16, Bytes)>,
     final_digest: Option<u64>,
+    /// What some inputs' turns took, since they were last asked for.
+    turn_times: Vec<Duration>,
     tape: Vec<u8>,
     emitted: Vec<Emission>,
 }
@@ -126,6 +131,7 @@ impl Reference {
             effects: Pair::default(),
             answers: Pair::default(),
             final_digest: None,
+            turn_times: Vec::new(),
             tape: Vec::new(),
             emitted: Vec::new(),
         })
@@ -152,6 +158,13 @@ impl Reference {
         self.effects.seen.push_back(body);
         self.answers.expected.push_back((status, answer));
         self.settle_effects()
+    }
+
+    /// What an input's turn has taken since the last call. It is the median, so a turn that lost its core does not count.
+    pub fn take_turn_time(&mut self) -> Option<Duration> {
+        let mut times = std::mem::take(&mut self.turn_times);
+        times.sort_unstable();
+        times.get(times.len() / 2).copied()
     }
 
     /// The tally so far.
@@ -214,8 +227,11 @@ impl Reference {
         self.tape.clear();
         evidence.readings().for_each(|reading| reading.append_to(&mut self.tape));
         self.turns += 1;
+        let is_timed = self.turns % TIMED_EVERY == 1 && matches!(evidence.kind, Kind::Receipt { .. });
+        let began = is_timed.then(Instant::now);
         // Replay also refuses a monotonic clock that goes back, or that is short of a fired timer's deadline.
         let outcome = self.app.replay(&event, &self.tape, &mut self.emitted);
+        self.turn_times.extend(began.map(|began| began.elapsed()));
         outcome.map_err(|trap| Mismatch::Turn { turn: self.turns, why: trap.why })?;
 
         for emission in self.emitted.drain(..) {

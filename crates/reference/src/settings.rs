@@ -16,6 +16,8 @@ pub struct Settings {
     /// rates when inputs arrive at this one.
     pub input_rate: f64,
     pub state_mib: u32,
+    /// MiB that the state grows by in a second of inputs.
+    pub growth_rate: f64,
     /// The share of the state that does not compress.
     pub incompressible: f64,
     /// The ring and the hot region are each cut down to a quarter of the state.
@@ -40,6 +42,7 @@ impl Default for Settings {
             seed: 0,
             input_rate: 4000.0,
             state_mib: 256,
+            growth_rate: 0.0,
             incompressible: 0.65,
             ring_mib: 32,
             writes: 2,
@@ -76,6 +79,7 @@ impl Settings {
             effects_per_input: per_input(self.effect_rate),
             overlay_interval_ns: if self.overlay_rate > 0.0 { (1e9 / self.overlay_rate) as u64 } else { 0 },
             overlay_bytes: self.overlay_bytes as u64,
+            growth_bytes_per_input: per_input(self.growth_rate * bytes(1) as f64),
         };
         Bytes::copy_from_slice(bytemuck::bytes_of(&args))
     }

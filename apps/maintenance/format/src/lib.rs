@@ -39,6 +39,8 @@ pub struct Args {
     /// Zero for no overlays.
     pub overlay_interval_ns: u64,
     pub overlay_bytes: u64,
+    /// The state grows by this much, and never shrinks.
+    pub growth_bytes_per_input: f64,
 }
 
 impl Args {
@@ -58,6 +60,7 @@ impl Args {
         effects_per_input: 0.0,
         overlay_interval_ns: 1_000_000_000 / 30,
         overlay_bytes: 200,
+        growth_bytes_per_input: 0.0,
     };
 }
 

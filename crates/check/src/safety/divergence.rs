@@ -64,6 +64,10 @@ impl<O: Oracle> Divergence<O> {
         check.inspect_err(|_| self.0 = None)
     }
 
+    pub fn oracle(&mut self) -> Option<&mut O> {
+        self.0.as_mut()
+    }
+
     pub fn effects_expected(&self) -> Seq {
         self.0.as_ref().map_or(Seq(0), O::effects_expected)
     }

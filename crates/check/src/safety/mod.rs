@@ -118,6 +118,10 @@ impl<O: Oracle> Safety<O> {
         }
     }
 
+    pub fn oracle(&mut self) -> Option<&mut O> {
+        self.divergence.oracle()
+    }
+
     /// What has been found so far.
     pub fn violations(&self) -> &[Violation] {
         &self.violations.kept

@@ -14,9 +14,13 @@ use crate::{Fault, Limits, Severity};
 
 /// A silence that begins this soon after a fault counts from the fault. Shorter ones are not silences.
 const IN_FLIGHT: Duration = Duration::from_millis(100);
+/// If no input falls due for this long after a fault, the time to resume counts from the first that does.
+const QUIET: Duration = Duration::from_secs(2);
 
 struct Watch {
     hit: Hit,
+    /// From when the session owed an answer.
+    owed: SkyTime,
     /// When an input that was due after the fault was served, or a refusal given.
     answered: Option<SkyTime>,
     /// The session was already behind, so working through its backlog counts as resuming.
@@ -47,6 +51,7 @@ impl AbruptLoss {
             fault.severity == Severity::Absence || waiting_since.is_some_and(|due| due + IN_FLIGHT < at);
         self.watches.push(Watch {
             hit: Hit::new(at, fault),
+            owed: at,
             answered: self.refused.then_some(at).or(answered),
             behind,
         });
@@ -69,6 +74,7 @@ impl AbruptLoss {
         for watch in &mut self.watches[self.open..] {
             if watch.answered.is_none() && at >= watch.hit.began && answers(watch) {
                 watch.answered = Some(at);
+                watch.owed = waiting_since.filter(|&due| due > watch.owed + QUIET).unwrap_or(watch.owed);
             }
         }
         self.open += self.watches[self.open..].iter().take_while(|watch| watch.answered.is_some()).count();
@@ -90,7 +96,7 @@ impl AbruptLoss {
             let silences = self.silences.iter().filter(|&&(from, until)| watch.hit.touches(from, until));
             let silences =
                 silences.map(|&(from, until)| (if from < began + IN_FLIGHT { began } else { from }, until));
-            silences.chain([(began, answered)]).map(|span| self.present_during(span)).max()
+            silences.chain([(watch.owed, answered)]).map(|span| self.present_during(span)).max()
         };
         let times: Vec<_> = self.watches.iter().map(resumed).collect();
         self.watches.into_iter().zip(times).filter_map(|(watch, time)| Some((watch.hit, time?))).collect()

@@ -123,6 +123,24 @@ fn a_fault_that_bites_late_is_still_timed() {
 }
 
 #[test]
+fn a_fault_while_the_clients_are_quiet_is_timed_from_their_next_input() {
+    let resuming_at = |at| {
+        let story =
+            Story { latency: 4, ..Story::new() }.stalled(10_012..at).hit(10_005..10_005, Severity::Single);
+        let mut events = story.events();
+        // Every input from 10.01 s on comes a minute later.
+        for (at, event) in events.iter_mut().filter(|(at, _)| *at >= ms(10_010)) {
+            *at += ms(60_000);
+            if let Event::Offered { due, .. } = event {
+                *due = *at;
+            }
+        }
+        story.findings(&events).judge(1, &story.limits).violations.iter().any(|it| it.promise == AbruptLoss)
+    };
+    assert_eq!([10_010, 12_500].map(resuming_at), [false, true]);
+}
+
+#[test]
 fn an_absent_client_is_timed_from_its_return() {
     let back_at = |at| Story::new().hit(10_000..20_000, Severity::Absence).stalled(10_000..at).verdict();
     assert_breaks(&back_at(21_000), &[]);

@@ -72,6 +72,10 @@ impl Process {
         self.copies.get(&session).is_some_and(|copy| copy.runner.machine().is_some())
     }
 
+    pub fn has_base(&self, session: SessionId) -> bool {
+        self.disk.bases.keys().any(|&(of, _)| of == session)
+    }
+
     pub(super) fn build(&mut self, outside: &mut Outside, Blueprint { session, copy, from, .. }: Blueprint) {
         let live = LiveCopy {
             id: copy,
@@ -131,7 +135,7 @@ impl Process {
         let usage = |app: &Counter, turns: u32| {
             let turns = if app.0 <= 2 { 0 } else { turns };
             let busy = turn * turns + LEAST_JOB;
-            Usage { busy, running: busy, state_bytes: costs.state_bytes() }
+            Usage { busy, running: busy, state_bytes: costs.state_bytes_after(app.0) }
         };
         while let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.waits_in.is_none())
             && let Some(Job { number: job, order }) = copy.jobs.pop_front()

@@ -143,14 +143,15 @@ impl Transport for Socket<'_, '_> {
         let costs = &self.outside.setup.sessions[self.outside.numbers[&session]].costs;
         let cargo = self.outside.cargo.get_mut(&id).ok_or("the receiver has given up")?;
         let changed = cargo.receiver_turns.map(|theirs| costs.changed_bytes(cut.turns.abs_diff(theirs)));
-        let bytes = changed.unwrap_or(costs.base_bytes).max(1);
+        let state_bytes = costs.state_bytes_after(cut.turns);
+        let bytes = changed.unwrap_or(costs.base_bytes_after(cut.turns)).max(1);
         cargo.cut = Some((cut, bytes));
 
         let has_cut = Rc::<Cell<bool>>::default();
         let event =
             Event::Host { to: self.id, life: Some(self.life), event: HostEvent::Cut(has_cut.clone()) };
         self.outside.agenda.after(costs.copy_time(), event);
-        Ok(Packer { has_cut, state_bytes: costs.state_bytes(), bytes, packed: 0 })
+        Ok(Packer { has_cut, state_bytes, bytes, packed: 0 })
     }
 
     fn send(&mut self, to: HostId, message: Message) {

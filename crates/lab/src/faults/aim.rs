@@ -59,14 +59,18 @@ impl Drop for Hold<'_> {
 impl Director<'_> {
     /// Waits for the fault's phase and for its target to exist. `None` if the load ends first.
     pub(super) fn aim(&self, fault: &Fault, random: &mut impl Rng) -> Option<(Aim, Option<Hold<'_>>)> {
-        let (sessions, plans) =
-            (self.world.fleet.roster(), self.world.scenario.session_plans(&self.world.testbed.cluster.sky));
-        let named = plans
-            .iter()
-            .zip(&sessions)
-            .find(|(plan, _)| Some(&plan.name) == fault.session.as_ref())
-            .map(|(_, &id)| id);
+        let plans = self.world.scenario.session_plans(&self.world.testbed.cluster.sky);
+        let number = plans.iter().position(|plan| Some(&plan.name) == fault.session.as_ref());
         loop {
+            let (roster, elapsed) =
+                (self.world.fleet.roster(), self.world.testbed.clock.now().saturating_sub(self.load.0));
+            let named = number.and_then(|number| roster.get(&(number as u32)).copied());
+            let open = roster.iter().filter(|&(&number, _)| plans[number as usize].lifetime.is_open(elapsed));
+            let sessions: Vec<_> = open.map(|(_, &id)| id).collect();
+            if number.is_some() && named.is_none() {
+                self.over.sleep(LOOK_EVERY).then_some(())?;
+                continue;
+            }
             let (session, sprung, hold) = match fault.phase {
                 Some(phase) => {
                     let (sprung, hold) = self.await_phase(phase, named, TrapId(random.random()))?;
@@ -142,7 +146,7 @@ impl Director<'_> {
             }
             Target::Role(Role::All) => sky.hosts().collect(),
             Target::Role(Role::Client) => {
-                return aim(Victim::Client(world.fleet.roster().iter().position(|&id| Some(id) == session)?));
+                return aim(Victim::Client(world.fleet.number_of(session?)? as usize));
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };

@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use statite_protocol::HostId;
-use statite_sky::SkyTime;
+use statite_sky::{CellId, SkyTime};
 
 use self::aim::{Aim, Hold, Victim};
 use self::excuse::Exposure;
@@ -234,8 +234,8 @@ impl<'a> Director<'a> {
         record.at_s = Some(began.as_secs_f64());
         record.hosts = aim.victim.hosts();
         if let Kind::Move { to } = fault.kind {
-            let session = self.world.fleet.roster().iter().position(|&id| Some(id) == aim.session);
-            record.moved = session.map(|session| (session as u32, to.map(HostId)));
+            let session = aim.session.and_then(|id| self.world.fleet.number_of(id));
+            record.moved = session.map(|session| (session, to.map(HostId)));
         }
         let (what, hosts, sessions) =
             (record.what.clone(), record.hosts.clone(), hit.iter().copied().collect());
@@ -271,11 +271,12 @@ impl<'a> Director<'a> {
     fn exposures(&self, now: SkyTime) -> Vec<Exposure> {
         let exposure = |session: &Session| {
             let windows = self.world.testbed.cluster.sky.in_range(session.plan.site, now);
+            let home = session.home().filter(|_| !session.gauges.closed.load(Relaxed));
             let in_range = windows.iter().map(|window| window.host).collect();
             Exposure {
                 session: session.number as usize,
-                cell: session.cell,
-                roles: self.world.hearsay.roles(session.id),
+                cell: home.map_or(CellId::FIRST, |(_, cell)| cell),
+                roles: home.map(|(id, _)| self.world.hearsay.roles(id)).unwrap_or_default(),
                 in_range,
             }
         };

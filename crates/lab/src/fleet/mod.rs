@@ -181,9 +181,13 @@ impl Fleet {
         self.tell(Message::Created { number, id, cell, founders });
     }
 
-    /// Every session of the run, in order, once all are created. Only the ground is told.
-    pub fn roster(&self) -> Vec<SessionId> {
-        self.state.lock().roster.values().copied().collect()
+    /// Every session of the run, by number, once it has been created. Only the ground is told.
+    pub fn roster(&self) -> BTreeMap<u32, SessionId> {
+        self.state.lock().roster.clone()
+    }
+
+    pub fn number_of(&self, session: SessionId) -> Option<u32> {
+        self.state.lock().roster.iter().find(|&(_, &id)| id == session).map(|(&number, _)| number)
     }
 
     pub fn strike(&self, strike: Strike) {

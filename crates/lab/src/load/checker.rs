@@ -1,6 +1,6 @@
 //! Checking each session's record as it grows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, BufWriter};
@@ -34,6 +34,12 @@ pub(crate) struct Gauges {
     pub checking: AtomicBool,
     /// The final state has been compared, or a difference found.
     pub settled: AtomicBool,
+    /// The same, and the clients have nothing more to ask.
+    pub audited: AtomicBool,
+    /// Every client has been told that the session is closed.
+    pub closed: AtomicBool,
+    /// The clients have gone.
+    pub ended: AtomicBool,
     /// The library has told a client that its buffer is full.
     pub pushed_back: AtomicBool,
     pub progress: Mutex<Progress>,
@@ -46,6 +52,8 @@ pub(crate) struct Progress {
     pub source: Option<HostId>,
     /// Since they were last taken.
     pub latencies: Distribution,
+    /// By minute of the sky's schedule, the microseconds that the reference run took for an input.
+    pub compute_us: BTreeMap<u32, f64>,
 }
 
 /// Holds a session's checker while it is at work. Whichever thread has the lock takes the next events.
@@ -69,6 +77,10 @@ pub(crate) fn check<'a>(
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
     statite_sys::prefer(statite_sys::Slices::Long);
     statite_host::keep_off_live_cores();
+    // A reference run holds as much memory as its session.
+    while session.home().is_none() && !session.gauges.ended.load(Relaxed) {
+        thread::sleep(CHECK_EVERY);
+    }
     *shared.0.lock() = Some(Checker::new(world, session)?);
     session.gauges.checking.store(true, Relaxed);
     loop {
@@ -129,6 +141,8 @@ struct Checker<'a> {
     /// Nothing follows what is pending.
     ended: bool,
     latencies: Vec<Duration>,
+    /// The minute in which the reference run is being timed.
+    minute: u32,
     /// How many handovers and violations the feed has had.
     handovers_told: usize,
     violations_told: usize,
@@ -159,6 +173,7 @@ impl<'a> Checker<'a> {
             spare: Vec::new(),
             ended: false,
             latencies: Vec::new(),
+            minute: 0,
             handovers_told: 0,
             violations_told: 0,
             faults: Vec::new(),
@@ -200,7 +215,7 @@ impl<'a> Checker<'a> {
     fn finish(self) -> Result<Findings, Error> {
         let Self { world, session, check, export, faults, .. } = self;
         export.and_then(|export| export.map(Writer::finish).transpose()).doing(exporting(session))?;
-        let Session { id, number, plan, journal, .. } = session;
+        let Session { number, plan, journal, .. } = session;
         let mut findings = check.finish();
         if journal.is_cut() {
             let what = format!(
@@ -211,12 +226,21 @@ impl<'a> Checker<'a> {
         }
         let disturbed = |from, until| faults.iter().any(|&(began, ended)| began <= until && from <= ended);
         let sky = &world.testbed.cluster.sky;
-        findings.seedings =
-            world.hearsay.story(*id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
+        if let Some((id, _)) = session.home() {
+            findings.seedings =
+                world.hearsay.story(id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
+        }
         Ok(findings)
     }
 
     fn observe(&mut self, at: SkyTime, event: &Event) {
+        let minute = (at.as_secs() / 60) as u32;
+        if minute > self.minute || matches!(event, Event::End { .. }) {
+            let took = self.check.oracle().and_then(|oracle| oracle.reference.take_turn_time());
+            let timed = took.map(|took| (self.minute, took.as_secs_f64() * 1e6));
+            self.session.gauges.progress.lock().compute_us.extend(timed);
+            self.minute = minute;
+        }
         let (_, served) = self.check.progress();
         self.check.observe(at, event);
         let newly_served = (self.check.progress().1 - served) as usize;

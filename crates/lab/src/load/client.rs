@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use statite_check::{Departure, Event};
 use statite_client::{Arrival, ClientEvent, ClientSettings, Driver, Grant, OfferError, Options, Start};
-use statite_protocol::{ClientId, Digest, Seq};
+use statite_protocol::wire::Reason;
+use statite_protocol::{ClientId, Digest, Ending, Seq};
 use statite_reference::{Kind, Output};
 use statite_sky::SkyTime;
 
@@ -40,6 +41,7 @@ pub(super) struct Client<'a> {
 
     receipts: Seq,
     pub refused_for_good: bool,
+    pub is_closed: bool,
 }
 
 impl<'a> Client<'a> {
@@ -59,15 +61,17 @@ impl<'a> Client<'a> {
             digest: Digest::default(),
             receipts: Seq(0),
             refused_for_good: false,
+            is_closed: false,
         }
     }
 
-    /// Opens the session, or opens it again where the last driver stopped.
+    /// Opens the session, or opens it again where the last driver stopped. It does nothing until there is a session.
     pub fn open(&mut self) -> Result<(), Error> {
-        let (testbed, Session { id, cell, plan, terminals, .. }) = (&self.world.testbed, self.session);
+        let (testbed, Session { plan, terminals, .. }) = (&self.world.testbed, self.session);
+        let Some((id, cell)) = self.session.home() else { return Ok(()) };
         let site =
             testbed.cluster.sky.stable_name(plan.site).expect("sessions are planned at the sky's sites");
-        let token = testbed.key.token(Grant { session: id.0, client: self.id.0, site, cell: *cell });
+        let token = testbed.key.token(Grant { session: id.0, client: self.id.0, site, cell });
         let start = match self.outputs {
             Seq(0) => Start::Fresh,
             outputs => Start::At { acknowledged: self.acknowledged, outputs, digest: Some(self.digest) },
@@ -111,8 +115,8 @@ impl<'a> Client<'a> {
         };
         let (emulator, terminal) = (&self.world.testbed.emulator, self.session.terminals[client.0 as usize]);
         driver.receive_tapped(|Arrival { host, read_at, stamp }, message| {
-            let sent =
-                stamp.and_then(|stamp| emulator.departure(host.in_cell(self.session.cell), terminal, stamp));
+            let sent = stamp
+                .and_then(|stamp| emulator.departure(host.in_cell(self.session.home()?.1), terminal, stamp));
             let sent = sent.map(|(earliest, latest)| Departure { earliest, latest });
             notes.extend(
                 Event::arrival(client, host, message, sent).map(|event| (clock.time_of(read_at), event)),
@@ -135,11 +139,14 @@ impl<'a> Client<'a> {
                 }
                 ClientEvent::Refused(refusal) if loaded || !refusal.can_reopen() => {
                     self.refused_for_good = !refusal.can_reopen();
-                    self.world.feed.publish(feed::Event::Refused {
-                        session,
-                        client,
-                        refusal: refusal.clone(),
-                    });
+                    self.is_closed = refusal.reason == Reason::Ended(Ending::Closed);
+                    if !(self.is_closed && self.session.gauges.audited.load(Relaxed)) {
+                        self.world.feed.publish(feed::Event::Refused {
+                            session,
+                            client,
+                            refusal: refusal.clone(),
+                        });
+                    }
                     notes.push((now, Event::Refused { client, refusal }));
                 }
                 ClientEvent::Reopened if loaded => {

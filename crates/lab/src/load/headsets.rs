@@ -32,6 +32,8 @@ pub(super) struct Headsets<'a> {
     /// When an input or one of the library's timers is next due.
     due: Option<Instant>,
     last_turn: Instant,
+    /// When a session that opens during the run first answered.
+    answered: Option<SkyTime>,
     audited: bool,
     finished: bool,
 }
@@ -49,13 +51,29 @@ impl<'a> Headsets<'a> {
             batch_ends: now,
             due: None,
             last_turn: now,
+            answered: None,
             audited: false,
             finished: false,
         }
     }
 
     pub fn open(&mut self) -> Result<(), Error> {
-        self.clients.iter_mut().try_for_each(Client::open)
+        self.clients.iter_mut().filter(|client| client.driver.is_none()).try_for_each(Client::open)
+    }
+
+    /// When this session's load begins, once that is known.
+    fn start(&self) -> Option<SkyTime> {
+        match self.session.plan.lifetime.opens {
+            None => self.world.period.start(),
+            Some(_) => self.answered.map(|at| at + self.world.scenario.warm_up),
+        }
+    }
+
+    fn end(&self) -> SkyTime {
+        let period = &self.world.period;
+        let closes =
+            period.start().zip(self.session.plan.lifetime.closes).map(|(start, closes)| start + closes);
+        closes.into_iter().fold(period.end(), SkyTime::min)
     }
 
     pub fn drivers(&mut self) -> impl Iterator<Item = &mut Driver> {
@@ -80,9 +98,9 @@ impl<'a> Headsets<'a> {
     pub fn take_turn(&mut self, lateness: &mut Distribution) -> Result<bool, Error> {
         let (clock, period, gauges) = (self.world.testbed.clock, &self.world.period, &self.session.gauges);
         let began = Instant::now();
-        let start = period.start().filter(|&start| began >= clock.instant(start));
+        let start = self.start().filter(|&start| began >= clock.instant(start));
         if let Some(late) = self.due.and_then(|due| began.checked_duration_since(due))
-            && start.is_some_and(|start| (start..period.end()).contains(&clock.time_of(began - late)))
+            && start.is_some_and(|start| (start..self.end()).contains(&clock.time_of(began - late)))
         {
             lateness.add(late);
         }
@@ -92,7 +110,11 @@ impl<'a> Headsets<'a> {
         let offered = match start {
             Some(start) => self.offer_load(start, now)?,
             None => {
-                gauges.welcomed.store(self.clients.iter().all(Client::is_welcomed), Relaxed);
+                self.open()?;
+                if self.clients.iter().all(Client::is_welcomed) {
+                    self.answered.get_or_insert(now);
+                    gauges.welcomed.store(true, Relaxed);
+                }
                 false
             }
         };
@@ -108,14 +130,17 @@ impl<'a> Headsets<'a> {
         }
         self.due = self.next_due().map(|due| due.max(self.last_turn));
         let hopeless = self.clients.iter().all(|client| client.refused_for_good) || period.is_past_hope(now);
-        self.finished =
-            hopeless || (self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served());
+        let is_done = self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served();
+        gauges.audited.store(is_done, Relaxed);
+        gauges.closed.store(self.clients.iter().all(|client| client.is_closed), Relaxed);
+        // The clients of a session that is to be closed stay until they are told.
+        self.finished = hopeless || (is_done && self.session.plan.lifetime.closes.is_none());
         Ok(worked)
     }
 
     /// Returns whether anything was offered.
     fn offer_load(&mut self, start: SkyTime, now: SkyTime) -> Result<bool, Error> {
-        let end = self.world.period.end();
+        let end = self.end();
         let (until, first) = (now.min(end), &mut self.clients[0]);
         match self.session.presence.load() {
             Presence::Gone => first.driver = None,
@@ -139,23 +164,23 @@ impl<'a> Headsets<'a> {
     }
 
     fn next_due(&self) -> Option<Instant> {
-        let (clock, period) = (self.world.testbed.clock, &self.world.period);
+        let clock = self.world.testbed.clock;
         let ready = self.clients.iter().filter(|client| !client.is_pushed_back());
-        let input = period.start().and_then(|start| ready.map(|client| client.next_due(start)).min());
-        let input =
-            input.filter(|&due| due < period.end()).map(|due| clock.instant(due).max(self.batch_ends));
+        let input = self.start().and_then(|start| ready.map(|client| client.next_due(start)).min());
+        let input = input.filter(|&due| due < self.end()).map(|due| clock.instant(due).max(self.batch_ends));
         self.clients.iter().flat_map(|client| &client.driver).map(Driver::deadline).chain(input).min()
     }
 
     pub fn close(&mut self) {
-        let (period, now) = (&self.world.period, self.world.testbed.clock.now());
-        if let Some(start) = period.start() {
-            self.clients.iter_mut().for_each(|client| client.give_up(start, period.end()));
+        let (end, now) = (self.end(), self.world.testbed.clock.now());
+        if let Some(start) = self.start() {
+            self.clients.iter_mut().for_each(|client| client.give_up(start, end));
         }
         self.notes.push((
             now,
             Event::End { inputs_due: self.clients.iter().map(|client| client.inputs_due).sum() },
         ));
         self.session.journal.append(&mut self.notes);
+        self.session.gauges.ended.store(true, Relaxed);
     }
 }

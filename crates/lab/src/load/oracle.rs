@@ -16,6 +16,7 @@ pub(crate) fn app_settings(load: &Load, seed: u64) -> Settings {
         seed,
         input_rate: load.input_rate(),
         state_mib: load.state_mib,
+        growth_rate: load.growth_mib_per_s,
         incompressible: load.incompressible,
         ring_mib: load.ring_mib,
         writes: load.writes,
@@ -32,7 +33,7 @@ pub(crate) fn app_settings(load: &Load, seed: u64) -> Settings {
 }
 
 pub(super) struct NeverMoved<'a> {
-    reference: Reference,
+    pub reference: Reference,
     /// Offered, and not yet run by the reference.
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
     /// Raised when nothing more needs to be seen: all has been compared, or something differed.

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
-use crate::scenario::Load;
+use crate::scenario::{Load, Quiet};
 
 /// One client's inputs, for ever. Times count from the start of the load.
 pub(crate) struct Schedule {
     random: SmallRng,
     video: Option<Video>,
     telemetry: Telemetry,
+    quiet: Vec<Quiet>,
 }
 
 struct Telemetry {
@@ -42,15 +43,23 @@ impl Schedule {
     pub fn technician(load: &Load, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let video = (load.video_rate > 0.0).then(|| Video::new(load, &mut random));
-        Self { telemetry: Telemetry::new(load.telemetry_rate, load, &mut random), video, random }
+        Self {
+            telemetry: Telemetry::new(load.telemetry_rate, load, &mut random),
+            video,
+            random,
+            quiet: load.quiet.clone(),
+        }
     }
 
     pub fn guest(load: &Load, seed: u64) -> Self {
         Self::technician(&Load { video_rate: 0.0, telemetry_rate: load.guest_rate, ..load.clone() }, seed)
     }
 
+    /// A quiet time puts off all that follows it.
     pub fn next_due(&self) -> Duration {
-        Duration::try_from_secs_f64(self.telemetry.next_s.min(self.video_s())).unwrap_or(Duration::MAX)
+        let due =
+            Duration::try_from_secs_f64(self.telemetry.next_s.min(self.video_s())).unwrap_or(Duration::MAX);
+        self.quiet.iter().fold(due, |due, it| if due >= it.at { due.saturating_add(it.lasts) } else { due })
     }
 
     /// The payload that is due next.
@@ -156,6 +165,15 @@ mod tests {
         };
         let busiest = video.iter().map(|(due, _)| in_one_frame(*due)).max().unwrap();
         assert!((78..=80).contains(&busiest), "{busiest}");
+    }
+
+    #[test]
+    fn nothing_is_due_in_a_quiet_time() {
+        let quiet = [(1, 2), (4, 1)]
+            .map(|(at, lasts)| Quiet { at: Duration::from_secs(at), lasts: Duration::from_secs(lasts) });
+        let inputs = inputs(Schedule::guest(&Load { quiet: quiet.into(), ..Load::default() }, 1), 6);
+        let in_second = |second| inputs.iter().filter(|(due, _)| due.as_secs() == second).count();
+        assert_eq!([0, 1, 2, 3, 4, 5].map(in_second), [60, 0, 0, 60, 0, 60]);
     }
 
     #[test]

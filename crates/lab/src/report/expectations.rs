@@ -8,6 +8,7 @@ use crate::scenario::SessionPlan;
 pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence) -> Vec<Violation> {
     let (expect, figures) = (&report.scenario.expect, &report.figures);
     let mut unmet = evidence.problems.clone();
+    unmet.extend(report.lifetimes.unmet(plans, evidence));
     if evidence.stopped {
         unmet.push(format!("the run was stopped after {:.1} s", evidence.duration_s));
     }

@@ -1,6 +1,8 @@
 //! From the evidence of a run to `report.json`, `handovers.csv` and a summary.
 
+mod compute;
 mod expectations;
+mod lifetimes;
 mod overloads;
 mod saturation;
 mod sections;
@@ -20,6 +22,8 @@ use statite_emulator::Record;
 use statite_protocol::SiteId;
 use statite_sky::{CellId, ProcessId, Sky};
 
+pub use self::compute::Compute;
+pub use self::lifetimes::{Lifetimes, Reclaimed};
 pub use self::overloads::OverloadReport;
 pub use self::saturation::{Cause, Saturated, Saturation};
 pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
@@ -27,6 +31,7 @@ use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
 pub use crate::bare_path::{BarePath, PathFigures, PathRecord};
 use crate::faults::FaultRecord;
+use crate::lifetime::LifetimeRecord;
 pub use crate::machine_load::{MachineLoad, MachineSecond};
 use crate::meter::ProcessPeak;
 use crate::scenario::{Scenario, SessionPlan};
@@ -64,6 +69,15 @@ pub struct Evidence {
     /// By session.
     #[serde(default)]
     pub cells: BTreeMap<u32, CellId>,
+    /// By session and minute.
+    #[serde(default)]
+    pub compute_us: BTreeMap<u32, BTreeMap<u32, f64>>,
+    /// Of the sessions that open or close during the run.
+    #[serde(default)]
+    pub lifetimes: Vec<LifetimeRecord>,
+    /// What hosts held before there was any session.
+    #[serde(default)]
+    pub idle: crate::Usage,
     pub load_lateness: Distribution,
     #[serde(default)]
     pub lab_threads: ThreadGroups,
@@ -124,6 +138,10 @@ pub struct Report {
     pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
     pub lab_us_per_input: Option<f64>,
+    #[serde(default)]
+    pub compute_us_per_input: Compute,
+    #[serde(default)]
+    pub lifetimes: Lifetimes,
     pub disk_mib_per_copy: Option<f64>,
     /// The lower of `bare_path`'s two figures.
     pub bare_path_ms: Option<Spread>,
@@ -181,6 +199,8 @@ impl Report {
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
             lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
+            compute_us_per_input: Compute::of(&evidence.compute_us, &plans),
+            lifetimes: Lifetimes::of(evidence, scenario, &plans),
             disk_mib_per_copy: disk_mib_per_copy(&evidence.peaks),
             bare_path_ms: bare_path.as_ref().and_then(BarePath::lower),
             bare_path,

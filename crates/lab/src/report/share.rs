@@ -100,6 +100,9 @@ impl Evidence {
         self.machine_loads.extend(other.machine_loads);
         self.peaks.extend(other.peaks);
         self.bare_paths.extend(other.bare_paths);
+        self.compute_us.extend(other.compute_us);
+        self.lifetimes.extend(other.lifetimes);
+        self.idle = [self.idle, other.idle].into_iter().sum();
         self.cells.extend(other.cells);
         self.load_lateness.merge(&other.load_lateness);
         self.lab_threads.merge(other.lab_threads);

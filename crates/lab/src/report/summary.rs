@@ -50,6 +50,13 @@ impl Display for Report {
             Figure(self.usage.memory_per_state),
             Figure(self.lab.cores)
         )?;
+        let compute = &self.compute_us_per_input;
+        let [measured, nominal] = [compute.measured, compute.nominal].map(Figure);
+        writeln!(
+            f,
+            "the app's turn took {measured} us per input here, with a nominal compute of {nominal} us"
+        )?;
+        self.lifetimes.reclaimed.last().map_or(Ok(()), |last| writeln!(f, "{last}"))?;
         if let Some(network) = &self.lab.network {
             writeln!(
                 f,

@@ -1,6 +1,7 @@
 //! What each session is given to do.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -28,9 +29,13 @@ pub struct Load {
     pub clients: u32,
     /// Telemetry packets per second from each client after the first.
     pub guest_rate: f64,
+    /// Times in which the clients stay connected and have no inputs, in order.
+    pub quiet: Vec<Quiet>,
 
     /// The app's state, resident from the start.
     pub state_mib: u32,
+    /// What the state grows by in each second of inputs.
+    pub growth_mib_per_s: f64,
     /// The share of the state that does not compress.
     pub incompressible: f64,
     /// Every payload is written into a ring of this size, within the state. It shrinks to at most
@@ -71,7 +76,9 @@ impl Default for Load {
             telemetry_bytes: 80,
             clients: 1,
             guest_rate: 60.0,
+            quiet: Vec::new(),
             state_mib: app.state_mib,
+            growth_mib_per_s: app.growth_rate,
             incompressible: app.incompressible,
             ring_mib: app.ring_mib,
             writes: app.writes,
@@ -103,13 +110,39 @@ impl Load {
         u64::from(self.state_mib) << 20
     }
 
+    /// The most that the state can have grown to, after inputs for so long.
+    pub fn state_bytes_after(&self, time: Duration) -> u64 {
+        self.state_bytes() + (self.growth_mib_per_s * time.as_secs_f64() * f64::from(1 << 20)) as u64
+    }
+
+    /// For how much of the first `time` there are inputs.
+    pub fn active_during(&self, time: Duration) -> Duration {
+        time - self.quiet.iter().map(|it| it.lasts.min(time.saturating_sub(it.at))).sum::<Duration>()
+    }
+
+    pub fn is_quiet(&self, time: Duration) -> bool {
+        self.quiet.iter().any(|it| (it.at..it.at + it.lasts).contains(&time))
+    }
+
     fn guests_rate(&self) -> f64 {
         self.guest_rate * f64::from(self.clients.saturating_sub(1))
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quiet {
+    /// Counted from the start of the session's own load.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub at: Duration,
+    #[serde(rename = "for", with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub lasts: Duration,
+}
+
 /// Some sessions at one site.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SessionGroup {
     /// The site's name. If it is left out, every site gets such a group.
@@ -121,6 +154,43 @@ pub struct SessionGroup {
     /// Fractions of a session carry over to the next group.
     #[serde(default)]
     pub mix: BTreeMap<String, f64>,
+    /// When an operator creates them, counted from the start of the load. By default they are there before it.
+    #[serde(default, with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub opens: Option<Duration>,
+    /// When their inputs end, after which an operator closes them.
+    #[serde(default, with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub closes: Option<Duration>,
+    /// Each of a site's sessions opens and closes this much later than the one before.
+    #[serde(default, with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub every: Option<Duration>,
+}
+
+impl SessionGroup {
+    pub(super) fn lifetime(&self, place: u32) -> Lifetime {
+        let later = |time: Duration| time + self.every.unwrap_or_default() * place;
+        Lifetime { opens: self.opens.map(later), closes: self.closes.map(later) }
+    }
+}
+
+/// Times count from the start of the load. By default a session is open throughout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lifetime {
+    pub opens: Option<Duration>,
+    pub closes: Option<Duration>,
+}
+
+impl Lifetime {
+    /// A new session must answer this soon, unless there is overload.
+    pub const OPENS_WITHIN: Duration = Duration::from_secs(10);
+    /// Its memory and disk must be back this soon after it has closed. Hosts keep it for up to 20 s on purpose.
+    pub const RECLAIMED_WITHIN: Duration = Duration::from_secs(25);
+
+    pub fn is_open(self, time: Duration) -> bool {
+        self.opens.is_none_or(|opens| opens <= time) && self.closes.is_none_or(|closes| time < closes)
+    }
 }
 
 /// One session of a scenario.
@@ -131,6 +201,7 @@ pub struct SessionPlan {
     pub site: SiteId,
     pub profile: Option<String>,
     pub load: Load,
+    pub lifetime: Lifetime,
 }
 
 impl Scenario {
@@ -142,13 +213,22 @@ impl Scenario {
         for group in &self.sessions {
             let wanted =
                 |&site: &SiteId| group.site.is_none() || group.site.as_deref() == sky.site_name(site);
-            for site in sky.sites().filter(wanted).flat_map(|site| (0..group.count).map(move |_| site)) {
+            for (site, place) in
+                sky.sites().filter(wanted).flat_map(|site| (0..group.count).map(move |place| (site, place)))
+            {
                 let profile = next_of_mix(&group.mix, &mut owed).or(group.profile.as_ref());
                 let load = profile.and_then(|name| self.profiles.get(name)).unwrap_or(&self.load);
                 let number = counts.entry(site).or_default();
                 *number += 1;
                 let name = format!("{}-{number}", sky.site_name(site).unwrap_or_default());
-                plans.push(SessionPlan { name, site, profile: profile.cloned(), load: load.clone() });
+                let lifetime = group.lifetime(place);
+                plans.push(SessionPlan {
+                    name,
+                    site,
+                    profile: profile.cloned(),
+                    load: load.clone(),
+                    lifetime,
+                });
             }
         }
         plans

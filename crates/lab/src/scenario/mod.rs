@@ -23,7 +23,7 @@ use statite_sky::SkyConfig;
 pub use self::fault::{Aftermath, Cells, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
 pub use self::fleet::{FleetSettings, Outage};
 pub use self::links::{LinkDown, LinkQuality, Links};
-pub use self::load::{Load, SessionGroup, SessionPlan};
+pub use self::load::{Lifetime, Load, Quiet, SessionGroup, SessionPlan};
 pub use self::source::{Override, ScenarioError, Source};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

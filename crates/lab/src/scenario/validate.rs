@@ -9,12 +9,15 @@ use statite_protocol::MAX_PAYLOAD;
 use statite_sky::{HostId, Sky};
 
 use super::{
-    Aftermath, Cells, Fault, Kind, LinkDown, LinkQuality, Load, Peers, Role, Scenario, SessionPlan, Target,
+    Aftermath, Cells, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario, SessionPlan,
+    Target,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
 const MILLIS: RangeInclusive<f64> = 0.0..=60_000.0;
+/// For a session's last inputs, the digest of its state and the close itself.
+const CLOSING: Duration = Duration::from_secs(5);
 
 /// A wrong value, and the path of its key.
 #[derive(Debug, thiserror::Error)]
@@ -77,9 +80,9 @@ impl Scenario {
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
 
-        self.load.validate().map_err(|mistake| mistake.under("load"))?;
+        self.load.validate(self.duration).map_err(|mistake| mistake.under("load"))?;
         for (name, load) in &self.profiles {
-            load.validate().map_err(|mistake| mistake.under(format!("profiles.{name}")))?;
+            load.validate(self.duration).map_err(|mistake| mistake.under(format!("profiles.{name}")))?;
         }
         for i in 0..self.sessions.len() {
             self.validate_group(i, &sky).map_err(|mistake| mistake.under(format!("sessions[{i}]")))?;
@@ -96,6 +99,22 @@ impl Scenario {
     fn validate_group(&self, i: usize, sky: &Sky) -> Checked {
         let group = &self.sessions[i];
         within("count", group.count, 0..=10_000)?;
+        bounded("opens", group.opens)
+            .and(bounded("closes", group.closes))
+            .and(bounded("every", group.every))?;
+        let Lifetime { opens, closes } = group.lifetime(group.count.saturating_sub(1));
+        let problem = "this needs `opens` or `closes`";
+        require(group.every.is_none() || opens.or(closes).is_some(), "every", problem)?;
+        let problem = "a session would have no time for inputs; open it sooner";
+        require(
+            opens.is_none_or(|at| at + self.warm_up < closes.unwrap_or(self.duration)),
+            "opens",
+            problem,
+        )?;
+        let left = Lifetime::RECLAIMED_WITHIN + CLOSING;
+        let problem =
+            format!("leave {left:?} after the last close, in which to see its memory and disk come back");
+        require(closes.is_none_or(|at| at + left <= self.duration), "closes", problem)?;
         if let Some(site) = &group.site {
             let sites: Vec<_> = sky.sites().filter_map(|site| sky.site_name(site)).collect();
             let problem = format!("the sky has no site {site}; choose from {}", sites.join(", "));
@@ -149,7 +168,7 @@ impl LinkDown {
 }
 
 impl Load {
-    fn validate(&self) -> Checked {
+    fn validate(&self, duration: Duration) -> Checked {
         for (key, rate) in [
             ("video_rate", self.video_rate),
             ("telemetry_rate", self.telemetry_rate),
@@ -170,6 +189,12 @@ impl Load {
         within("key_frame_factor", self.key_frame_factor, 1.0..=1000.0)?;
         within("clients", self.clients, 1..=16)?;
         within("state_mib", self.state_mib, 1..=4000)?;
+        within("growth_mib_per_s", self.growth_mib_per_s, 0.0..=(5.0 * self.input_rate()).min(1000.0))?;
+        let problem = "the state would grow beyond 4,000 MiB; give less";
+        require(self.state_bytes_after(duration) <= 4000 << 20, "growth_mib_per_s", problem)?;
+        self.quiet.iter().try_for_each(|it| bounded("quiet", Some(it.at.max(it.lasts))))?;
+        let in_order = self.quiet.is_sorted_by(|a, b| a.at + a.lasts <= b.at);
+        require(in_order, "quiet", "give these times in order, and do not let them overlap")?;
         within("ring_mib", self.ring_mib, 1..=1024)?;
         within("hot_mib", self.hot_mib, 1..=1024)?;
         within("writes", self.writes, 0..=10_000)?;

@@ -44,7 +44,7 @@ pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
 }
 
 /// A log is trimmed at this length, in a process with so many copies. Its files are then kept for the next one.
-pub(super) fn longest_log_mib(scenario: &Scenario, load: &Load, copies: usize) -> f64 {
+pub(crate) fn longest_log_mib(scenario: &Scenario, load: &Load, copies: usize) -> f64 {
     let tuning = &scenario.hosts.protocol;
     let [least_log_bytes, log_budget_bytes] =
         [tuning.least_log_mib, tuning.log_budget_mib].map(|mib| mib.saturating_mul(1 << 20));
