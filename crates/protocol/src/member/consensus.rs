@@ -224,7 +224,13 @@ impl Consensus {
         if let Some(left) = promised {
             self.lease.must_wait(ctx.now, left);
         }
+        // A message that a later one has overtaken does not show that its leader is still alive.
+        let is_overtaken = is_from_leader(kind) && stamp.is_some() && stamp < self.lease.echo(term);
+        let silence = self.raft.election_elapsed;
         self.step_raft(ctx, message);
+        if is_overtaken {
+            self.raft.election_elapsed = silence;
+        }
 
         let Some(stamp) = stamp.filter(|_| term == self.term()) else { return };
         if is_from_leader(kind) && self.leader() == Some(from) {

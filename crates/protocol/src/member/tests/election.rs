@@ -26,6 +26,19 @@ fn the_standby_stands_first_and_the_others_in_the_crews_order() {
 }
 
 #[test]
+fn a_heartbeat_that_was_overtaken_does_not_put_off_an_election() {
+    let mut group = Group::led();
+    group.heartbeat(0);
+    let late = group.take(0, 2).remove(0);
+    group.now += 50;
+    group.heartbeat(0);
+    group.deliver(0, 2);
+    (0..10).for_each(|_| group.tick(2, Duty::Standby));
+    group.tell(0, 2, late);
+    assert_eq!(stands_at(&mut group, 2, Duty::Standby)[0], 7);
+}
+
+#[test]
 fn a_member_on_its_way_out_stands_last() {
     let mut group = Group::led();
     group.on(0, |it, ctx| it.propose_crew(ctx, joint_crew(at(0, 0))));
