@@ -20,13 +20,20 @@ pub enum Identity {
     Host(ProcessId),
     Operator,
     Client(Grant),
+    /// It may carry sealed messages between one cell's hosts, and do nothing else.
+    Forwarder {
+        site: SiteName,
+        cell: CellId,
+    },
 }
 
 impl Identity {
     /// Operators belong to no cell, and may call any.
     pub fn cell(self) -> Option<CellId> {
         match self {
-            Self::Host(ProcessId { cell, .. }) | Self::Client(Grant { cell, .. }) => Some(cell),
+            Self::Host(ProcessId { cell, .. })
+            | Self::Client(Grant { cell, .. })
+            | Self::Forwarder { cell, .. } => Some(cell),
             Self::Operator => None,
         }
     }
@@ -42,6 +49,9 @@ impl Identity {
                 let site = HEXLOWER.encode(site.as_bytes());
                 format!("{cell}c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
             }
+            Self::Forwarder { site, .. } => {
+                format!("{cell}n{}.forwarder.statite", HEXLOWER.encode(site.as_bytes()))
+            }
         }
     }
 
@@ -50,6 +60,9 @@ impl Identity {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let labels: Vec<_> = certificate.valid_dns_names().next()?.split('.').collect();
         let number = |label: &str, prefix| label.strip_prefix(prefix)?.parse::<u32>().ok();
+        let site_in = |label: &str| {
+            str::from_utf8(&HEXLOWER.decode(label.strip_prefix('n')?.as_bytes()).ok()?).ok()?.parse().ok()
+        };
         let (cell, labels) = match number(labels.first()?, 'k') {
             Some(cell) => (CellId(cell.try_into().ok()?), &labels[1..]),
             None => (CellId::FIRST, &labels[..]),
@@ -60,12 +73,10 @@ impl Identity {
             [client, site, session, "client", "statite"] => Some(Self::Client(Grant {
                 session: u128::from_str_radix(session.strip_prefix('x')?, 16).ok()?.to_be_bytes(),
                 client: number(client, 'c')?,
-                site: str::from_utf8(&HEXLOWER.decode(site.strip_prefix('n')?.as_bytes()).ok()?)
-                    .ok()?
-                    .parse()
-                    .ok()?,
+                site: site_in(site)?,
                 cell,
             })),
+            [site, "forwarder", "statite"] => Some(Self::Forwarder { site: site_in(site)?, cell }),
             _ => None,
         }
     }
@@ -76,6 +87,7 @@ impl fmt::Display for Identity {
         match self {
             Self::Host(process) => write!(f, "host {}", process.number()),
             Self::Operator => write!(f, "an operator"),
+            Self::Forwarder { site, cell } => write!(f, "the forwarder of cell {cell} at site {site}"),
             Self::Client(Grant { session, client, site, .. }) => {
                 let session = u128::from_be_bytes(*session);
                 write!(f, "client {client} of session {session:032x} at site {site}")

@@ -16,7 +16,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use statite_sky::ProcessId;
+use statite_sky::{CellId, ProcessId, SiteName};
 
 use crate::certificate::{self, Certificate, Fingerprint};
 use crate::identity::{Grant, Identity};
@@ -92,6 +92,10 @@ impl ClusterKey {
 
     pub fn token(&self, grant: Grant) -> Credential {
         self.issue(Identity::Client(grant), None)
+    }
+
+    pub fn forwarder(&self, site: SiteName, cell: CellId) -> Credential {
+        self.issue(Identity::Forwarder { site, cell }, None)
     }
 
     pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
@@ -274,7 +278,7 @@ serde_as_text!(ClusterKey, Authority, Credential);
 #[cfg(test)]
 mod tests {
 
-    use statite_sky::{CellId, HostId};
+    use statite_sky::HostId;
 
     use super::*;
 
@@ -307,7 +311,9 @@ mod tests {
         let in_cell =
             [key.host(HostId(7).in_cell(CellId(12))), key.token(Grant { cell: CellId(3), ..grant })];
         for credential in
-            [key.host(HostId(1599)), key.operator(), key.token(grant)].into_iter().chain(in_cell)
+            [key.host(HostId(1599)), key.operator(), key.token(grant), key.forwarder(site, CellId(2))]
+                .into_iter()
+                .chain(in_cell)
         {
             assert_eq!(credential.to_string().parse::<Credential>().unwrap(), credential);
         }

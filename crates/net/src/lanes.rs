@@ -26,6 +26,8 @@ pub struct Lane(pub u8);
 impl Lane {
     /// Lanes are numbered below this.
     pub const COUNT: u8 = 32;
+    /// Reserved between hosts, for the forwarded copies that one passes on to another. It goes before all others.
+    pub const RELAY: Self = Self(16);
 }
 
 /// Framed messages that QUIC has not taken yet.
@@ -34,6 +36,7 @@ pub(crate) struct Queue {
     chunks: VecDeque<Bytes>,
     tail: BytesMut,
     bytes: usize,
+    pushed: u64,
 }
 
 impl Queue {
@@ -41,7 +44,13 @@ impl Queue {
         self.bytes
     }
 
+    /// How many messages it has ever taken.
+    pub fn pushed(&self) -> u64 {
+        self.pushed
+    }
+
     pub fn push(&mut self, message: Bytes) {
+        self.pushed += 1;
         self.bytes += 4 + message.len();
         self.tail.put_u32_le(message.len() as u32);
         if message.len() < COPY_BELOW {

@@ -10,9 +10,11 @@ use statite_sky::ProcessId;
 
 use crate::certificate::Certificate;
 use crate::congestion::Gauge;
-use crate::endpoint::{Event, Peer};
+use crate::endpoint::{Event, Flows, Peer};
+use crate::envelope::{Header, Keys};
 use crate::fragments::{self, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
+use crate::merge::Merge;
 use crate::socket::Socket;
 
 /// QUIC doubles its wait after every unanswered probe, so a peer that was away for two seconds would
@@ -74,6 +76,10 @@ pub(crate) struct Link {
     pub used: bool,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
+    pub flows: Flows,
+    envelope_keys: Option<Box<Keys>>,
+    /// By lane, as far as any has been used.
+    merges: Vec<Merge>,
     /// Where the peer was at the last flush.
     address: SocketAddr,
     gauge: Arc<Gauge>,
@@ -109,6 +115,9 @@ impl Link {
             since: now,
             used: false,
             dirty: false,
+            flows: Flows::default(),
+            envelope_keys: None,
+            merges: Vec::new(),
             gauge,
             watch: None,
             outgoing: Vec::new(),
@@ -144,7 +153,7 @@ impl Link {
         let (label, id) = self.outgoing.last_mut()?;
         let mut stream = self.quic.send_stream(*id);
         stream.write(&[lane.0]).ok()?;
-        stream.set_priority(-i32::from(lane.0)).ok()?;
+        stream.set_priority(if lane == Lane::RELAY { 1 } else { -i32::from(lane.0) }).ok()?;
         *label = lane;
         Some(*id)
     }
@@ -168,9 +177,25 @@ impl Link {
         let mut stream = self.quic.recv_stream(id);
         let mut chunks = stream.read(true).map_err(|_| Malformed)?;
         while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
-            deframer.feed(chunk.bytes, |lane, bytes| events.push(Event::Message { from, lane, bytes }))?;
+            deframer.feed(chunk.bytes, |lane, message| {
+                let deliver = |bytes| events.push(Event::Message { from, lane, bytes });
+                merge_of(&mut self.merges, lane).on_message(message, deliver);
+            })?;
         }
         Ok(())
+    }
+
+    pub fn envelope_keys(&mut self) -> Option<&Keys> {
+        if self.envelope_keys.is_none() {
+            self.envelope_keys = Keys::of(&self.quic).map(Box::new);
+        }
+        self.envelope_keys.as_deref()
+    }
+
+    /// Takes the copy of a message that was sent on this connection.
+    pub fn on_copy(&mut self, header: Header, message: Bytes, deliver: impl FnMut(Bytes)) {
+        self.used = true;
+        merge_of(&mut self.merges, header.lane).on_copy(header.number, header.after, message, deliver);
     }
 
     /// Returns whether all of `message` was taken.
@@ -288,4 +313,12 @@ impl Link {
             lost_bytes: stats.path.lost_bytes,
         }
     }
+}
+
+fn merge_of(merges: &mut Vec<Merge>, lane: Lane) -> &mut Merge {
+    let lane = usize::from(lane.0);
+    if merges.len() <= lane {
+        merges.resize_with(lane + 1, Merge::default);
+    }
+    &mut merges[lane]
 }

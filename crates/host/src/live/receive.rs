@@ -56,6 +56,8 @@ impl Live {
                 .decode(from, bytes)
                 .inspect(|_| _ = self.telemetry.metrics.sibling_reports.inc())
                 .map(Input::OtherCell),
+            // What it carries arrives in its sender's name, and it has nothing to say itself.
+            Peer::Forwarder(_) => None,
             Peer::Operator(_) if !self.gossip.admits_operators() => return self.defer_call(from, bytes),
             Peer::Operator(_) => {
                 let operate = |request| self.driver.operate(now, request);

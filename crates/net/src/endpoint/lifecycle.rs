@@ -137,6 +137,7 @@ impl Endpoint {
         let peer = match identity.ok_or(Ending::Lost)? {
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
+            Identity::Forwarder { site, .. } => Peer::Forwarder(site),
             Identity::Operator => {
                 self.operators += 1;
                 Peer::Operator(self.operators)
@@ -158,7 +159,7 @@ impl Endpoint {
             Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
                 replaced.retain(|&old| self.links.get(old).since + CROSSING_TIME < now);
             }
-            Peer::Host(_) | Peer::OtherCell(_) => {}
+            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) => {}
             _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
         }
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
@@ -174,10 +175,12 @@ impl Endpoint {
         let is_live = self.config.plane == Plane::Live;
         match (self.config.credential.identity(), identity) {
             (Identity::Operator, _) | (_, Identity::Operator) => true,
-            (own, Identity::Client(grant)) => is_live && own.cell() == Some(grant.cell),
+            (own, Identity::Client(_) | Identity::Forwarder { .. }) => {
+                is_live && own.cell() == identity.cell()
+            }
             (own, Identity::Host(other)) if own.cell() == Some(other.cell) => true,
             (Identity::Host(own), Identity::Host(other)) => is_live && own.host == other.host,
-            (Identity::Client(_), Identity::Host(_)) => false,
+            (Identity::Client(_) | Identity::Forwarder { .. }, Identity::Host(_)) => false,
         }
     }
 

@@ -3,6 +3,7 @@
 mod control;
 mod door;
 mod flush;
+mod forwarding;
 mod lifecycle;
 mod receive;
 mod rejection;
@@ -20,9 +21,11 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
-use statite_sky::{CellId, HostId, ProcessId};
+use statite_sky::{CellId, HostId, ProcessId, SiteName};
 
 use self::door::Door;
+pub(crate) use self::forwarding::Flows;
+pub use self::forwarding::Forwarding;
 use self::lifecycle::Calling;
 pub use self::rejection::Rejection;
 use self::route::Route;
@@ -49,6 +52,8 @@ pub enum Peer {
     Client(Grant),
     /// Operators share a credential, so each connection gets a number that is never reused.
     Operator(u64),
+    /// It carries copies of hosts' messages, which arrive as their senders'. Its latest connection replaces any other.
+    Forwarder(SiteName),
 }
 
 impl From<HostId> for Peer {
@@ -203,7 +208,7 @@ impl Endpoint {
         match peer {
             Peer::Host(host) => Some(host.in_cell(self.cell())),
             Peer::OtherCell(process) => Some(process),
-            Peer::Client(_) | Peer::Operator(_) => None,
+            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) => None,
         }
     }
 

@@ -63,7 +63,10 @@ impl Endpoint {
 
     /// Acts on all that a connection has to say. Returns whether it still exists.
     pub(super) fn poll_link(&mut self, handle: ConnectionHandle, now: Instant) -> bool {
-        let Err(ending) = self.drain_link(handle, now) else { return true };
+        let first = self.events.len();
+        let drained = self.drain_link(handle, now);
+        self.open_envelopes(first);
+        let Err(ending) = drained else { return true };
         self.end(handle, ending, now);
         false
     }

@@ -178,6 +178,7 @@ impl Pair {
             Identity::Host(host) => key.host(host),
             Identity::Operator => key.operator(),
             Identity::Client(grant) => key.token(grant),
+            Identity::Forwarder { site, cell } => key.forwarder(site, cell),
         };
         let mut caller = config(&key, credential, any_port(), &[(B, path.address)]);
         let mut host_config = config(&key, key.host(B), address, &[]);

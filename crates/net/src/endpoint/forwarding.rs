@@ -1,0 +1,124 @@
+//! A second route between two hosts, through the forwarder at a site that both are in range of.
+//!
+//! A message always takes its lane on the hosts' own connection. A sealed copy may also go through the forwarder,
+//! and the receiver takes whichever comes first. So there is no failure to detect and nothing to switch back:
+//! a forwarder can only make a message arrive sooner. Each of the connections keeps to one path, and so to one
+//! round trip and one congestion window.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use statite_sky::{HostId, SiteName};
+
+use super::{Endpoint, Event, Peer, SendError};
+use crate::envelope::Header;
+use crate::identity::Identity;
+use crate::lanes::Lane;
+
+/// After this long without a copy, a flow may have had messages that took only the lane.
+const FLOW_LIFE: Duration = Duration::from_secs(1);
+
+/// How a message's copy travels.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Forwarding {
+    pub site: SiteName,
+    /// The receiver, or a host near it that passes the copy on. It must be in range of the site.
+    pub via: HostId,
+    /// Messages of one flow stay in order, and may overtake others in their lane. A flow keeps to one lane.
+    pub flow: u128,
+}
+
+/// The number of each flow's last message on one connection, and when it was sent.
+#[derive(Default)]
+pub(crate) struct Flows(FxHashMap<(Lane, u128), (u64, Instant)>);
+
+impl Flows {
+    /// Returns the flow's previous message, if it is known.
+    fn advance(&mut self, lane: Lane, flow: u128, number: u64, now: Instant) -> Option<u64> {
+        let is_fresh = |&(_, sent): &(u64, Instant)| now < sent + FLOW_LIFE;
+        let previous = self.0.insert((lane, flow), (number, now)).filter(is_fresh);
+        if previous.is_none() {
+            self.0.retain(|_, last| is_fresh(last));
+        }
+        previous.map(|(number, _)| number)
+    }
+}
+
+impl Endpoint {
+    /// As [`send`](Self::send), with a copy through the site's forwarder if that is connected. Returns whether a
+    /// copy left. A flow's first message has none, so that those after it cannot overtake any before it.
+    pub fn send_forwarded(
+        &mut self,
+        to: HostId,
+        lane: Lane,
+        bytes: Bytes,
+        way: Forwarding,
+    ) -> Result<bool, SendError> {
+        self.send(to, lane, bytes.clone())?;
+        let forwarder = Peer::Forwarder(way.site);
+        let envelope = self.is_connected(forwarder).then(|| self.seal_last(to, lane, &bytes, way)).flatten();
+        Ok(envelope.is_some_and(|envelope| self.send(forwarder, lane, envelope).is_ok()))
+    }
+
+    fn seal_last(&mut self, to: HostId, lane: Lane, message: &[u8], way: Forwarding) -> Option<Bytes> {
+        let Identity::Host(own) = self.config.credential.identity() else { return None };
+        let route = self.routes.get_mut(&to.into())?;
+        // A queue feeds one connection from its start, so the receiver's count is the same.
+        let (number, link) = (route.queue(lane).pushed() - 1, self.links.get_mut(route.current()?));
+        let after = link.flows.advance(lane, way.flow, number, Instant::now())?;
+        link.envelope_keys()?.seal(Header { from: own.host, to, via: way.via, lane, number, after }, message)
+    }
+
+    /// All that a forwarder does: passes a message from a host to the host that its envelope names. Returns false
+    /// if it was dropped.
+    pub fn forward(&mut self, from: HostId, envelope: Bytes) -> bool {
+        let header = Header::of(&envelope).filter(|it| it.from == from && self.is_connected(it.via));
+        header.is_some_and(|Header { via, lane, .. }| self.send(via, lane, envelope).is_ok())
+    }
+
+    /// Replaces the envelopes among the events from `first` on with their messages. Those go ahead of the other
+    /// events, since a host passes on what it was sent before it acts on that itself.
+    pub(super) fn open_envelopes(&mut self, first: usize) {
+        let is_envelope = |event: &Event| {
+            matches!(
+                event,
+                Event::Message { from: Peer::Forwarder(_), .. }
+                    | Event::Message { from: Peer::Host(_), lane: Lane::RELAY, .. }
+            )
+        };
+        if !self.events[first..].iter().any(is_envelope) {
+            return;
+        }
+        let (envelopes, others): (Vec<_>, Vec<_>) = self.events.drain(first..).partition(is_envelope);
+        for event in envelopes {
+            if let Event::Message { from, bytes, .. } = event {
+                self.open_envelope(from, bytes);
+            }
+        }
+        self.events.extend(others);
+    }
+
+    fn open_envelope(&mut self, carrier: Peer, envelope: Bytes) {
+        let (Identity::Host(own), Some(header)) = (self.config.credential.identity(), Header::of(&envelope))
+        else {
+            return;
+        };
+        if header.to != own.host {
+            if matches!(carrier, Peer::Forwarder(_)) && self.is_connected(header.to) {
+                let _ = self.send(header.to, Lane::RELAY, envelope);
+            }
+            return;
+        }
+        let (from, lane) = (Peer::Host(header.from), header.lane);
+        // Hosts that dialled each other at once have two connections, and only one has the key.
+        for &handle in self.routes.get(&from).iter().flat_map(|route| &route.open) {
+            let link = self.links.get_mut(handle);
+            if let Some(message) = link.envelope_keys().and_then(|keys| keys.open(&envelope)) {
+                return link.on_copy(header, message, |bytes| {
+                    self.events.push(Event::Message { from, lane, bytes });
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Copies of messages through a forwarder, which may be dishonest.
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::*;
+use statite_net::*;
+
+const C: HostId = HostId(3);
+const LANE: Lane = Lane(5);
+
+/// Host `A` reaches `B` and `C` over paths that can be cut. The forwarder reaches `A` and `B`, and `B` reaches `C`.
+struct Site {
+    parties: [Party; 4],
+    mesh: [Path; 2],
+}
+
+impl Site {
+    fn new() -> Self {
+        let (key, [a, b, c]) = (ClusterKey::generate(), [(); 3].map(|()| own_address()));
+        let mesh = [b, c].map(|target| Path::to(target, Duration::from_millis(1)));
+        let parties = [
+            config(&key, key.host(A), a, &[(B, mesh[0].address), (C, mesh[1].address)]),
+            config(&key, key.host(B), b, &[(C, c)]),
+            config(&key, key.host(C), c, &[]),
+            config(&key, key.forwarder(grant().site, CellId::FIRST), any_port(), &[(A, a), (B, b)]),
+        ];
+        let mut site = Self { parties: parties.map(Party::new), mesh };
+        run(site.parties.each_mut(), |parties| {
+            let calls = [(0, B), (0, C), (1, C), (3, A), (3, B)];
+            calls.iter().for_each(|&(from, to)| parties[from].endpoint.connect(to).unwrap());
+            let calls_taken = |party: &&mut Party| {
+                party.events.iter().filter(|event| matches!(event, Event::Connected(_))).count()
+            };
+            parties.iter().map(calls_taken).sum::<usize>() >= 2 * calls.len()
+        });
+        site
+    }
+
+    /// Sends the messages and cuts the mesh behind the first, which has no copy. Returns the others' envelopes.
+    fn send(&mut self, to: HostId, messages: &[Bytes]) -> Vec<Bytes> {
+        let way = Forwarding { site: grant().site, via: B, flow: 7 };
+        let sender = &mut self.parties[0].endpoint;
+        for (number, message) in messages.iter().enumerate() {
+            assert_eq!(sender.send_forwarded(to, LANE, message.clone(), way), Ok(number > 0));
+            if number == 0 {
+                sender.flush();
+            }
+        }
+        // The sender is not flushed again until then, so the rest stay in its queue.
+        let [_, b, c, _] = self.parties.each_mut();
+        run([b, c], |[b, c]| b.messages(LANE).len() + c.messages(LANE).len() == 1);
+        self.mesh.iter().for_each(|path| path.lose(100));
+        run(self.parties.each_mut(), |[.., forwarder]| forwarder.messages(LANE).len() == messages.len() - 1);
+        self.parties[3].messages(LANE)
+    }
+
+    fn run_until_received(&mut self, party: usize, count: usize) -> Vec<Bytes> {
+        run(self.parties.each_mut(), |parties| parties[party].messages(LANE).len() >= count);
+        self.parties[party].messages(LANE)
+    }
+
+    /// Mends the mesh, and returns all that has been received once its messages have arrived too.
+    fn mend(&mut self, to: HostId, party: usize) -> Vec<Bytes> {
+        self.mesh.iter().for_each(|path| path.lose(0));
+        run(self.parties.each_mut(), |[a, ..]| a.endpoint.is_settled(to));
+        self.parties[party].messages(LANE)
+    }
+}
+
+fn messages() -> Vec<Bytes> {
+    (0..20).map(|number| numbered(number, 100 + 300 * number)).collect()
+}
+
+#[test]
+fn copies_arrive_before_the_mesh_brings_the_messages_and_each_is_delivered_once() {
+    for (to, party) in [(B, 1), (C, 2)] {
+        let (mut site, sent) = (Site::new(), messages());
+        for envelope in site.send(to, &sent) {
+            assert!(site.parties[3].endpoint.forward(A, envelope));
+        }
+        assert_eq!(site.run_until_received(party, sent.len()), sent);
+        assert_eq!(site.mend(to, party), sent);
+        let from_others = |event: &Event| matches!(event, Event::Message { from, .. } if *from != A.into());
+        assert!(!site.parties[party].events.iter().any(from_others));
+    }
+}
+
+#[test]
+fn a_forwarder_can_neither_read_nor_change_nor_repeat_nor_reorder_nor_withhold_a_message() {
+    let (mut site, sent) = (Site::new(), messages());
+    let envelopes = site.send(B, &sent);
+    assert!(!envelopes[0].windows(16).any(|part| sent[1].windows(16).any(|plain| plain == part)));
+
+    let forwarder = &mut site.parties[3].endpoint;
+    assert!(!forwarder.forward(C, envelopes[0].clone()), "a host passed for another");
+    for at in 0..envelopes[0].len() {
+        let mut changed = envelopes[0].to_vec();
+        changed[at] ^= 1;
+        forwarder.send(B, LANE, changed).unwrap();
+    }
+    forwarder.send(B, LANE, sent[1].clone()).unwrap();
+    for envelope in envelopes[..9].iter().rev().chain(&envelopes[10..]).chain(&envelopes[..9]) {
+        forwarder.send(B, LANE, envelope.clone()).unwrap();
+    }
+    run(site.parties.each_mut(), |[.., forwarder]| forwarder.endpoint.is_settled(B));
+    assert_eq!(site.run_until_received(1, 10), sent[..10]);
+    assert_eq!(site.mend(B, 1), sent);
+}
