@@ -1,5 +1,6 @@
 //! What all of a host's sessions share: its settings, and the actions waiting to be taken.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::bookings::KnownBookings;
@@ -8,8 +9,12 @@ use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
     Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
-    Settings, SpeedReport, Ticket, Time, Write,
+    Settings, SiteName, SpeedReport, Ticket, Time, Write,
 };
+
+/// A route through a site closes this long after it was last asked for, so it outlasts a fence by enough for the
+/// inputs that are passed on.
+const FORWARDING_LIFE: Duration = Duration::from_millis(250);
 
 /// For a write that no commit depends on.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(20);
@@ -42,6 +47,8 @@ pub(crate) struct Host {
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
     pub bookings: KnownBookings,
+    /// By session and receiver: the site and the host that copies of messages go through, and until when.
+    forwarding: BTreeMap<(SessionId, HostId), (SiteName, HostId, Time)>,
     /// Until when the sending of old log to followers is booked.
     old_log_booked: Time,
     random: u64,
@@ -66,6 +73,7 @@ impl Host {
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),
+            forwarding: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
             copies: 0,
@@ -141,7 +149,24 @@ impl Context<'_> {
     }
 
     pub fn send(&mut self, to: HostId, body: PeerBody) {
-        self.act(Action::Send { to, message: PeerMessage { session: self.session, body } });
+        let message = PeerMessage { session: self.session, body };
+        self.act(match self.site_route_to(to) {
+            Some((site, via)) => Action::SendViaSite { to, message, site, via },
+            None => Action::Send { to, message },
+        });
+    }
+
+    /// For a while, copies of this session's messages to `to` go through `site` and then `via`.
+    pub fn route_via_site(&mut self, site: SiteName, to: HostId, via: HostId) {
+        let forwarding = &mut self.host.forwarding;
+        if forwarding.insert((self.session, to), (site, via, self.now + FORWARDING_LIFE)).is_none() {
+            forwarding.retain(|_, &mut (.., until)| self.now < until);
+        }
+    }
+
+    pub fn site_route_to(&self, to: HostId) -> Option<(SiteName, HostId)> {
+        let &(site, via, until) = self.host.forwarding.get(&(self.session, to))?;
+        (self.now < until).then_some((site, via))
     }
 
     pub fn tell(&mut self, from: MemberId, to: MemberId, message: MemberMessage) {

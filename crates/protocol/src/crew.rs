@@ -72,6 +72,15 @@ impl Crew {
         }
     }
 
+    /// The joint crew in which `learner` takes the seat of `voter`.
+    pub(crate) fn swapping(&self, voter: MemberId, learner: MemberId) -> Self {
+        let mut next = Self { outgoing: self.voters.clone(), ..self.clone() };
+        next.voters.retain(|&member| member != voter);
+        next.voters.push(learner);
+        next.learners.retain(|&member| member != learner);
+        next
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
     }

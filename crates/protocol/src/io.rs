@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use statite_sky::{Advice, HostId, Situation};
+use statite_sky::{Advice, HostId, SiteName, Situation};
 
 use crate::wire::{ClientMessage, Duty, HostMessage, PeerMessage};
 use crate::{
@@ -75,6 +75,14 @@ pub enum Action {
     Send {
         to: HostId,
         message: PeerMessage,
+    },
+    /// As `Send`, with a copy through the forwarder at `site` to `via`, which is `to` or passes it on. The
+    /// message is delivered by whichever comes first.
+    SendViaSite {
+        to: HostId,
+        message: PeerMessage,
+        site: SiteName,
+        via: HostId,
     },
     /// Must not leave after `not_after`, when the lease that covers it ends, nor ever be retransmitted.
     Reply {

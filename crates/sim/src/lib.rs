@@ -12,6 +12,7 @@ mod app;
 mod dice;
 mod faults;
 mod forger;
+mod forwarder;
 mod host;
 mod incidents;
 mod network;

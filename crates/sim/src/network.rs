@@ -8,6 +8,7 @@ use statite_protocol::{HostId, SiteId};
 use statite_sky::Sky;
 
 use crate::dice::{Dice, ms};
+use crate::forwarder::Forwarder;
 use crate::plan::Plan;
 
 pub const SITE: SiteId = SiteId(0);
@@ -116,6 +117,9 @@ pub struct Network {
     in_range: Vec<HostId>,
     ground: Vec<Option<Duration>>,
     hop: Duration,
+    /// The pairs that are not `hop` apart, the higher number first.
+    far: BTreeMap<[u32; 2], Duration>,
+    forwarder: Forwarder,
     /// Hosts talk over streams, so jitter alone does not reorder their messages.
     last_arrival: BTreeMap<(HostId, HostId), Duration>,
 }
@@ -131,6 +135,10 @@ impl Network {
             in_range: Vec::new(),
             ground: Vec::new(),
             hop: Duration::from_secs_f64(plan.sky.hop_ms / 1e3),
+            far: (plan.sky.links.iter())
+                .filter_map(|link| Some((link.between, Duration::from_secs_f64(link.delay_ms? / 1e3))))
+                .collect(),
+            forwarder: Forwarder::new(plan.seed),
             last_arrival: BTreeMap::new(),
         }
     }
@@ -180,7 +188,7 @@ impl Network {
         now: Duration,
     ) -> Option<(Duration, Option<Duration>)> {
         let (delay, loss_percent) = match (from, to) {
-            (End::Host(_), End::Host(_)) => (self.hop, self.laser_loss_percent),
+            (End::Host(from), End::Host(to)) => (self.between(from, to), self.laser_loss_percent),
             (End::Host(host), End::Terminal(_)) | (End::Terminal(_), End::Host(host)) => {
                 ((*self.ground.get(host.0 as usize)?)?, self.ground_loss_percent)
             }
@@ -217,6 +225,29 @@ impl Network {
             }
         }
         Some((arrival, double))
+    }
+
+    /// The same for a message with a copy through the site and `via`, and what became of the copy. Whatever harms
+    /// the packets between two hosts harms their copies alike.
+    pub fn carry_forwarded(
+        &mut self,
+        [from, via, to]: [HostId; 3],
+        topic: Topic,
+        now: Duration,
+    ) -> Option<(Duration, Option<Duration>, &'static str)> {
+        let (by_mesh, double) = self.carry(End::Host(from), End::Host(to), topic, now)?;
+        let is_harmed =
+            |to| applying(&self.rules, End::Host(from), End::Host(to), topic, now).next().is_some();
+        let legs: Option<Duration> = [from, via].iter().map(|host| self.ground[host.0 as usize]).sum();
+        let Some(legs) = legs.filter(|_| !is_harmed(via) && !is_harmed(to)) else {
+            return Some((by_mesh, double, "copies lost"));
+        };
+        let onward = if via == to { Duration::ZERO } else { self.between(via, to) };
+        Some(self.forwarder.carry((from, to), now, [by_mesh, now + legs + onward]))
+    }
+
+    fn between(&self, a: HostId, b: HostId) -> Duration {
+        self.far.get(&[a.0.max(b.0), a.0.min(b.0)]).copied().unwrap_or(self.hop)
     }
 }
 

@@ -9,6 +9,7 @@ use statite_protocol::{CatchUp, ClientSettings, Settings};
 use statite_sky::{SkyConfig, Topology, Train, WrittenPass};
 
 use crate::dice::{Dice, ms, us};
+use crate::forwarder::with_far_hops;
 use crate::incidents::Incidents;
 
 /// How hard a run is, and so what may be demanded of it.
@@ -71,6 +72,12 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
+        let plan = Self::with_near_hosts(seed);
+        Self { sky: with_far_hops(seed, plan.sky), ..plan }
+    }
+
+    /// The same seed's plan, with every two hosts one short hop apart.
+    pub fn with_near_hosts(seed: u64) -> Self {
         let plan = Self::without_incidents(seed);
         match plan.finale {
             Some(_) => plan,
@@ -78,7 +85,7 @@ impl Plan {
         }
     }
 
-    /// The same seed's sky, load and faults, with clients and an app that behave themselves.
+    /// The same seed's sky, load and faults, with clients and an app that behave themselves, and near hosts.
     pub fn without_incidents(seed: u64) -> Self {
         use Weather::{Calm, Disaster, Single, Storm};
         let mut dice = Dice::new(seed);

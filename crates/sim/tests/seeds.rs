@@ -34,6 +34,10 @@ fn so_does_a_set_with_every_kind_of_incident() {
     assert_eq!(incidents, 10, "\n{}", sweep.tally);
     for what in [
         "closes",
+        "fences through the site",
+        "copies lost",
+        "copies repeated",
+        "copies delayed",
         "failed inputs",
         "suspensions",
         "turns left to another host",
@@ -61,7 +65,7 @@ fn seeds_that_once_failed_keep_every_promise() {
     }
     let repairs = [9_161_997, 9_305_001, 9_309_967, 9_405_393, 9_414_232, 40_008_496];
     for seed in [9_428_428, 40_098_731, 50_010_668].into_iter().chain(repairs) {
-        let sweep = sweep(seed..seed + 1, 1, |_| {});
+        let sweep = sweep_plans(Plan::with_near_hosts, seed..seed + 1, 1, |_| {});
         assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
     }
 }

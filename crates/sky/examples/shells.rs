@@ -1,10 +1,10 @@
 //! Placement on several shells, over the forty wind farms: `cargo run --release -p statite-sky --example shells`.
-//! With `--spread-planes` after a `--` it sets that key.
+//! With `--spread-planes` after a `--` it sets that key, and with `--prepared` or `--forwarded` it sets `far_handovers`.
 
 use std::time::{Duration, Instant};
 
 use statite_sky::forecast::{Demand, Resources, SessionDemand};
-use statite_sky::{ConfigError, Shell, SiteList, SkyConfig};
+use statite_sky::{ConfigError, FarHandovers, Shell, SiteList, SkyConfig};
 
 /// Name, planes, hosts in each, altitude, inclination, arc of nodes, least elevation.
 const SHELLS: [(&str, u32, u32, f64, f64, f64, f64); 5] = [
@@ -18,10 +18,15 @@ const SESSIONS_PER_SITE: u64 = 4;
 
 fn main() -> Result<(), ConfigError> {
     println!(
-        "| Shell | Hops | Under 8 ms | p50 | p95 | Pause p95 | Stay p50 | Served | Standby / offered | Bases per hop | 2 / 3 in a plane | Most copies | Took |"
+        "| Shell | Hops | Under 8 ms | p50 | p95 | Pause p95 | Stay p50 | Served | Standby / offered | Bases per hop | 2 / 3 in a plane | Most copies | Through a site | Ground bytes | Took |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|---|---|");
-    let spread_planes = std::env::args().any(|argument| argument == "--spread-planes");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|");
+    let given = |flag| std::env::args().any(|argument| argument == flag);
+    let far_handovers = match () {
+        () if given("--forwarded") => FarHandovers::Forwarded,
+        () if given("--prepared") => FarHandovers::Prepared,
+        () => FarHandovers::Plain,
+    };
     for (name, planes, sats, altitude_km, inclination, arc_of_ascending_nodes, min_elevation) in SHELLS {
         let shell = Shell {
             planes,
@@ -36,7 +41,8 @@ fn main() -> Result<(), ConfigError> {
             first_host: None,
         };
         let config = SkyConfig {
-            spread_planes,
+            spread_planes: given("--spread-planes"),
+            far_handovers,
             shells: vec![shell],
             site_list: Some(SiteList::WindFarms),
             ..SkyConfig::default()
@@ -62,7 +68,7 @@ fn main() -> Result<(), ConfigError> {
         let hops = forecast.hops_ms(None);
         let figure = |value: Option<f64>| value.unwrap_or(f64::NAN);
         println!(
-            "| {name} | {} | {:.1}% | {:.1} ms | {:.1} ms | {:.1} ms | {:.0} s | {:.2}% | {:.2}% / {:.2}% | {:.2} | {:.0}% / {:.1}% | {} | {:.1} s |",
+            "| {name} | {} | {:.1}% | {:.1} ms | {:.1} ms | {:.1} ms | {:.0} s | {:.2}% | {:.2}% / {:.2}% | {:.2} | {:.0}% / {:.1}% | {} | {} | +{:.1}% | {:.1} s |",
             hops.values().len(),
             100.0 * figure(hops.share_under(8.0)),
             figure(hops.quantile(0.5)),
@@ -76,6 +82,8 @@ fn main() -> Result<(), ConfigError> {
             100.0 * forecast.share(|site| site.plane_s[1]),
             100.0 * forecast.share(|site| site.plane_s[2]),
             forecast.hosts.first().map_or(0, |host| host.copies),
+            forecast.ground.map_or(0, |ground| ground.handovers),
+            forecast.ground.map_or(0.0, |ground| 100.0 * ground.growth),
             began.elapsed().as_secs_f64(),
         );
     }

@@ -145,6 +145,8 @@ pub struct Advice {
     /// The members whose log should not go straight from the source.
     pub log_paths: Vec<(HostId, LogPath)>,
     pub booking: Booking,
+    /// How to prepare `next`, if that successor is far. Its hosts are in `crew` or `upcoming`.
+    pub crossing: Option<Crossing>,
 }
 
 /// A way for a member's log that spares a crowded link.
@@ -154,6 +156,15 @@ pub enum LogPath {
     From(HostId),
     /// The hosts at the ends of this link forward it.
     Over(LinkId),
+}
+
+/// A handover to a successor that is far away in the mesh.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Crossing {
+    /// A host near the successor, which takes the third seat at the fence.
+    pub voter: Option<HostId>,
+    /// The site's forwarder is a quicker way to the successor than the mesh.
+    pub via_site: bool,
 }
 
 /// A planned handover.

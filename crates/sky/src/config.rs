@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::geometry::Geometry;
 use crate::hosts::{HostClass, Roster};
 use crate::orbital::{ElementSets, Orbital, Shell};
+use crate::placement::FarHandovers;
 use crate::site_name::BadSiteName;
 use crate::sites::{self, Place, SiteList};
 use crate::sky::Sky;
@@ -40,6 +41,8 @@ pub struct SkyConfig {
     /// Placement keeps one member of a crew outside the plane of the other two. With this it tries to
     /// put all three in different planes, which takes more bases and some longer hops.
     pub spread_planes: bool,
+    /// What is done for a handover between hosts that are far apart in the mesh.
+    pub far_handovers: FarHandovers,
     /// The speeds and engines of hosts.
     pub classes: Vec<HostClass>,
 
@@ -82,6 +85,7 @@ impl Default for SkyConfig {
             link_mbit: 2500.0,
             ground_mbit: 2500.0,
             spread_planes: false,
+            far_handovers: FarHandovers::Plain,
             classes: Vec::new(),
             shells: Vec::new(),
             elements: None,

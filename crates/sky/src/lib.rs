@@ -25,13 +25,14 @@ mod sites;
 mod sky;
 mod written;
 
-pub use advice::{Advice, Fetching, HostId, LogPath, Move, SiteId, Situation, SkyTime};
+pub use advice::{Advice, Crossing, Fetching, HostId, LogPath, Move, SiteId, Situation, SkyTime};
 pub use booking::{BookedBase, Booking, Bookings, LinkId, Stage};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{ConfigError, SkyConfig};
 pub use hosts::{Engine, HostClass, HostTraits};
 pub use orbital::{ElementSets, Satellite, Shell};
+pub use placement::FarHandovers;
 pub use routing::{Link, Route};
 pub use site_name::{BadSiteName, SiteName};
 pub use sites::{Location, Place, SiteList};

@@ -8,7 +8,7 @@ use crate::busy::BusyShares;
 use crate::config::SkyConfig;
 use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTraits, Roster};
-use crate::placement::{Planner, Timetables, Timing};
+use crate::placement::{FarHandovers, Planner, Timetables, Timing};
 use crate::routing::{Link, Route};
 use crate::site_name::SiteName;
 use crate::sites::Location;
@@ -49,7 +49,7 @@ impl Sky {
         geometry: Box<dyn Geometry>,
     ) -> Self {
         Self {
-            timetables: Timetables::new(sites.len(), config.spread_planes),
+            timetables: Timetables::new(sites.len(), config),
             sites,
             roster,
             ground_bits_per_second: (config.ground_mbit * 1e6) as u64,
@@ -149,6 +149,11 @@ impl Sky {
     /// The capacity between one host and one site, each way.
     pub fn ground_bits_per_second(&self) -> u64 {
         self.ground_bits_per_second
+    }
+
+    /// Whether far handovers go through the sites.
+    pub fn has_forwarders(&self) -> bool {
+        self.timetables.far_handovers == FarHandovers::Forwarded
     }
 
     /// Whether other hosts can reach `host` at `t`. Only written hosts are ever out of reach.

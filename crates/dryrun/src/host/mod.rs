@@ -173,7 +173,10 @@ impl Process {
 
     fn act(&mut self, outside: &mut Outside, action: Action) {
         match action {
-            Action::Send { to, message } => self.send(outside, to, message),
+            // A forwarder only shortens the pause, which is not measured here.
+            Action::Send { to, message } | Action::SendViaSite { to, message, .. } => {
+                self.send(outside, to, message)
+            }
             Action::Reply { session, message, .. } => {
                 let (session, from) = (outside.numbers[&session], self.id.host);
                 if let Some(delay) = outside.ground_delay(outside.setup.sessions[session].site, from) {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use statite_net::{Lane, Peer};
+use statite_net::{Forwarding, Lane, Peer};
 use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMessage};
 use statite_protocol::{Action, Blueprint, ClientId, HostId, Notice, Origin, SessionId, Time};
 
@@ -11,11 +11,16 @@ use crate::copy::Seed;
 
 /// A lost packet holds up only those sessions that share its lane.
 const LANES: u8 = 16;
+const _: () = assert!(LANES <= Lane::RELAY.0);
 
 impl Live {
     pub(super) fn act(&mut self, action: Action) -> Result<(), statite_store::Refused> {
         match action {
-            Action::Send { to, message } => self.send(to, &message),
+            Action::Send { to, message } => self.send(to, &message, None),
+            Action::SendViaSite { to, message, site, via } => {
+                let flow = u128::from_le_bytes(message.session.0);
+                self.send(to, &message, Some(Forwarding { site, via, flow }))
+            }
             Action::Reply { session, client, message, not_after } => {
                 self.reply(session, client, &message, not_after)
             }
@@ -59,7 +64,7 @@ impl Live {
         Ok(())
     }
 
-    fn send(&mut self, to: HostId, message: &PeerMessage) {
+    fn send(&mut self, to: HostId, message: &PeerMessage, forwarding: Option<Forwarding>) {
         let bytes = wire::encode(message);
         if matches!(message.body, PeerBody::Member { message: MemberMessage::Fence(_), .. }) {
             // This term's last outputs leave before the next term can begin.
@@ -67,8 +72,15 @@ impl Live {
             // A datagram waits for no lost packet before it. The lane is for when it is lost itself.
             let _ = self.endpoint.send_datagram(to, &bytes);
         }
-        if self.endpoint.send(to, Lane(message.session.0[0] % LANES), bytes).is_err() {
-            self.telemetry.metrics.unsent.inc();
+        let lane = Lane(message.session.0[0] % LANES);
+        let has_copy = match forwarding {
+            Some(forwarding) => self.endpoint.send_forwarded(to, lane, bytes, forwarding),
+            None => self.endpoint.send(to, lane, bytes).map(|()| false),
+        };
+        match has_copy {
+            Ok(true) => _ = self.telemetry.metrics.forwarded.inc(),
+            Ok(false) => {}
+            Err(_) => _ = self.telemetry.metrics.unsent.inc(),
         }
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     pub failed_calls: Counter,
     pub malformed: Counter,
     pub unsent: Counter,
+    pub forwarded: Counter,
     pub sibling_reports: Counter,
     pub round_seconds: Histogram,
     pub cut_stop_seconds: Histogram,
@@ -48,6 +49,7 @@ impl Metrics {
             failed_calls: Counter::default(),
             malformed: Counter::default(),
             unsent: Counter::default(),
+            forwarded: Counter::default(),
             sibling_reports: Counter::default(),
             round_seconds: from(1e-3 / 64.0),
             cut_stop_seconds: from(1e-3 / 64.0),
@@ -111,6 +113,11 @@ impl Metrics {
             ("service_calls_failed", "Calls that had to be made again", &self.failed_calls),
             ("messages_malformed", "Messages that could not be decoded", &self.malformed),
             ("messages_unsent", "Messages dropped for want of a connection, room or time", &self.unsent),
+            (
+                "messages_forwarded",
+                "Messages of which a copy went through a site's forwarder",
+                &self.forwarded,
+            ),
             ("sibling_reports", "Load figures heard from this host's other cells", &self.sibling_reports),
         ] {
             registry.register(name, help, counter.clone());

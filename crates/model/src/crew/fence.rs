@@ -1,7 +1,7 @@
 //! The fence: an election with one enclosed vote, which also releases the old term's tail.
 
 use super::raft::{begin_reign, propose, release};
-use super::state::{Content, HostId, Role, Term, World};
+use super::state::{Content, HostId, Role, Term, World, in_force};
 use super::{CrewModel, Enabled, Flaw, require, spend};
 
 pub fn send(model: &CrewModel, world: &mut World, by: HostId, to: HostId) -> Enabled {
@@ -9,9 +9,11 @@ pub fn send(model: &CrewModel, world: &mut World, by: HostId, to: HostId) -> Ena
     let (source, successor) = (world.host(by), world.identity(to));
     let (crew, term, synced) = (source.crew(), source.term, source.synced);
     require(by != to && crew.all().meets(successor))?;
-    // Source and successor must be a quorum of the only crew that can be in force.
+    // Source and successor must be a quorum of every crew that can be in force.
     let steady = !crew.is_joint() && crew.all().count() == 3 && !source.has_pending_change();
-    require(steady && world.host(to).crew() == crew || model.has(Flaw::FenceWhileChanging))?;
+    let pair = successor.with(world.identity(by));
+    let ending = crew.is_joint() && source.has_pending_change() && crew.has_quorum(pair);
+    require(steady && world.host(to).crew() == crew || ending || model.has(Flaw::FenceWhileChanging))?;
 
     let reign = world.reign(by, term)?;
     require(synced.max(reign.commit) == reign.log.len() || model.has(Flaw::FenceUnsynced))?;
@@ -37,6 +39,7 @@ pub fn take(model: &CrewModel, world: &mut World, by: HostId, from: HostId, term
     require(successor.log == fenced || model.has(Flaw::TakeFenceEarly))?;
     require(successor.synced == successor.log.len())?;
     (successor.term, successor.vote) = (term + 1, Some(by));
+    successor.applied = in_force(&successor.log, successor.log.len());
     begin_reign(world, by, 0);
     release(model, world, fenced);
     propose(world, by, Content::Turn)

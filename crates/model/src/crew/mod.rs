@@ -23,7 +23,7 @@ pub enum Flaw {
     FenceUnsynced,
     /// The source stays free to vote for another in the successor's term.
     FenceWithoutVote,
-    /// The source fences during a membership change.
+    /// The source fences during any membership change, though it and its successor are not in both halves.
     FenceWhileChanging,
     /// The successor takes a fence although it has left the old term.
     TakeFenceInLaterTerm,
@@ -264,6 +264,15 @@ impl Model for CrewModel {
             properties.push(Property::<Self>::sometimes("a successor leads", |_, world| {
                 let fenced = world.reigns.iter().filter_map(|reign| reign.fenced_to).collect::<Members>();
                 fenced.hosts().any(|host| world.host(host).role == Role::Leader)
+            }));
+        }
+        if bounds.fences > 0 && bounds.swaps > 0 {
+            properties.push(Property::<Self>::sometimes("a fence ends a change", |_, world| {
+                world.reigns.iter().any(|reign| {
+                    let successor = reign.fenced_to.iter().flat_map(|it| it.hosts()).next();
+                    successor.is_some_and(|host| world.host(host).role == Role::Leader)
+                        && in_force(&reign.log, reign.commit) < in_force(&reign.log, reign.log.len())
+                })
             }));
         }
         if bounds.swaps + bounds.double_swaps > 0 {

@@ -17,11 +17,19 @@ use crate::{MemberId, Time};
 const TAIL_BYTES: usize = 4 << 20;
 
 impl Consensus {
-    /// Whether this member and `other` are a majority of a crew that is not changing.
+    /// Whether this member and `other` are a majority of every crew that is in force or proposed.
+    ///
+    /// The crew is not changing, or else only its third voter is, and the entry that ends the change is in the log.
+    /// The fence then commits that entry like any other, so the source never needs the incoming voter, nor the
+    /// successor the outgoing one.
     pub fn can_fence_with(&self, other: MemberId) -> bool {
-        let crew = self.crew();
-        let settled = !crew.is_joint() && self.log().proposed.is_empty();
-        settled && crew.voters.len() == 3 && crew.voters.contains(&self.me) && crew.voters.contains(&other)
+        let (crew, proposed) = (self.crew(), &self.log().proposed);
+        let has_both =
+            |half: &[MemberId]| half.len() == 3 && half.contains(&self.me) && half.contains(&other);
+        let is_ending =
+            || proposed.len() == 1 && !proposed[0].is_joint() && proposed[0].voters == crew.voters;
+        has_both(&crew.voters)
+            && if crew.is_joint() { has_both(&crew.outgoing) && is_ending() } else { proposed.is_empty() }
     }
 
     /// Whether the successor's disk would be the second to hold every entry.
@@ -39,8 +47,9 @@ impl Consensus {
         if entries.last().map_or(matched, |entry| entry.position) != at {
             return None;
         }
-        let kind = MessageType::MsgAppend as u8;
-        let tail = RaftMessage { kind, term: at.term, log: matched, entries, ..Default::default() };
+        // Whoever holds the end of a change must know that its beginning is committed, or it might stand in the old crew.
+        let (kind, commit) = (MessageType::MsgAppend as u8, self.committed_position());
+        let tail = RaftMessage { kind, term: at.term, log: matched, commit, entries, ..Default::default() };
 
         let request = pb::Message {
             msg_type: MessageType::MsgRequestVote,
@@ -80,6 +89,7 @@ impl Consensus {
         // Everything up to the fence is on two disks in the term that wrote it, so it is committed.
         // Waiting to learn that from Raft would make the pause three hops instead of one.
         self.raft.raft_log.commit_to(fence.at.index.0);
+        self.absorb(ctx);
         self.lease.release_promise();
         self.lease.must_wait(ctx.now, fence.wait);
 

@@ -131,6 +131,9 @@ impl Seat {
             ctx.notice(Notice::Duty(brief.duty));
         }
         let member = &mut self.member;
+        if brief.via_site {
+            ctx.route_via_site(member.consensus.charter.site, from.host(), from.host());
+        }
         member.set_needs(brief.needs);
         let upkeep = Upkeep {
             donors: &brief.donors,

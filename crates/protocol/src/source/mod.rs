@@ -4,6 +4,7 @@
 mod candidates;
 mod confirmation;
 mod connections;
+mod crossing;
 mod demand;
 mod effects;
 mod gate;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use statite_sky::Advice;
 
+use self::crossing::Crossing;
 use self::demand::Demand;
 pub(crate) use self::handover::Handover;
 use self::log_paths::LogPaths;
@@ -71,7 +73,7 @@ pub(crate) struct Source {
     roster: Roster,
     placement: Placement,
     reshaper: Reshaper,
-
+    crossing: Crossing,
     strain: Strain,
     pacer: Pacer,
     demand: Demand,
@@ -117,7 +119,7 @@ impl Source {
             },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             reshaper: Reshaper::new(ctx.now),
-
+            crossing: Crossing::new(ctx, fenced_from),
             strain: Strain::new(ctx.now),
             pacer: Pacer::default(),
             demand: Demand::default(),
@@ -356,7 +358,11 @@ impl Source {
             return None;
         }
         if std::mem::take(&mut self.review) {
-            handover.consider(ctx, member, &self.roster, &self.placement, self.service.as_ref());
+            let (now, roster, placement) = (ctx.now, &self.roster, &self.placement);
+            let is_prepared = self.crossing.is_prepared(now, member, roster, placement);
+            handover.consider(ctx, member, roster, placement, self.service.as_ref(), is_prepared);
+            handover
+                .swap_at_fence(ctx, member, |member, to| crossing::swap(now, member, roster, placement, to));
             if !handover.is_stopping() && !handover.is_poised() {
                 self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
                 member.advance(ctx, true);
@@ -408,12 +414,14 @@ impl Source {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
         self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since), load == Load::Outrun);
+        self.crossing.advance(ctx, member, &self.roster, &self.placement);
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
         let is_prompt = |member| self.roster.is_prompt(member, crew, ctx.host.settings.prompt_within);
         self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
-        self.log_paths.choose(ctx.now, &self.roster, crew, self.placement.log_paths(), is_prompt);
+        let advised = if self.crossing.is_open() { &[] } else { self.placement.log_paths() };
+        self.log_paths.choose(ctx.now, &self.roster, crew, advised, is_prompt);
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);
@@ -500,6 +508,7 @@ impl Source {
                 needs: member.needs(),
                 turn_rate,
                 catching_up,
+                via_site: self.crossing.is_via_site(follower.host()),
             };
             ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
         }

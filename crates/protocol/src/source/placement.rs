@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use statite_sky::{Advice, LogPath, Move, Situation};
+use statite_sky::{Advice, Crossing, LogPath, Move, Situation};
 
 use super::candidates::Candidates;
 use super::roster::Roster;
@@ -223,6 +223,10 @@ impl Placement {
     /// The hosts that should vote beside the source, most needed first.
     pub fn wanted(&self) -> &[HostId] {
         self.advice.as_ref().map_or(&[], |advice| &advice.crew)
+    }
+
+    pub fn crossing(&self) -> Option<Crossing> {
+        self.advice.as_ref()?.crossing
     }
 
     pub fn upcoming(&self) -> &[HostId] {

@@ -263,9 +263,5 @@ fn swap(
         let voters = roster.iter().filter(|(voter, _)| crew.voters.contains(voter));
         Some((learner, voters.filter_map(priority).min()?.1))
     })?;
-    let mut next = Crew { outgoing: crew.voters.clone(), ..crew.clone() };
-    next.voters.retain(|&member| member != voter);
-    next.voters.push(learner);
-    next.learners.retain(|&member| member != learner);
-    Some(next)
+    Some(crew.swapping(voter, learner))
 }

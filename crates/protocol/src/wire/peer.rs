@@ -141,6 +141,8 @@ pub struct Brief {
     pub turn_rate: f32,
     /// The source is working off a backlog, or may be about to, so that rate will not last.
     pub catching_up: bool,
+    /// It should answer through the site's forwarder, as well as over the mesh.
+    pub via_site: bool,
 }
 
 impl Brief {

@@ -9,6 +9,7 @@ mod batches;
 mod bursts;
 mod closing;
 mod crew;
+mod crossing;
 mod damage;
 mod disputes;
 mod effects;

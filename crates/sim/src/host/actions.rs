@@ -42,6 +42,7 @@ impl World {
         }
         match action {
             Action::Send { to, message } => self.send(id, to, message)?,
+            Action::SendViaSite { to, message, via, .. } => self.send_forwarded([id, via, to], message),
             Action::Reply { session, client, message, .. } => self.reply(id, session, client, message)?,
             Action::Write { ticket, writes, patience } => {
                 self.write(id, ticket, writes)?;
@@ -120,6 +121,19 @@ impl World {
             event: HostEvent::Input(Input::Peer { from, message }),
         });
         Ok(())
+    }
+
+    fn send_forwarded(&mut self, way @ [from, _, to]: [HostId; 3], message: PeerMessage) {
+        let carried = self.network.carry_forwarded(way, Topic::of(&message.body), self.agenda.now());
+        let Some((arrival, double, fate)) = carried else { return };
+        self.tally.count(fate);
+        if Topic::of(&message.body) == Topic::Fence {
+            self.tally.count("fences through the site");
+        }
+        for at in [arrival].into_iter().chain(double) {
+            let event = HostEvent::Input(Input::Peer { from, message: message.clone() });
+            self.agenda.at(at, Event::Host { host: to, life: None, event });
+        }
     }
 
     fn reply(&mut self, from: HostId, id: SessionId, client: ClientId, message: HostMessage) -> Checked {

@@ -3,6 +3,7 @@
 //! A forecast follows the same advice that hosts follow, with a runtime that never fails
 //! ([`rehearsal`]), and adds up what that asks of hosts and links ([`load`]).
 
+mod ground;
 mod load;
 mod picture;
 mod rehearsal;
@@ -12,6 +13,7 @@ mod verdict;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+pub use self::ground::GroundUse;
 pub use self::verdict::Verdict;
 use crate::advice::{HostId, SiteId, SkyTime};
 use crate::cells::CellId;
@@ -123,6 +125,8 @@ pub struct Forecast {
     pub declined: usize,
     /// How many successors get their base less than 4 s before their source sets.
     pub late_successors: usize,
+    /// What forwarders add to the ground links, if any handover goes through one.
+    pub ground: Option<GroundUse>,
 }
 
 /// The time for which one host holds a copy of one session.
@@ -159,6 +163,8 @@ pub struct Hop {
     /// The pause that light time alone causes: the hop, and the change in the ways to the ground
     /// and to the nearest voter. Across a gap in coverage there is none to speak of.
     pub pause: Option<Duration>,
+    /// The rate of the copies of the log that go through the site around the fence.
+    pub forwarded_mbit: f64,
 }
 
 /// How one site fares. Times are real seconds, summed over its sessions.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::load::{Flow, Load};
-use super::{Demand, Forecast, Hop, Placement, SessionDemand, SiteOutlook, Stay};
+use super::{Demand, Forecast, GroundUse, Hop, Placement, SessionDemand, SiteOutlook, Stay};
 use crate::advice::{Advice, Fetching, HostId, LogPath, SiteId, Situation, SkyTime};
 use crate::booking::Bookings;
 use crate::sky::Sky;
@@ -67,6 +67,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         hosts,
         links,
         fleet_peak,
+        ground: GroundUse::of(sky, demand, &stage.forecast.stays),
         ..stage.forecast
     }
 }
@@ -251,21 +252,33 @@ impl<'a> Session<'a> {
 
     fn fence(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
         let Some(next) = advice.next.filter(|next| next.after < stage.step) else { return };
+        let (sky, source, at) = (stage.sky, crew.source, stage.now + next.after);
+        let Some(route) = sky.route(source, next.to, at) else { return };
+        let mesh = |from, to| Some(sky.route(from, to, at)?.delay);
         let Some(seat) = crew.voters.iter().position(|&voter| voter == next.to) else { return };
-        let at = stage.now + next.after;
-        let Some(route) = stage.sky.route(crew.source, next.to, at) else { return };
-        let third = crew.voters[1 - seat];
-        // From a source, to its nearest voter and back, and down to the site.
-        let answer = |source| {
-            let voter =
-                stage.sky.route(source, third, at).map_or(route.delay, |far| far.delay.min(route.delay));
-            Some(2 * voter + stage.sky.ground_delay(source, self.demand.site, at)?)
+        let old_third = crew.voters[1 - seat];
+        let is_ready = |it: &Learner| {
+            it.missing_mbit < 1e-6 && advice.crossing.is_some_and(|plan| plan.voter == Some(it.host))
         };
-        // The worst-served input reaches the old source just after the fence, and is forwarded.
-        let pause = answer(crew.source)
-            .zip(answer(next.to))
-            .map(|(old, new)| (route.delay + new).saturating_sub(old));
-        let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause };
+        if let Some(learner) = crew.learners.iter().position(is_ready) {
+            stage.release(old_third, self);
+            crew.voters[1 - seat] = crew.learners.remove(learner).host;
+        }
+
+        let ground = |host| sky.ground_delay(host, self.demand.site, at);
+        let legs = ground(source).zip(ground(next.to));
+        let forwarded = advice.crossing.filter(|crossing| crossing.via_site);
+        let across = forwarded.and(legs).map_or(route.delay, |(down, up)| route.delay.min(down + up));
+        let commit = |host, third| 2 * mesh(host, third).map_or(across, |far| far.min(across));
+        let usual = 2 * mesh(source, old_third).map_or(route.delay, |far| far.min(route.delay));
+        // The worst-served input reaches the old source just after the fence, and is passed on. In a crossing it may
+        // be the first that the old source leaves to its successor to release.
+        let slowest =
+            commit(next.to, crew.voters[1 - seat]).max(advice.crossing.map_or(Duration::ZERO, |_| usual));
+        let pause = legs.map(|(old, new)| (across + slowest + new).saturating_sub(usual + old));
+        let copies = forwarded.map_or(0.0, |crossing| if crossing.voter.is_some() { 2.0 } else { 1.0 });
+        let forwarded_mbit = copies * self.demand.log_mbit;
+        let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause, forwarded_mbit };
         stage.forecast.stays.push(self.stay(crew, at, Some(hop)));
         std::mem::swap(&mut crew.voters[seat], &mut crew.source);
         (crew.since, crew.successor, crew.log_paths) = (at, None, Vec::new());

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use super::Forecast;
+use super::{Forecast, GroundUse};
 
 /// The promised 95th percentile of the pause.
 const PAUSE_MS: f64 = 10.0;
@@ -33,7 +33,7 @@ impl fmt::Display for Verdict {
 
 impl Forecast {
     pub fn verdicts(&self) -> Vec<Verdict> {
-        vec![
+        let verdicts = [
             self.pause(),
             self.coverage(),
             self.service(),
@@ -41,7 +41,8 @@ impl Forecast {
             self.moves(),
             self.link_room(),
             self.seeding(),
-        ]
+        ];
+        verdicts.into_iter().chain(self.ground.map(ground_room)).collect()
     }
 
     fn pause(&self) -> Verdict {
@@ -52,7 +53,7 @@ impl Forecast {
             finding: p95.map_or("no handover is planned".to_owned(), |p95| {
                 format!("light time alone gives a p95 of {p95:.1} ms; the promise is {PAUSE_MS} ms")
             }),
-            remedy: "Successors are too far: put more hosts in each plane, or lower min_elevation.",
+            remedy: "Successors are too far: run forwarders and set far_handovers, or put more hosts in each plane.",
         }
     }
 
@@ -139,5 +140,18 @@ impl Forecast {
             ),
             remedy: "Bases cannot arrive in time: raise link_mbit or reach_before_s, or lower speedup or the state's size.",
         }
+    }
+}
+
+fn ground_room(GroundUse { handovers, growth, peak_share }: GroundUse) -> Verdict {
+    Verdict {
+        promise: "ground",
+        can_be_met: peak_share <= LIVE_LINK_SHARE,
+        finding: format!(
+            "{handovers} handovers go through a site and add {:.1}% to its bytes; a ground link is up to {:.0}% full then",
+            100.0 * growth,
+            100.0 * peak_share
+        ),
+        remedy: "Forwarded logs would queue with clients' inputs: raise ground_mbit, or set far_handovers to \"prepared\".",
     }
 }

@@ -39,7 +39,8 @@ struct Candidate {
 impl Planner<'_> {
     pub(super) fn crew(&self, situation: &Situation, view: &View, handover: Option<&Handover>) -> Crew {
         let candidates = self.candidates(situation, view, handover);
-        let successor = handover.filter(|h| h.fence - self.now <= self.timing.seed).map(|h| h.to.host);
+        let is_due = |h: &&Handover| h.fence - self.now <= self.timing.seed && !self.waits_for_seat(view, h);
+        let successor = handover.filter(is_due).map(|h| h.to.host);
         let successor = successor.filter(|&host| candidates.iter().any(|candidate| candidate.host == host));
 
         let pairs =
@@ -128,6 +129,17 @@ impl Planner<'_> {
             if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
         let price = base + leaving + distance + spent + cost::busy_member(situation.busy.of(host));
         Some(Candidate { host, plane: self.geometry.plane(host), hop_ms, window, reach_end, price })
+    }
+
+    /// What `host` costs whoever it is paired with, if it can vote at all.
+    pub(super) fn price_of_voter(
+        &self,
+        situation: &Situation,
+        view: &View,
+        successor: Option<HostId>,
+        host: HostId,
+    ) -> Option<f64> {
+        self.candidate(situation, view, successor, host).map(|candidate| candidate.price)
     }
 
     fn price_of_pair(

@@ -7,6 +7,7 @@
 
 mod cost;
 mod crew;
+mod crossing;
 mod logs;
 mod seeding;
 mod successor;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::crew::Seat;
+pub use self::crossing::FarHandovers;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
@@ -43,7 +45,8 @@ impl Planner<'_> {
         let view = self.view_from(situation.source);
         let handover = self.next_handover(situation, &view);
         let crew = self.crew(situation, &view, handover.as_ref());
-        let upcoming = self.upcoming(situation, &view, handover.as_ref(), &crew);
+        let crossing = handover.as_ref().and_then(|handover| self.crossing(situation, &view, handover));
+        let upcoming = self.upcoming(situation, &view, handover.as_ref(), crossing, &crew);
         let seats: Vec<_> = crew.seats.iter().chain(&upcoming).collect();
         let seeding = self.plan_seeding(situation, &view, handover.as_ref(), &seats);
 
@@ -65,6 +68,7 @@ impl Planner<'_> {
             crew: crew.seats.iter().map(|seat| seat.host).collect(),
             upcoming: upcoming.iter().map(|seat| seat.host).collect(),
             standby: crew.standby,
+            crossing,
             in_range: self.in_range().map(|pass| (pass.host, self.until(pass.set))).collect(),
             seed_within: seats.iter().map(seed_within).collect(),
             donors: seeding.donors,

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use super::cost;
+use super::crossing::{FarHandovers, Ground};
 use super::timing::Timing;
 use crate::advice::{HostId, SiteId};
+use crate::config::SkyConfig;
 use crate::geometry::{Geometry, Pass, Span};
 use crate::routing::Route;
 
@@ -29,6 +31,7 @@ pub(crate) struct Timetable {
     epoch: i64,
     /// The price of two members in one plane.
     pub(super) shared_plane: f64,
+    pub(super) ground: Ground,
     /// In order of setting.
     pub(super) entries: Vec<Entry>,
     /// Those that have been asked for.
@@ -62,14 +65,18 @@ impl Neighbourhood {
         self.0.binary_search_by_key(&to, |&(host, _)| host).map_or(BEYOND_MS, |i| f64::from(self.0[i].1))
     }
 
+    pub fn nearest_ms(&self) -> f64 {
+        self.0.iter().map(|&(_, ms)| f64::from(ms)).fold(cost::FAR_MS, f64::min)
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.0.iter().map(|&(host, _)| host)
     }
 }
 
 impl Timetable {
-    fn new(geometry: &dyn Geometry, timing: &Timing, shared_plane: f64, site: SiteId, epoch: i64) -> Self {
-        let start = epoch as f64 * EPOCH;
+    fn new(geometry: &dyn Geometry, timing: &Timing, shared_plane: f64, ground: Ground, epoch: i64) -> Self {
+        let (site, start) = (ground.site, epoch as f64 * EPOCH);
         let horizon = start + EPOCH + LOOKAHEAD;
         let mut passes = geometry.passes(site, Span::new(start, horizon));
         let mut beyond = LOOKAHEAD;
@@ -86,6 +93,7 @@ impl Timetable {
         let mut timetable = Self {
             epoch,
             shared_plane,
+            ground,
             entries: passes.into_iter().map(entry).collect(),
             routes: Mutex::default(),
         };
@@ -135,7 +143,8 @@ impl Timetable {
         }
         let hop_ms = if source == successor { 0.0 } else { from.near.hop_ms(successor) };
         let plane = if geometry.plane(source) == geometry.plane(successor) { self.shared_plane } else { 0.0 };
-        Some(cost::handover(timing, from.pass, to.pass, hop_ms) + plane + to.onward)
+        let crossing = self.ground.surcharge(geometry, timing, from, to.pass);
+        Some(cost::handover(timing, from.pass, to.pass, hop_ms) + crossing + plane + to.onward)
     }
 }
 
@@ -143,13 +152,17 @@ impl Timetable {
 pub(crate) struct Timetables {
     sites: Vec<Mutex<Vec<Arc<Timetable>>>>,
     shared_plane: f64,
+    pub far_handovers: FarHandovers,
+    ground_mbit: f64,
 }
 
 impl Timetables {
-    pub fn new(sites: usize, spread_planes: bool) -> Self {
+    pub fn new(sites: usize, config: &SkyConfig) -> Self {
         Self {
             sites: (0..sites).map(|_| Mutex::default()).collect(),
-            shared_plane: cost::shared_plane(spread_planes),
+            shared_plane: cost::shared_plane(config.spread_planes),
+            far_handovers: config.far_handovers,
+            ground_mbit: config.ground_mbit,
         }
     }
 
@@ -166,7 +179,9 @@ impl Timetables {
         if let Some(timetable) = kept.iter().find(|timetable| timetable.epoch == epoch) {
             return Some(timetable.clone());
         }
-        let timetable = Arc::new(Timetable::new(geometry, timing, self.shared_plane, site, epoch));
+        let ground =
+            Ground { site, far_handovers: self.far_handovers, bits_per_second: self.ground_mbit * 1e6 };
+        let timetable = Arc::new(Timetable::new(geometry, timing, self.shared_plane, ground, epoch));
         kept.insert(0, timetable.clone());
         kept.truncate(2);
         Some(timetable)

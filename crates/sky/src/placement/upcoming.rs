@@ -7,7 +7,7 @@ use super::crew::{Crew, Seat};
 use super::seeding::BUSY;
 use super::successor::Handover;
 use super::{Planner, View};
-use crate::advice::{HostId, Situation};
+use crate::advice::{Crossing, HostId, Situation};
 
 impl Planner<'_> {
     pub(super) fn upcoming(
@@ -15,12 +15,15 @@ impl Planner<'_> {
         situation: &Situation,
         view: &View,
         handover: Option<&Handover>,
+        crossing: Option<Crossing>,
         crew: &Crew,
     ) -> Vec<Seat> {
         let mut present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();
         let mut upcoming = Vec::new();
         let mut ahead = self.now + self.timing.foresight;
         if let Some(handover) = handover {
+            upcoming.extend(crossing.iter().flat_map(|&it| self.learners_for(it, view, handover, crew)));
+            present.extend(upcoming.iter().map(|seat| seat.host));
             let successor = handover.to.host;
             let base_due = self.successor_due(view, handover) - self.timing.catch_up;
             let journey = self.journey(situation, successor);
@@ -39,7 +42,10 @@ impl Planner<'_> {
                 ahead = ahead.max(handover.fence);
             }
         }
-        upcoming.extend(self.newcomer_at(ahead, situation, handover, &present));
+        let voter = crossing.and_then(|crossing| crossing.voter);
+        let loses_seat = |&host: &HostId| voter.is_some_and(|voter| voter != host);
+        let unseated: Vec<_> = crew.seats.iter().map(|seat| seat.host).filter(loses_seat).collect();
+        upcoming.extend(self.newcomer_at(ahead, situation, handover, &present, &unseated));
         upcoming
     }
 
@@ -49,13 +55,14 @@ impl Planner<'_> {
         way.map_or(0.0, |way| way.backlog(situation.state_bytes)) / BUSY * self.timing.speedup
     }
 
-    /// The next newcomer, found by asking what the advice will be at a later time.
+    /// The next newcomer, found by asking what the advice will be at a later time. The fence takes the seats of `unseated`.
     fn newcomer_at(
         &self,
         now: f64,
         situation: &Situation,
         handover: Option<&Handover>,
         present: &[HostId],
+        unseated: &[HostId],
     ) -> Option<Seat> {
         let later = Planner { now, timetable: self.timetable.clone(), ..*self };
         let mut then = Situation { pinned: None, ..situation.clone() };
@@ -67,7 +74,8 @@ impl Planner<'_> {
             _ => then.tenure += self.timing.real(now - self.now),
         }
         then.members.extend(present.iter().filter(|host| !situation.members.contains(host)));
-        then.members.retain(|&host| host != then.source);
+        let is_after_fence = then.source != situation.source;
+        then.members.retain(|host| *host != then.source && !(is_after_fence && unseated.contains(host)));
         let view = later.view_from(then.source);
         let seats = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).seats;
         let is_new = |seat: &Seat| !present.contains(&seat.host) && self.reach_now(seat.host).is_some();

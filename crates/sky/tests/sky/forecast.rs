@@ -35,6 +35,36 @@ fn the_reference_sky_gives_near_hops_and_a_standby() {
 }
 
 #[test]
+fn a_far_handover_pauses_for_three_hops_or_one_or_for_the_way_through_the_site() {
+    let pairs = (0..6).map(|pair| format!("{{ between = [{}, {}], delay_ms = 3 }}", 2 * pair, 2 * pair + 1));
+    let links = pairs.collect::<Vec<_>>().join(", ");
+    for (far_handovers, pause_ms) in [("plain", 144.0), ("prepared", 50.0), ("forwarded", 5.6)] {
+        let sky = sky(&format!(
+            "sites = ['a']\ntrain = {{ hosts = 12 }}\nhop_ms = 50\nlinks = [{links}]\nfar_handovers = '{far_handovers}'"
+        ));
+        let forecast = sky.forecast(&demand(&sky, 4, 1500.0));
+        let found = forecast.pauses_ms().quantile(0.95).unwrap();
+        assert!((found - pause_ms).abs() < 0.01, "{far_handovers}: {found} ms");
+        assert_eq!(forecast.ground.is_some_and(|ground| ground.growth < 0.05), far_handovers == "forwarded");
+        assert_eq!(broken(&forecast).is_empty(), far_handovers == "forwarded", "{forecast}");
+    }
+}
+
+#[test]
+fn a_sparse_shell_keeps_the_pause_only_with_forwarders_and_room_on_the_ground() {
+    let broken_with = |keys: &str| {
+        let shell = "{ planes = 72, sats = 22, altitude_km = 550, inclination = 53, min_elevation = 25 }";
+        let sky = sky(&format!(
+            "sites = ['hornsea', 'vineyard-wind', 'greater-changhua']\nshells = [{shell}]\n{keys}"
+        ));
+        broken(&sky.forecast(&demand(&sky, 3, 2400.0)))
+    };
+    assert_eq!(broken_with(""), ["pause"]);
+    assert_eq!(broken_with("far_handovers = 'forwarded'"), [""; 0]);
+    assert!(broken_with("far_handovers = 'forwarded'\nground_mbit = 20").contains(&"ground"));
+}
+
+#[test]
 fn no_host_of_a_train_is_seeded_twice_in_one_pass_at_any_speed() {
     for speedup in [1.0, 4.0, 8.0] {
         let sky = sky(&format!("sites = ['a']\nspeedup = {speedup}\ntrain = {{ hosts = 12 }}"));

@@ -30,6 +30,36 @@ fn only_two_of_three_voters_can_fence_and_only_while_no_change_is_under_way() {
     assert!(!group.of(0).can_fence_with(member(1)));
 }
 
+/// Host 0 has committed the joint crew with host 2, and synced the entry that ends it. Hosts 1 and 3 have neither.
+fn ending_a_swap_of(leaving: u32) -> Group {
+    let (mut group, other) = (Group::led(), 3 - leaving);
+    let joint = group.of(0).crew().swapping(member(leaving), member(3));
+    group.on(0, |it, ctx| it.propose_crew(ctx, joint));
+    group.settle(&[0, 2]);
+    assert!(group.of(0).crew().is_joint() && !group.of(0).can_fence_with(member(other)));
+    let next = Crew { outgoing: Vec::new(), ..group.of(0).crew().clone() };
+    group.on(0, |it, ctx| it.propose_crew(ctx, next));
+    group.settle(&[0]);
+    group
+}
+
+#[test]
+fn a_fence_can_end_a_swap_of_the_third_voter_and_of_no_other() {
+    let group = ending_a_swap_of(1);
+    assert!(!group.of(0).can_fence_with(member(1)) && !group.of(0).can_fence_with(member(3)));
+
+    let mut group = ending_a_swap_of(2);
+    let fence = cast(&mut group).unwrap();
+    group.tell(0, 1, fence.tail.clone());
+    // Were it to stand in the old crew now, it and host 2 could win while hosts 0 and 3 did in the new one.
+    assert!(group.of(1).crew().is_joint());
+    group.sync(1);
+    group.on(1, |it, ctx| it.take_fence(ctx, member(0), &fence));
+    assert!(!group.of(1).crew().is_joint());
+    group.settle(&[1, 3]);
+    assert!(group.of(1).has_committed_own_term());
+}
+
 /// The successor releases the tail once it has synced it, so its disk must be the second.
 #[test]
 fn a_fence_needs_every_entry_on_the_sources_disk_or_committed() {

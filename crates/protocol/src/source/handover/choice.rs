@@ -30,6 +30,7 @@ impl Handover {
         roster: &Roster,
         placement: &Placement,
         service: Option<&Service>,
+        is_prepared: bool,
     ) {
         let (now, consensus) = (ctx.now, &member.consensus);
         let Phase::Waiting { possible_since, poised_since } = self.phase else { return };
@@ -40,10 +41,14 @@ impl Handover {
         let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
             let knows_crew =
                 follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
-            knows_crew && follower.is_hot(now) && consensus.can_fence_with(successor)
+            knows_crew
+                && follower.is_hot(now)
+                && !consensus.crew().is_joint()
+                && consensus.can_fence_with(successor)
         };
         let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
-        let possible = self.planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now));
+        let possible =
+            self.planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared);
         let possible_since = possible.map(|_| possible_since.unwrap_or(now));
         let (planned, poised_since) = (possible.flatten(), poised_since.unwrap_or(now));
         self.phase = if planned.is_some() && !consensus.is_ready_to_fence() && now < poised_since + LULL {
@@ -68,6 +73,7 @@ impl Handover {
         candidates: &[(MemberId, &Follower)],
         placement: &Placement,
         waiting_since: Time,
+        is_prepared: bool,
     ) -> Option<Option<(MemberId, MoveCause)>> {
         let now = ctx.now;
         let next =
@@ -87,7 +93,7 @@ impl Handover {
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
         let connected = member.visitors().keys().all(|client| report.clients.contains(client));
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
-        let go = (in_step && connected) || overdue || now.since(waiting_since) > PERFECTION;
+        let go = (in_step && connected && is_prepared) || overdue || now.since(waiting_since) > PERFECTION;
         let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
         Some(go.then_some((successor, why)))
     }

@@ -11,7 +11,7 @@ use super::roster::Roster;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
 use crate::wire::{Fence, Inputs, MemberMessage};
-use crate::{ClientId, HostId, MemberId, MoveCause, Notice, Time};
+use crate::{ClientId, Crew, HostId, MemberId, MoveCause, Notice, Time};
 
 /// A stop that has not become a fence by then is given up.
 const STOP_LIMIT: Duration = Duration::from_millis(250);
@@ -31,8 +31,8 @@ pub(crate) struct Handover {
     disgraced: Option<(HostId, Time)>,
 }
 
-/// A source goes from `Waiting` through `Stopping` to `Sent`. Its successor goes from `None` through `Arrived` to
-/// `Waiting`.
+/// A source goes from `Waiting` through `Stopping` to `Sent`, in a crossing by way of `Swapping`. Its successor goes
+/// from `None` through `Arrived` to `Waiting`.
 #[derive(Default)]
 enum Phase {
     #[default]
@@ -43,6 +43,8 @@ enum Phase {
         /// Since when it has waited only for its log to be synced.
         poised_since: Option<Time>,
     },
+    /// The entry that begins a swap of the third voter awaits its commit. Turns are still run.
+    Swapping { to: MemberId, why: MoveCause, since: Time, possible_since: Option<Time> },
     /// No turn is run.
     Stopping { to: MemberId, why: MoveCause, since: Time, possible_since: Option<Time> },
     /// The fence is repeated until some leader is heard.
@@ -59,7 +61,7 @@ impl Handover {
 
     pub fn on_stepping_down(&mut self) {
         self.early.clear();
-        if matches!(self.phase, Phase::Waiting { .. } | Phase::Stopping { .. }) {
+        if matches!(self.phase, Phase::Waiting { .. } | Phase::Swapping { .. } | Phase::Stopping { .. }) {
             self.phase = Phase::None;
         }
     }
@@ -76,7 +78,7 @@ impl Handover {
 
     /// Whether to consider stopping again at every chance.
     pub(super) fn is_poised(&self) -> bool {
-        matches!(self.phase, Phase::Waiting { poised_since: Some(_), .. })
+        matches!(self.phase, Phase::Waiting { poised_since: Some(_), .. } | Phase::Swapping { .. })
     }
 
     /// Whom this member has sent a fence that is not known to have been taken.
@@ -86,6 +88,36 @@ impl Handover {
 
     pub fn has_arrived(&self) -> bool {
         matches!(self.phase, Phase::Arrived { .. })
+    }
+
+    /// Puts off a stop that has just been decided on, if `swap` gives a joint crew for its successor, and stops once
+    /// that is committed. The entry that ends the change is then the last before the fence.
+    pub(super) fn swap_at_fence(
+        &mut self,
+        ctx: &mut Context,
+        member: &mut Member,
+        swap: impl FnOnce(&Member, HostId) -> Option<Crew>,
+    ) {
+        match self.phase {
+            Phase::Stopping { to, why, since, possible_since } => {
+                if let Some(joint) = swap(member, to.host()) {
+                    member.consensus.propose_crew(ctx, joint);
+                    self.phase = Phase::Swapping { to, why, since, possible_since };
+                }
+            }
+            Phase::Swapping { to, why, since, possible_since } => {
+                let consensus = &mut member.consensus;
+                if consensus.can_change_crew(ctx.now) {
+                    consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..consensus.crew().clone() });
+                    ctx.sync_within(Duration::ZERO);
+                    self.phase = Phase::Stopping { to, why, since: ctx.now, possible_since };
+                } else if ctx.is_due(since + STOP_LIMIT) {
+                    // It is finished as any other change is.
+                    self.phase = Phase::Waiting { possible_since, poised_since: None };
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Sends the fence once the source's own disk allows.

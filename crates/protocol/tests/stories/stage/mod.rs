@@ -8,6 +8,7 @@ mod app;
 mod clients;
 mod host;
 mod link;
+mod mesh;
 mod operator;
 
 use std::collections::VecDeque;
@@ -17,15 +18,16 @@ use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use statite_protocol::wire::*;
 use statite_protocol::*;
-use statite_sky::{Advice, LogPath, Move, Situation};
+use statite_sky::{Advice, Crossing, LogPath, Move, Situation};
 
 pub use self::app::{Defect, EXPIRY, MIB, Tally};
 pub use self::clients::{Pid, Process};
 pub use self::host::Disk;
 use self::host::Host;
 pub use self::link::Link;
+pub use self::mesh::Mesh;
 
-/// Every link takes this many milliseconds.
+/// Every link takes this many milliseconds, unless the [`Mesh`] says otherwise.
 pub const HOP: u64 = 4;
 const CLIENT: ClientId = ClientId(0);
 
@@ -57,6 +59,8 @@ pub struct Stage {
     pub wanted_source: Option<usize>,
     /// How far off the sky puts the next fence, and the deadline of every base.
     pub notice_period: Duration,
+    pub crossing: Option<Crossing>,
+    pub mesh: Mesh,
     pub out_of_range: Vec<usize>,
     pub log_paths: Vec<(HostId, LogPath)>,
     pub client_away: bool,
@@ -128,6 +132,8 @@ impl Stage {
             wanted: vec![0, 1, 2],
             wanted_source: None,
             notice_period: Duration::ZERO,
+            crossing: None,
+            mesh: Mesh::default(),
             out_of_range: Vec::new(),
             log_paths: Vec::new(),
             client_away: false,
@@ -281,6 +287,9 @@ impl Stage {
         self.now += 1;
         let (now, session) = (self.time(), self.charter.id());
         self.in_flight.extend(self.link.iter_mut().flat_map(Link::carry).map(|it| (self.now + HOP, it)));
+        for ([from, to], message) in self.mesh.arrivals(self.now).into_iter().rev() {
+            self.in_flight.push_front((self.now, Packet::Peer(from, to, message)));
+        }
         while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
             let (to, input) = match packet {
                 Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
@@ -373,19 +382,25 @@ impl Stage {
         host.store(session, transfer, base);
     }
 
+    fn carry(&mut self, from: usize, to: usize, via: Option<usize>, message: PeerMessage) {
+        match (self.meddler)(from, to, &message.body) {
+            Fate::Deliver if self.link.as_ref().is_some_and(|link| link.to == to) => {
+                self.link.iter_mut().for_each(|link| link.enqueue(from, message.clone()))
+            }
+            Fate::Deliver if self.mesh.is_far(from, to) => self.mesh.send(self.now, [from, to], via, message),
+            Fate::Deliver => self.in_flight.push_back((self.now + HOP, Packet::Peer(from, to, message))),
+            Fate::Hold => self.held.push(Packet::Peer(from, to, message)),
+            Fate::Lose => {}
+        }
+    }
+
     fn act(&mut self, from: usize, action: Action) {
         let host = &mut self.hosts[from];
         match action {
-            Action::Send { to, message } => match (self.meddler)(from, to.0 as usize, &message.body) {
-                Fate::Deliver if self.link.as_ref().is_some_and(|link| link.to == to.0 as usize) => {
-                    self.link.iter_mut().for_each(|link| link.enqueue(from, message.clone()))
-                }
-                Fate::Deliver => {
-                    self.in_flight.push_back((self.now + HOP, Packet::Peer(from, to.0 as usize, message)))
-                }
-                Fate::Hold => self.held.push(Packet::Peer(from, to.0 as usize, message)),
-                Fate::Lose => {}
-            },
+            Action::Send { to, message } => self.carry(from, to.0 as usize, None, message),
+            Action::SendViaSite { to, message, via, .. } => {
+                self.carry(from, to.0 as usize, Some(via.0 as usize), message)
+            }
             Action::Reply { client, message, not_after, .. } => {
                 if let HostMessage::Emit(Emit { term, .. }) = message {
                     let is_sole =
@@ -470,11 +485,13 @@ impl Stage {
         let relief = crew.first().copied().filter(|_| situation.avoid.contains(&situation.source));
         let successor =
             situation.pinned.or(self.wanted_source.map(|host| HostId(host as u32))).filter(usable).or(relief);
+        let crossing = self.crossing.filter(|_| successor.is_some());
         let in_range = (0..6).filter(|host| !self.out_of_range.contains(host));
         Advice {
             next: successor.map(|to| Move { to, after: self.notice_period, latest: Duration::from_secs(60) }),
             standby: crew.first().copied(),
-
+            upcoming: crossing.iter().filter_map(|it| it.voter).collect(),
+            crossing,
             seed_within: crew.iter().map(|&host| (host, self.notice_period)).collect(),
             in_range: in_range.map(|host| (HostId(host as u32), Duration::from_secs(100))).collect(),
             crew,

@@ -1,0 +1,42 @@
+//! Hosts 0 to 2 may be far from hosts 3 to 5, and a forwarder may join the two groups.
+
+use std::collections::BTreeMap;
+
+use statite_protocol::SessionId;
+use statite_protocol::wire::PeerMessage;
+
+use super::HOP;
+
+#[derive(Default)]
+pub struct Mesh {
+    /// The milliseconds between the groups.
+    pub far: Option<u64>,
+    pub has_forwarder: bool,
+    /// When each copy was sent.
+    pub copies: Vec<u64>,
+    /// In the order of their sending, which is kept for each session and pair of hosts.
+    in_flight: Vec<(u64, [usize; 2], PeerMessage)>,
+    last_arrival: BTreeMap<(SessionId, [usize; 2]), u64>,
+}
+
+impl Mesh {
+    pub(super) fn is_far(&self, from: usize, to: usize) -> bool {
+        self.far.is_some() && from / 3 != to / 3
+    }
+
+    pub(super) fn send(&mut self, now: u64, pair: [usize; 2], via: Option<usize>, message: PeerMessage) {
+        self.copies.extend(via.map(|_| now));
+        let by_site =
+            via.filter(|_| self.has_forwarder).map(|via| if via == pair[1] { 2 * HOP } else { 3 * HOP });
+        let last = self.last_arrival.entry((message.session, pair)).or_default();
+        *last = (now + by_site.or(self.far).unwrap_or(HOP)).max(*last);
+        self.in_flight.push((*last, pair, message));
+    }
+
+    pub(super) fn arrivals(&mut self, now: u64) -> Vec<([usize; 2], PeerMessage)> {
+        self.in_flight
+            .extract_if(.., |(at, ..)| *at <= now)
+            .map(|(_, pair, message)| (pair, message))
+            .collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! Far handovers, and a forwarder that cannot be trusted.
+//!
+//! A real host delivers each message once and in order, whatever becomes of its copy. Here a forwarder that misbehaves
+//! is given more: the protocol sees its repeats and its late copies, and must not mind.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_protocol::HostId;
+use statite_sky::{FarHandovers, SkyConfig, WrittenLink};
+
+use crate::dice::{Dice, ms};
+
+/// Apart from the seed's other draws, which so stay what they are without far handovers.
+const DICE: u64 = 0xf0a7;
+
+/// For one seed in four, puts hosts in groups of near neighbours that are 20 to 80 ms from each other.
+pub(crate) fn with_far_hops(seed: u64, sky: SkyConfig) -> SkyConfig {
+    let (mut dice, Some(train)) = (Dice::new(seed ^ DICE), &sky.train) else { return sky };
+    if !dice.percent(25) {
+        return sky;
+    }
+    let (group, delay_ms) = (dice.pick(&[2, 3]), Some(dice.pick(&[20.0, 40.0, 80.0])));
+    let pairs = (0..train.hosts).flat_map(|a| (0..a).map(move |b| [a, b]));
+    let far = pairs.filter(|[a, b]| a / group != b / group);
+    let links = far.map(|between| WrittenLink { between, delay_ms, mbit: None }).collect();
+    let far_handovers = if dice.percent(85) { FarHandovers::Forwarded } else { FarHandovers::Prepared };
+    SkyConfig { links, far_handovers, ..sky }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Working,
+    Dead,
+    /// It drops, repeats and delays copies.
+    Erratic,
+}
+
+pub(crate) struct Forwarder {
+    dice: Dice,
+    /// What it may be doing, and until when it does what it does now.
+    states: &'static [State],
+    state: (State, Duration),
+    /// Between two hosts, when the last message with a copy was sent and when it was delivered.
+    last: BTreeMap<(HostId, HostId), (Duration, Duration)>,
+}
+
+impl Forwarder {
+    pub fn new(seed: u64) -> Self {
+        use State::{Dead, Erratic, Working};
+        let mut dice = Dice::new(!seed ^ DICE);
+        let states = dice.pick(&[&[Working][..], &[Working, Dead], &[Working, Working, Dead, Erratic]]);
+        Self { dice, states, state: (Working, Duration::ZERO), last: BTreeMap::new() }
+    }
+
+    /// When a message is delivered, and when it is delivered again. It arrives at `by_mesh`, and its copy would
+    /// at `by_site`. Also returns what to count.
+    pub fn carry(
+        &mut self,
+        pair: (HostId, HostId),
+        now: Duration,
+        [by_mesh, by_site]: [Duration; 2],
+    ) -> (Duration, Option<Duration>, &'static str) {
+        // Changes come so often that most fall within a handover.
+        if now >= self.state.1 {
+            self.state = (self.dice.pick(self.states), now + self.dice.span(ms(5), ms(600)));
+        }
+        let earlier = self.last.get(&pair).filter(|&&(sent, _)| now < sent + ms(1_000));
+        let in_order = earlier.map_or(by_mesh, |&(_, delivered)| by_site.max(delivered).min(by_mesh));
+        let fate = match (self.state.0, self.dice.below(4)) {
+            (State::Dead, _) | (State::Erratic, 0) => (by_mesh, None, "copies lost"),
+            (State::Erratic, 1) => (in_order, Some(by_mesh), "copies repeated"),
+            (State::Erratic, 2) => {
+                (by_mesh, Some(by_site + self.dice.span(ms(0), ms(3_000))), "copies delayed")
+            }
+            _ => (in_order, None, "copies forwarded"),
+        };
+        self.last.insert(pair, (now, fate.0));
+        fate
+    }
+}
