@@ -2,8 +2,11 @@
 //!
 //! Each connection gets a thread and a client of its own. The terminal stores nothing and confirms
 //! nothing by itself, so killing it costs only time. `docs/terminal-protocol.md` has the protocol.
+//!
+//! A [`Forwarder`] may run beside it.
 
 mod bridge;
+mod forwarder;
 mod http;
 mod messages;
 mod origin;
@@ -17,6 +20,7 @@ use statite_client::Cluster;
 use statite_http::Server;
 use statite_protocol::SiteName;
 
+pub use crate::forwarder::{Forwarder, ForwarderError};
 pub use crate::origin::{BadOrigin, Origin};
 use crate::seats::Seats;
 

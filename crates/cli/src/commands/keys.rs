@@ -13,7 +13,7 @@ use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::ClusterKey;
 use statite_cluster::{ClusterFile, Signed, write_secret};
 use statite_net::{AddressBook, CellId, HostAddress, HostId, Identity, ProcessId};
-use statite_sky::{SkyConfig, Train, WrittenPass};
+use statite_sky::{SiteName, SkyConfig, Train, WrittenPass};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_of};
 use crate::lifetime::Lifetime;
@@ -65,6 +65,15 @@ enum Action {
     },
     /// Issue a credential for an operator
     Operator(Issue),
+    /// Issue a credential for a site's forwarder
+    Forwarder {
+        site: SiteName,
+        /// The cell whose hosts it serves
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        cell: u16,
+        #[command(flatten)]
+        issue: Issue,
+    },
     /// Give credentials a new expiry, in place. A host takes its own on SIGHUP, without a pause
     Renew {
         #[arg(required = true, value_name = "CREDENTIAL")]
@@ -105,6 +114,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Action::Host { number, issue } => issue.write(Identity::Host(number), expires)?,
         Action::Operator(issue) => issue.write(Identity::Operator, expires)?,
+        Action::Forwarder { site, cell, issue } => {
+            issue.write(Identity::Forwarder { site, cell: CellId(cell) }, expires)?
+        }
         Action::Renew { files, key } => {
             let key = read_key(&key)?;
             let old = files.iter().map(|path| read_credential(path)).collect::<Result<Vec<_>>>()?;

@@ -7,6 +7,7 @@ mod demo;
 mod deploy;
 mod dev;
 mod dry_run;
+mod forwarder;
 mod host;
 mod keys;
 mod logs;
@@ -37,6 +38,7 @@ pub enum Command {
     Keys(keys::Args),
     Token(token::Args),
     Terminal(terminal::Args),
+    Forwarder(forwarder::Args),
     Sim(sim::Args),
     Host(host::Args),
     Status(status::Args),
@@ -64,6 +66,7 @@ impl Command {
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
             Self::Terminal(args) => terminal::run(args),
+            Self::Forwarder(args) => forwarder::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Host(args) => host::run(args),
             Self::Status(args) => status::run(args),
