@@ -35,6 +35,10 @@ print("lab late", show(report["lab"]["load_lateness_ms"], "p99 p999 max"),
       "drops", {why: n for why, n in report["link"].get("drops", {}).items() if n})
 print("switch", show(report.get("switch_ms")), "lab us/disk mib", show(report, "lab_us_per_input disk_mib_per_copy"),
       "lab cores", show(report["lab"], "cores"))
+if report.get("far_pause_ms", {}).get("count") or report["link"].get("ground_growth"):
+    print("far", report["far_pause_ms"]["count"], show(report["far_pause_ms"]), "early", show(report["far_early_pause_ms"]),
+          "ground bytes", report["link"]["ground_bytes"], f"+{report['link']['ground_growth'] or 0:.2%}",
+          "forwarder us", show(report, "forwarder_us_per_input"))
 if "--brief" in sys.argv:
     sys.exit()
 

@@ -28,6 +28,12 @@ pub struct Figures {
     pub pause_ms: Spread,
     /// By site number.
     pub pause_ms_by_site: Vec<Spread>,
+    /// Of planned handovers between hosts that are 20 ms or more apart.
+    #[serde(default)]
+    pub far_pause_ms: Spread,
+    /// The same, against the lowest median of the 10 s before each.
+    #[serde(default)]
+    pub far_early_pause_ms: Spread,
     /// Of planned handovers.
     pub switch_ms: Spread,
     pub control_ms: Spread,
@@ -168,6 +174,10 @@ impl Findings {
             pause_ms_by_site: (0..sites)
                 .map(|site| pause::spread(planned().filter(|it| it.site.0 == site)))
                 .collect(),
+            far_pause_ms: pause::spread(planned().filter(|it| it.is_far())),
+            far_early_pause_ms: Spread::of(
+                planned().filter(|it| it.is_far()).filter_map(|it| it.early_pause_ms()),
+            ),
             switch_ms: Spread::of(planned().filter(|it| it.is_judged()).filter_map(|it| it.switch_ms)),
             control_ms: self.controls.spread_ms(),
             hop_ms: Spread::of(planned().filter_map(|handover| handover.hop_ms)),

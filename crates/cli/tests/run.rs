@@ -85,6 +85,26 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
 }
 
 #[test]
+fn far_handovers_go_through_a_forwarder_that_may_die_at_a_fence() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&[
+        "sky.far_handovers=forwarded",
+        "sky.speedup=12",
+        "sky.hop_ms=30",
+        "sky.links=[{between=[0,1], delay_ms=3}, {between=[2,3], delay_ms=3}, {between=[4,5], delay_ms=3}]",
+        "duration=20s",
+        "faults=[{kind='kill', target='forwarder', phase='fence', at='1s', for='1s'}]",
+        "expect={timing=false, faults=1, no_refusal=true, handovers_per_session=2}",
+    ]);
+    assert_eq!(status, Some(0), "{printed}");
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    // Keeping its connections alive takes far less than this.
+    assert!(report["link"]["ground_growth"].as_f64() > Some(0.02), "{printed}");
+    assert!(report["forwarder_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
+}
+
+#[test]
 fn a_fault_hits_one_process_or_a_whole_host() {
     let smoke = Smoke::new();
     let (status, printed) = smoke.run(&[

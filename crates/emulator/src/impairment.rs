@@ -56,7 +56,7 @@ impl Impairments {
     fn of(&self, path: &Path) -> Option<&Impairment> {
         match path.medium {
             Medium::Laser => Some(&self.laser),
-            Medium::Ground => Some(&self.ground),
+            Medium::Ground | Medium::Forwarded => Some(&self.ground),
             Medium::Wire => None,
         }
     }

@@ -19,6 +19,8 @@ const LASER_LIFE: Nanos = 50 * MILLISECOND;
 pub(crate) enum Medium {
     Laser,
     Ground,
+    /// The same links, to or from a forwarder.
+    Forwarded,
     /// The lab's own, outside the sky.
     Wire,
 }
@@ -71,7 +73,8 @@ fn find(from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Path> {
         };
         let delay = sky.ground_delay(host, site, shared.clock.sky_time(at))?;
         let link = if up { LinkId::Up(site, host) } else { LinkId::Down(host, site) };
-        path(Medium::Ground, vec![links.get(link, sky.ground_bits_per_second())], delay, settings.ground)
+        let medium = if settings.forwarders.contains(&terminal) { Medium::Forwarded } else { Medium::Ground };
+        path(medium, vec![links.get(link, sky.ground_bits_per_second())], delay, settings.ground)
     };
     match (from, to) {
         (Party::Host(from), Party::Host(to)) => {

@@ -80,6 +80,9 @@ pub struct Record {
     pub between_hosts: Vec<Bytes>,
     /// By second of the sky's schedule, what went up from and down to the sites.
     pub ground: Vec<Bytes>,
+    /// How much of all that was forwarders'.
+    #[serde(default)]
+    pub forwarded_bytes: u64,
     /// By second of the sky's schedule, the worst lateness of a live packet in microseconds.
     pub worst_lateness_us: Vec<u64>,
     pub links: Vec<LinkRecord>,
@@ -95,6 +98,7 @@ impl Record {
     pub fn merge(&mut self, other: Record) {
         self.packets_delivered += other.packets_delivered;
         self.drops += other.drops;
+        self.forwarded_bytes += other.forwarded_bytes;
         self.live_lateness.merge(&other.live_lateness);
         self.bulk_lateness.merge(&other.bulk_lateness);
         merge_series(&mut self.between_hosts, other.between_hosts, AddAssign::add_assign);

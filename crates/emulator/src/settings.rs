@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use statite_sky::SiteId;
 
 use crate::address::{MAX_PROCESSES, MAX_TERMINALS};
-use crate::{Error, Impairments, Party};
+use crate::{Error, Impairments, Party, TerminalId};
 
 /// Everything that the sky itself does not decide.
 #[derive(Clone, Debug)]
@@ -17,8 +17,10 @@ pub struct Settings {
     pub epoch: Instant,
     /// How many processes each host has.
     pub cells: u16,
-    /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`](crate::TerminalId).
+    /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`].
     pub terminals: Vec<Terminal>,
+    /// The terminals whose bytes the record also counts apart.
+    pub forwarders: Vec<TerminalId>,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
     /// [`Emulator::door`](crate::Emulator::door). Only a relay with no fleet can have any.
     pub doors: Vec<Option<SiteId>>,
@@ -101,6 +103,7 @@ impl Settings {
             epoch,
             cells: 1,
             terminals,
+            forwarders: Vec::new(),
             doors: Vec::new(),
             ground: reference,
             laser: reference,

@@ -16,19 +16,31 @@ pub(crate) struct Tally {
     delivered: u64,
     between_hosts: u64,
     ground: u64,
+    forwarded: u64,
     lateness: Histogram<u64>,
 }
 
 impl Tally {
     pub fn new(lane: Lane) -> Self {
         let lateness = Histogram::new_with_max(LATEST_MICROS, 2).expect("the bounds are constants");
-        Self { drops: Drops::default(), lane, delivered: 0, between_hosts: 0, ground: 0, lateness }
+        Self {
+            drops: Drops::default(),
+            lane,
+            delivered: 0,
+            between_hosts: 0,
+            ground: 0,
+            forwarded: 0,
+            lateness,
+        }
     }
 
     pub fn carried(&mut self, path: &Path, bytes: u64) {
         match path.medium {
             Medium::Laser => self.between_hosts += bytes,
             Medium::Ground => self.ground += bytes,
+            Medium::Forwarded => {
+                (self.ground, self.forwarded) = (self.ground + bytes, self.forwarded + bytes)
+            }
             Medium::Wire => {}
         }
     }
@@ -47,6 +59,7 @@ impl Tally {
         record.packets_delivered += take(&mut self.delivered);
         *slot(&mut record.between_hosts, second) += in_lane(take(&mut self.between_hosts));
         *slot(&mut record.ground, second) += in_lane(take(&mut self.ground));
+        record.forwarded_bytes += take(&mut self.forwarded);
         if self.lateness.is_empty() {
             return;
         }

@@ -35,7 +35,7 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
 
     let hosts = world.testbed.hosts.values();
     let usages: Vec<_> = hosts.clone().map(|host| host.usage()).collect();
-    second.usage = usages.iter().copied().sum();
+    second.usage = usages.iter().copied().chain(world.testbed.forwarders.iter().map(|it| it.usage())).sum();
     second.usage.scrap_bytes = hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
     let with_scrap = 1.0 + second.usage.scrap_bytes as f64 / second.usage.disk_bytes.max(1) as f64;
     for (host, usage) in hosts.clone().zip(usages).filter(|(host, _)| host.copies() > 0) {

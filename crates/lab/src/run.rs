@@ -74,9 +74,11 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     {
         evidence.problems.push(error.to_string());
     }
+    evidence.problems.extend(world.testbed.forwarders.iter().filter_map(|forwarder| forwarder.crash()));
     world.testbed.stop_hosts();
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
-    evidence.cpu_s += world.fleet.earlier_cpu_s();
+    evidence.forwarder_cpu_s = world.testbed.forwarders.iter().map(|forwarder| forwarder.usage().cpu_s).sum();
+    evidence.cpu_s += evidence.forwarder_cpu_s + world.fleet.earlier_cpu_s();
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();

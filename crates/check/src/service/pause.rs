@@ -24,6 +24,10 @@ const MARGIN: Duration = Duration::from_millis(500);
 /// The switch is the same figure over a span so short that few of the machine's own stalls fall in it.
 const SWITCH_MARGIN: Duration = Duration::from_millis(50);
 const BASELINE: Duration = Duration::from_secs(2);
+/// Longer than any preparation for a fence that can raise the latency.
+const LOOK_BACK: Duration = Duration::from_secs(10);
+/// A handover is far if the light time between its hosts is at least this.
+const FAR_MS: f64 = 20.0;
 
 /// One change of host, as the clients saw it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +53,9 @@ pub struct Handover {
     pub switch_ms: Option<f64>,
     /// The median latency that was subtracted.
     pub baseline_ms: Option<f64>,
+    /// The lowest such median in the 10 s before, which no preparation for the fence can have raised.
+    #[serde(default)]
+    pub early_baseline_ms: Option<f64>,
     /// The light time from the old host to the new, if there was a path.
     pub hop_ms: Option<f64>,
     /// From the old host's last output to the new host's first.
@@ -59,6 +66,15 @@ impl Handover {
     /// Whether promise 8 is about it.
     pub fn is_judged(&self) -> bool {
         self.planned && !self.excused
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.hop_ms.is_some_and(|hop_ms| hop_ms >= FAR_MS)
+    }
+
+    /// The pause with the early baseline subtracted in place of the usual one.
+    pub fn early_pause_ms(&self) -> Option<f64> {
+        Some(self.pause_ms? + self.baseline_ms? - self.early_baseline_ms?)
     }
 }
 
@@ -97,7 +113,8 @@ pub(crate) struct Pauses {
     /// One for each of the first `changes`: those whose inputs have all been served.
     handovers: Vec<Handover>,
     next_control: Option<SkyTime>,
-    controls: Vec<(SkyTime, Duration)>,
+    /// When, the pause and the baseline.
+    controls: Vec<(SkyTime, Duration, Duration)>,
 }
 
 impl Pauses {
@@ -134,6 +151,7 @@ impl Pauses {
 
     /// Measures every span that ends before `settled`.
     pub fn measure(&mut self, settled: SkyTime, samples: &VecDeque<Sample>, sky: &Sky, faults: &Faults) {
+        self.measure_controls(settled, samples);
         while let Some(change) =
             self.changes.get(self.handovers.len()).filter(|change| change.span().1 < settled)
         {
@@ -152,16 +170,28 @@ impl Pauses {
                 switch_ms: pause_in(change.span_with(SWITCH_MARGIN), samples)
                     .map(|(switch, _)| millis(switch)),
                 baseline_ms: pause.map(|(_, baseline)| millis(baseline)),
+                early_baseline_ms: pause.map(|(_, baseline)| {
+                    millis(self.lowest_baseline(change.span().0).map_or(baseline, |low| low.min(baseline)))
+                }),
                 hop_ms: sky.route(old.host, new.host, old.last_output).map(|route| millis(route.delay)),
                 gap_ms: millis(new.last_output.saturating_sub(old.last_output)),
             });
         }
+    }
+
+    fn measure_controls(&mut self, settled: SkyTime, samples: &VecDeque<Sample>) {
         let loaded_until = samples.back().map_or(SkyTime::ZERO, |sample| sample.due).min(settled);
         while let Some(instant) = self.next_control.filter(|&instant| instant + MARGIN < loaded_until) {
             let pause = pause_in((instant - MARGIN, instant + MARGIN), samples);
-            self.controls.extend(pause.map(|(pause, _)| (instant, pause)));
+            self.controls.extend(pause.map(|(pause, baseline)| (instant, pause, baseline)));
             self.next_control = Some(self.control_after(instant));
         }
+    }
+
+    /// The lowest median of the seconds before a span. The controls have them, so no more samples need be kept.
+    fn lowest_baseline(&self, start: SkyTime) -> Option<Duration> {
+        let recent = self.controls.iter().rev().take_while(|(instant, ..)| *instant + LOOK_BACK >= start);
+        recent.filter(|(instant, ..)| *instant <= start).map(|&(.., baseline)| baseline).min()
     }
 
     /// One to two seconds later, so that spans do not overlap and cannot lock on to a rhythm of the load.
@@ -185,7 +215,7 @@ impl Pauses {
             handover.excused = containment.excuses(change.span().0, change.span().1);
         }
         let mut controls = Distribution::default();
-        for (instant, pause) in self.controls {
+        for (instant, pause, _) in self.controls {
             let (from, until) = (instant - 2 * MARGIN, instant + 2 * MARGIN);
             let near = |change: &Change| change.span().0 <= until && from <= change.span().1;
             if !self.changes.iter().any(near)

@@ -32,6 +32,17 @@ fn a_pause_is_the_worst_latency_anywhere_in_its_span() {
 }
 
 #[test]
+fn latency_that_was_raised_before_a_move_counts_against_the_early_median() {
+    let mut story = Story::new().moving(20_000);
+    story.stalls.extend((1_700..2_100).map(|n| n * 10..n * 10 + 9));
+    let findings = story.findings(&story.events());
+    assert_eq!(
+        (findings.handovers[0].pause_ms, findings.handovers[0].early_pause_ms()),
+        (Some(0.0), Some(5.0))
+    );
+}
+
+#[test]
 fn the_switch_holds_only_the_stalls_next_to_the_move() {
     let switch = |at| Story::new().moving(10_000).stalled(at..at + 19).verdict().figures.switch_ms.max;
     assert_eq!([9_900, 9_960, 10_030, 10_100].map(switch), [0.0, 15.0, 15.0, 0.0].map(Some));

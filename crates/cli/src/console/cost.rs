@@ -86,6 +86,7 @@ mod tests {
             pause_ms: None,
             switch_ms: None,
             baseline_ms: None,
+            early_baseline_ms: None,
             hop_ms: None,
             gap_ms: 0.0,
         };

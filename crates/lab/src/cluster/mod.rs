@@ -1,6 +1,7 @@
 //! A cluster on this machine: keys, emulated links, and one process for each host and cell.
 
 mod damage;
+mod forwarder;
 mod process;
 mod scratch;
 pub(crate) mod usage;
@@ -24,6 +25,7 @@ use statite_net::{AddressBook, AddressRule};
 use statite_protocol::{HostId, SiteId};
 use statite_sky::{ProcessId, Sky};
 
+pub(crate) use self::forwarder::Forwarder;
 use self::process::Launch;
 pub(crate) use self::process::{HostProcess, Watcher};
 use self::scratch::Scratch;
@@ -45,6 +47,7 @@ pub(crate) struct Testbed {
     pub cluster: Cluster,
     pub emulator: Emulator,
     pub hosts: BTreeMap<ProcessId, Arc<HostProcess>>,
+    pub forwarders: Vec<Forwarder>,
     /// Whether hosts keep unsynced writes where a power loss can drop them.
     pub volatile: bool,
     pub cores: Cores,
@@ -74,10 +77,14 @@ impl Testbed {
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
         let cores = Cores::reserve(scenario, sky);
+        let mut settings = emulation(blueprint, &cores);
+        let mut forwarders = Forwarder::place(scenario, &mut settings.terminals);
+        settings.forwarders = forwarders.iter().map(|forwarder| forwarder.terminal).collect();
+        let machines: Vec<_> = settings.terminals.iter().map(|terminal| terminal.machine).collect();
         // Its threads begin on the cores of the thread that starts them.
         let start = || {
             statite_host::keep_off_live_cores();
-            Emulator::start(sky.clone(), emulation(blueprint, &cores))
+            Emulator::start(sky.clone(), settings)
         };
         let emulator =
             std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
@@ -92,6 +99,7 @@ impl Testbed {
             cluster: Cluster::new(file, sky.clone()),
             emulator,
             hosts: BTreeMap::new(),
+            forwarders: Vec::new(),
             volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
             cores,
             scratch: Scratch::new(&scenario.lab, blueprint.fleet.run(), blueprint.fleet.place.this)?,
@@ -105,6 +113,11 @@ impl Testbed {
             process.start().doing(format_args!("start {}", blueprint.program.display()))?;
             testbed.hosts.insert(host, process);
         }
+        let is_here = |it: &&mut Forwarder| machines[it.terminal.0 as usize] == blueprint.fleet.place.this;
+        let launched =
+            forwarders.iter_mut().filter(is_here).try_for_each(|it| it.launch(&testbed, blueprint));
+        testbed.forwarders = forwarders;
+        launched?;
         let deadline = Instant::now() + START_PATIENCE;
         match testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
             Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.last_words())),
@@ -160,6 +173,7 @@ impl Testbed {
     }
 
     pub fn stop_hosts(&self) {
+        self.forwarders.iter().for_each(|forwarder| forwarder.signal(Signal::SIGKILL));
         self.hosts.values().for_each(|host| host.signal(Signal::SIGKILL));
         self.hosts.values().for_each(|host| _ = host.await_death(START_PATIENCE));
     }

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, Notice, SessionId};
-use statite_sky::{CellId, ProcessId};
+use statite_sky::{CellId, ProcessId, SiteId};
 
 use super::Director;
 use crate::hearsay::Sprung;
@@ -31,6 +31,7 @@ pub(super) enum Victim {
     Hosts(BTreeSet<ProcessId>),
     /// The first client of the session with this number.
     Client(usize),
+    Forwarder(SiteId, CellId),
     Sink,
 }
 
@@ -147,6 +148,10 @@ impl Director<'_> {
             Target::Role(Role::All) => sky.hosts().collect(),
             Target::Role(Role::Client) => {
                 return aim(Victim::Client(world.fleet.number_of(session?)? as usize));
+            }
+            Target::Role(Role::Forwarder) => {
+                let number = world.fleet.number_of(session?)? as usize;
+                return aim(Victim::Forwarder(world.scenario.session_plans(sky).get(number)?.site, cell?));
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };

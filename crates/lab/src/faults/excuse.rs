@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use statite_check::Severity;
 use statite_protocol::HostId;
-use statite_sky::CellId;
+use statite_sky::{CellId, SiteId};
 
 use super::aim::Victim;
 use crate::roles::Roles;
@@ -14,6 +14,7 @@ use crate::scenario::{Aftermath, Kind, Peers};
 /// One session, as it stands when a fault reaches it.
 pub(super) struct Exposure {
     pub session: usize,
+    pub site: SiteId,
     pub cell: CellId,
     pub roles: Roles,
     pub in_range: BTreeSet<HostId>,
@@ -25,6 +26,9 @@ impl Exposure {
         match victim {
             _ if kind.is_planned() => None,
             Victim::Sink => Some(Severity::Single),
+            &Victim::Forwarder(site, cell) => {
+                ((site, cell) == (self.site, self.cell)).then_some(Severity::Single)
+            }
             &Victim::Client(session) => (session == self.session).then_some(match kind {
                 Kind::ClientDropout {} | Kind::ClientSilence {} => Severity::Absence,
                 Kind::Partition { from: Peers::Source, .. } => Severity::Single,
@@ -86,8 +90,13 @@ mod tests {
     fn a_fault_excuses_only_what_it_could_cause() {
         let mut roles = Roles::default();
         roles.founded([0, 1, 2].map(|host| MemberId::new(HostId(host), 0)));
-        let exposure =
-            Exposure { session: 0, cell: CellId(1), roles, in_range: [HostId(0), HostId(1)].into() };
+        let exposure = Exposure {
+            session: 0,
+            site: SiteId(0),
+            cell: CellId(1),
+            roles,
+            in_range: [HostId(0), HostId(1)].into(),
+        };
         let on = |kind, hosts: &[u32]| {
             exposure.severity(
                 kind,

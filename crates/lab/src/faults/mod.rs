@@ -275,6 +275,7 @@ impl<'a> Director<'a> {
             let in_range = windows.iter().map(|window| window.host).collect();
             Exposure {
                 session: session.number as usize,
+                site: session.plan.site,
                 cell: home.map_or(CellId::FIRST, |(_, cell)| cell),
                 roles: home.map(|(id, _)| self.world.hearsay.roles(id)).unwrap_or_default(),
                 in_range,
@@ -289,7 +290,12 @@ impl<'a> Director<'a> {
         for (session, exposure) in self.world.sessions.iter().zip(self.exposures(now)) {
             let Some(severity) = exposure.severity(kind, &aim.victim) else { continue };
             if hit.insert(session.number) {
-                let lasts = excuse::acts_for(kind, severity, ends.saturating_sub(now));
+                let left = ends.saturating_sub(now);
+                let lasts = match aim.victim {
+                    // A crew replaces a dead host, and nothing replaces a forwarder.
+                    Victim::Forwarder(..) => left.max(excuse::acts_for(kind, severity, left)),
+                    _ => excuse::acts_for(kind, severity, left),
+                };
                 let delays_packets = excuse::delays_packets(kind) && aim.victim != Victim::Sink;
                 let fault = statite_check::Fault { kind: fault.to_string(), lasts, severity, delays_packets };
                 session.journal.add(now, statite_check::Event::Fault(fault));

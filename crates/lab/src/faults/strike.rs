@@ -11,7 +11,7 @@ use statite_protocol::HostId;
 
 use super::Director;
 use super::aim::{Aim, Victim};
-use crate::cluster::HostProcess;
+use crate::cluster::{Forwarder, HostProcess};
 use crate::load::Presence;
 use crate::rig::wire::Order;
 use crate::scenario::{Aftermath, Direction, Kind, Peers, millis};
@@ -28,6 +28,8 @@ pub(super) struct Blow {
     aim: Aim,
     hosts: Vec<Arc<HostProcess>>,
     rule: Option<RuleId>,
+    /// Keeps hosts that are cut off from each other from talking through a forwarder.
+    forwarders_cut: Option<RuleId>,
     disks_felt: u64,
 }
 
@@ -44,11 +46,16 @@ impl Director<'_> {
         hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
     }
 
+    fn forwarder(&self, victim: &Victim) -> Option<&Forwarder> {
+        self.world.testbed.forwarders.iter().find(|it| *victim == Victim::Forwarder(it.site, it.cell))
+    }
+
     /// Whether this machine has anything to strike. Packets and the sink's requests pass through any.
     pub(super) fn has_victim(&self, kind: Kind, victim: &Victim) -> bool {
         match victim {
             _ if kind.is_for_packets() || kind.is_planned() => true,
             &Victim::Client(session) => self.world.session(session).is_some(),
+            Victim::Forwarder(..) => self.forwarder(victim).is_some_and(Forwarder::is_up),
             _ => self.processes(victim).iter().any(|host| host.is_up()),
         }
     }
@@ -78,16 +85,23 @@ impl Director<'_> {
                 _ => {}
             }
         }
+        match (self.forwarder(&aim.victim), kind) {
+            (Some(forwarder), Kind::Kill { .. }) => forwarder.signal(Signal::SIGKILL),
+            (Some(forwarder), Kind::Freeze {}) => forwarder.signal(Signal::SIGSTOP),
+            _ => {}
+        }
         if let Some(cut) = sink_cut(kind, &aim.victim) {
             self.world.sink.cut(number, cut);
         }
         let rule = self.rule(kind, aim).map(|rule| emulator.impose(rule));
-        Blow { number, kind, aim: aim.clone(), hosts, rule, disks_felt }
+        let forwarders_cut = self.forwarders_cut(kind, aim).map(|rule| emulator.impose(rule));
+        Blow { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disks_felt }
     }
 
     /// The part of striking that takes time.
     pub(super) fn follow_through(&self, blow: &Blow, random: &mut impl Rng) -> Outcome {
         match blow.kind {
+            _ if matches!(blow.aim.victim, Victim::Forwarder(..)) => Ok(()),
             Kind::Kill { disk } => {
                 let mut damaged = false;
                 for host in &blow.hosts {
@@ -132,6 +146,16 @@ impl Director<'_> {
                 _ => {}
             }
         }
+        match (self.forwarder(&blow.aim.victim), blow.kind) {
+            (Some(forwarder), Kind::Kill { .. }) => {
+                forwarder
+                    .start()
+                    .map_err(|error| format!("the forwarder could not be restarted: {error}"))?;
+            }
+            (Some(forwarder), Kind::Freeze {}) => forwarder.signal(Signal::SIGCONT),
+            _ => {}
+        }
+        blow.forwarders_cut.map(|rule| testbed.emulator.lift(rule));
         let harmed =
             blow.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(blow.number);
         match (blow.kind, &blow.aim.victim) {
@@ -160,10 +184,30 @@ impl Director<'_> {
         operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
     }
 
+    /// Any other partition that separates hosts has the forwarders on its other side already.
+    fn forwarders_cut(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
+        let (Kind::Partition { from: peers @ (Peers::Hosts | Peers::Source), .. }, Victim::Hosts(hosts)) =
+            (kind, &aim.victim)
+        else {
+            return None;
+        };
+        // A copy from the source may be passed on by a third host.
+        let hosts = hosts.iter().copied().chain(aim.source.filter(|_| peers == Peers::Source));
+        let forwarders: BTreeSet<_> =
+            self.world.testbed.forwarders.iter().map(|it| Party::Terminal(it.terminal)).collect();
+        (!forwarders.is_empty()).then(|| Rule {
+            from: Parties::Only(hosts.map(Party::Host).collect()),
+            to: Parties::Only(forwarders),
+            both_ways: true,
+            harm: Harm::Cut,
+        })
+    }
+
     fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
         let victims: BTreeSet<Party> = match &aim.victim {
             Victim::Hosts(hosts) => hosts.iter().copied().map(Party::Host).collect(),
             &Victim::Client(session) => [Party::Terminal(self.world.session(session)?.terminals[0])].into(),
+            Victim::Forwarder(..) => [Party::Terminal(self.forwarder(&aim.victim)?.terminal)].into(),
             Victim::Sink => return None,
         };
         let harm = match kind {

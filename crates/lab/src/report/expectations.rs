@@ -46,6 +46,7 @@ pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence)
     }
     let mut unmet: Vec<_> =
         unmet.into_iter().map(|what| Violation::of_run(Promise::CompleteRecord, what)).collect();
+    unmet.extend(far_handovers(report));
     if expect.no_refusal && figures.refusals > 0 {
         let what = format!("there were {} refusals, and the scenario allows none", figures.refusals);
         unmet.push(Violation::of_run(Promise::RefusalIsRare, what));
@@ -56,6 +57,35 @@ pub(super) fn unmet(report: &Report, plans: &[SessionPlan], evidence: &Evidence)
         short
             .extend(unserved.map(|count| format!("refused sessions had {count} inputs unserved at the end")));
         unmet.extend(short.into_iter().map(|what| Violation::of_run(Promise::Overload, what)));
+    }
+    unmet
+}
+
+fn far_handovers(report: &Report) -> Vec<Violation> {
+    let (expect, far, mut unmet) = (&report.scenario.expect, report.figures.far_early_pause_ms, Vec::new());
+    if let Some(share) = expect.far_share {
+        let (all, limit) = (report.figures.pause_ms.count, report.scenario.limits().pause_p95_ms);
+        if far.count == 0 || (far.count as f64) < share * all as f64 {
+            let what = format!(
+                "{} of {all} planned handovers were far, and the scenario expects a share of {share}",
+                far.count
+            );
+            unmet.push(Violation::of_run(Promise::CompleteRecord, what));
+        }
+        if let Some(p95) = far.p95.filter(|&p95| expect.timing && p95 > limit) {
+            let what = format!(
+                "p95 of far handovers is {p95:.2} ms against the early median, over the limit of {limit} ms"
+            );
+            unmet.push(Violation::of_run(Promise::Pause, what));
+        }
+    }
+    if let Some((found, most)) =
+        report.link.ground_growth.zip(expect.ground_growth).filter(|(found, most)| found > most)
+    {
+        let what = format!(
+            "forwarders added a share of {found:.3} to the ground links' bytes, and the scenario allows {most}"
+        );
+        unmet.push(Violation::of_run(Promise::CompleteRecord, what));
     }
     unmet
 }

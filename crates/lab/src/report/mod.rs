@@ -56,8 +56,10 @@ pub struct Evidence {
     /// How many sessions had a client told that its buffer was full.
     #[serde(default)]
     pub pushed_back: u64,
-    /// Of all host processes, from their start to their end.
+    /// Of all hosts' and forwarders' processes, from their start to their end.
     pub cpu_s: f64,
+    #[serde(default)]
+    pub forwarder_cpu_s: f64,
     /// Of the lab, its link emulator and its checkers, while load was offered.
     pub lab_cpu_s: f64,
     /// The same from its start to its end, as `cpu_s` is.
@@ -137,6 +139,9 @@ pub struct Report {
     /// From an operator's `move` until the session's clients heard from the new host.
     pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
+    /// The part of that cost which is the forwarders'.
+    #[serde(default)]
+    pub forwarder_us_per_input: Option<f64>,
     pub lab_us_per_input: Option<f64>,
     #[serde(default)]
     pub compute_us_per_input: Compute,
@@ -198,6 +203,7 @@ impl Report {
             pushed_back: evidence.pushed_back,
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
+            forwarder_us_per_input: ratio(evidence.forwarder_cpu_s * 1e6, served),
             lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
             compute_us_per_input: Compute::of(&evidence.compute_us, &plans),
             lifetimes: Lifetimes::of(evidence, scenario, &plans),
@@ -241,7 +247,7 @@ impl Report {
 fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(
-        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell,excused"
+        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell,excused,early_baseline_ms"
             .split(','),
     )?;
     for it in &evidence.findings.handovers {
@@ -259,6 +265,7 @@ fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()
             times,
             evidence.cells.get(&it.session),
             it.excused,
+            it.early_baseline_ms,
         ))?;
     }
     csv.flush()

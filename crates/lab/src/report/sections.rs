@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use statite_check::{Figures, Spread, Usage};
-use statite_emulator::{Drops, Lateness, Record, TrunkRecord};
+use statite_emulator::{Bytes, Drops, Lateness, Record, TrunkRecord};
 use statite_sky::ProcessId;
 
 use super::{Evidence, ThreadGroups};
@@ -25,6 +25,12 @@ pub struct Link {
     pub bytes_per_handover: Option<f64>,
     pub live_bytes: u64,
     pub bulk_bytes: u64,
+    /// Up from and down to the sites, forwarders' bytes included.
+    #[serde(default)]
+    pub ground_bytes: u64,
+    /// Forwarders' bytes over clients'.
+    #[serde(default)]
+    pub ground_growth: Option<f64>,
     pub mtu: usize,
     pub drops: Drops,
 }
@@ -97,7 +103,11 @@ impl Link {
     pub(super) fn of(links: &Record, figures: &Figures, mtu: usize) -> Self {
         let bulk_bytes = links.between_hosts.iter().map(|bytes| bytes.bulk).sum();
         let handovers = figures.handovers.planned + figures.handovers.unplanned;
+        let (ground_bytes, forwarded) =
+            (links.ground.iter().map(Bytes::total).sum::<u64>(), links.forwarded_bytes);
         Self {
+            ground_bytes,
+            ground_growth: ratio(forwarded as f64, ground_bytes.saturating_sub(forwarded) as f64),
             peak_use: links.peak_use(),
             bytes_per_handover: ratio(bulk_bytes as f64, handovers as f64),
             live_bytes: links.between_hosts.iter().map(|bytes| bytes.live).sum(),

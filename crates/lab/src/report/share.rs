@@ -95,6 +95,7 @@ impl Evidence {
         self.links.merge(other.links);
         self.pushed_back += other.pushed_back;
         self.cpu_s += other.cpu_s;
+        self.forwarder_cpu_s += other.forwarder_cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;
         self.whole_lab_cpu_s += other.whole_lab_cpu_s;
         self.machine_loads.extend(other.machine_loads);

@@ -50,6 +50,14 @@ impl Display for Report {
             Figure(self.usage.memory_per_state),
             Figure(self.lab.cores)
         )?;
+        if let Some(growth) = self.link.ground_growth.filter(|&growth| growth > 0.0) {
+            let cost = Figure(self.forwarder_us_per_input);
+            writeln!(
+                f,
+                "forwarders added {:.1}% to the bytes on the ground links, and cost {cost} us per input",
+                100.0 * growth
+            )?;
+        }
         let compute = &self.compute_us_per_input;
         let [measured, nominal] = [compute.measured, compute.nominal].map(Figure);
         writeln!(
@@ -127,6 +135,9 @@ impl Report {
             ("switch, ms", figures.switch_ms),
             ("control, ms", figures.control_ms),
         ];
+        let far =
+            [("far pause, ms", figures.far_pause_ms), ("far, early median, ms", figures.far_early_pause_ms)];
+        let pauses = pauses.into_iter().chain(far.into_iter().filter(|(_, spread)| spread.count > 0));
         let bare = self.bare_path.iter().flat_map(|bare| {
             [("bare path, no load, ms", bare.before_load_ms), ("bare path, loaded, ms", bare.under_load_ms)]
         });
@@ -150,7 +161,7 @@ impl Report {
             ]
         });
         for (name, Spread { count, p50, p95, p99, p999, max }) in
-            pauses.into_iter().chain(bare).chain(others).chain(machines)
+            pauses.chain(bare).chain(others).chain(machines)
         {
             let [p50, p95, p99, p999, max] = [p50, p95, p99, p999, max].map(Figure);
             writeln!(f, "{name:<24}{count:>10}{p50:>9}{p95:>9}{p99:>9}{p999:>9}{max:>9}")?;

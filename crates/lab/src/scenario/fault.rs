@@ -119,7 +119,7 @@ pub enum Aftermath {
 #[serde(
     untagged,
     expecting = "expected a host's number, a list of them, or one of source, successor, \
-    standby, follower, pair, crew, plane, all, client and sink"
+    standby, follower, pair, crew, plane, all, client, forwarder and sink"
 )]
 pub enum Target {
     Host(u32),
@@ -158,6 +158,8 @@ pub enum Role {
     All,
     /// The session's first client.
     Client,
+    /// The forwarder of the session's site and cell.
+    Forwarder,
     /// The effect sink.
     Sink,
 }

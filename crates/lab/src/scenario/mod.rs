@@ -162,6 +162,11 @@ pub struct Expect {
     pub handovers: u64,
     /// The least number of handovers of each session.
     pub handovers_per_session: u64,
+    /// The least share of planned handovers that are between hosts 20 ms or more apart. The promise about the pause
+    /// must then hold for those alone, against the lowest median of the 10 s before each.
+    pub far_share: Option<f64>,
+    /// The most that forwarders may add to the bytes on the ground links, as a share of clients'.
+    pub ground_growth: Option<f64>,
     /// The least number of faults injected.
     pub faults: u64,
     /// The least number of refusals.
@@ -193,6 +198,8 @@ impl Default for Expect {
         Self {
             handovers: 0,
             handovers_per_session: 0,
+            far_share: None,
+            ground_growth: None,
             faults: 0,
             refusals: 0,
             pushed_back: 0,

@@ -225,7 +225,7 @@ impl Fault {
         if let Cells::One(cell) = self.cell {
             within("cell", cell, 0..=cells - 1)?;
         }
-        let is_on_hosts = !matches!(target, Target::Role(Role::Client | Role::Sink));
+        let is_on_hosts = !matches!(target, Target::Role(Role::Client | Role::Forwarder | Role::Sink));
         require(is_on_hosts || self.cell == Cells::All, "cell", "only hosts have cells; leave this out")?;
         let hosts = match &target {
             Target::Host(host) => std::slice::from_ref(host),
@@ -240,6 +240,19 @@ impl Fault {
             }
             (Target::Role(Role::Client), kind) => {
                 (kind.is_for_clients() || kind.is_for_packets(), "this kind of fault is for hosts")
+            }
+            (Target::Role(Role::Forwarder), _) if !sky.has_forwarders() => {
+                (false, "there is no forwarder; set sky.far_handovers to \"forwarded\"")
+            }
+            (Target::Role(Role::Forwarder), Kind::Partition { from, .. }) => {
+                (!matches!(from, Peers::Clients | Peers::Sink), "a forwarder talks only to hosts")
+            }
+            (Target::Role(Role::Forwarder), kind) => {
+                let stops = matches!(kind, Kind::Kill { disk: Aftermath::Kept } | Kind::Freeze {});
+                (
+                    stops || kind.is_for_packets(),
+                    "a forwarder can be killed or frozen, or have its packets harmed",
+                )
             }
             (Target::Role(Role::Sink), kind) => {
                 let fits = matches!(kind, Kind::Partition { from: Peers::Everyone | Peers::Hosts, .. });
