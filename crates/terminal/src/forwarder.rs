@@ -6,9 +6,10 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use statite_client::Cluster;
+use statite_client::{Cluster, Updates};
+use statite_cluster::gossip;
 use statite_net::{
-    BindError, CellId, Credential, Endpoint, Event, HostId, Identity, Invalid, Peer, SiteId, SiteName,
+    BindError, CellId, Credential, Endpoint, Event, HostId, Identity, Invalid, Peer, Shared, SiteName,
 };
 use statite_sys::{Slices, prefer};
 
@@ -23,7 +24,7 @@ pub enum ForwarderError {
     NotAForwarder(Identity),
     #[error("hosts would not accept the credential: {0}")]
     Invalid(#[from] Invalid),
-    #[error("the credential is for site {0:?}, which the cluster file does not have; add it there")]
+    #[error("the credential is for site {0:?}, which the cluster file does not have; get a newer one")]
     NoSuchSite(SiteName),
     #[error("the credential is for cell {0}, which the cluster file does not have; get a newer one")]
     NoSuchCell(CellId),
@@ -34,8 +35,10 @@ pub enum ForwarderError {
 /// Serves one cell at one site.
 pub struct Forwarder {
     cluster: Cluster,
-    site: SiteId,
+    updates: Updates,
+    site: SiteName,
     endpoint: Endpoint,
+    net: Shared,
     in_range: Vec<HostId>,
 }
 
@@ -46,17 +49,18 @@ impl Forwarder {
         credential: Credential,
         bind: Option<SocketAddr>,
     ) -> Result<Self, ForwarderError> {
-        let Identity::Forwarder { site: name, cell } = credential.identity() else {
+        let Identity::Forwarder { site, cell } = credential.identity() else {
             return Err(ForwarderError::NotAForwarder(credential.identity()));
         };
         cluster.file.trust().check(&credential)?;
-        let site = cluster.sky.site_named(&name).ok_or(ForwarderError::NoSuchSite(name))?;
+        cluster.sky.site_named(&site).ok_or(ForwarderError::NoSuchSite(site))?;
         if cell.0 >= cluster.file.book.cells() {
             return Err(ForwarderError::NoSuchCell(cell));
         }
-        let mut config = cluster.caller(bind.or(cluster.file.site_binds.get(&name).copied()), credential);
+        let mut config = cluster.caller(bind.or(cluster.file.site_binds.get(&site).copied()), credential);
         config.queue_bytes = QUEUE_BYTES;
-        Ok(Self { endpoint: Endpoint::bind(config)?, cluster, site, in_range: Vec::new() })
+        let (net, updates) = (config.shared.clone(), Updates::new(Instant::now()));
+        Ok(Self { endpoint: Endpoint::bind(config)?, net, cluster, updates, site, in_range: Vec::new() })
     }
 
     /// Serves until the process ends.
@@ -65,6 +69,7 @@ impl Forwarder {
         let (mut events, mut look_at) = (Vec::new(), Instant::now());
         loop {
             if Instant::now() >= look_at {
+                self.follow_configuration();
                 self.follow_sky();
                 look_at = Instant::now() + LOOK_EVERY;
             }
@@ -77,6 +82,9 @@ impl Forwarder {
 
     fn on_event(&mut self, event: Event) {
         match event {
+            Event::Message { from: Peer::Host(host), lane: gossip::LANE, bytes } => {
+                self.updates.on_message(host, &bytes, &self.cluster, &mut self.endpoint)
+            }
             Event::Message { from: Peer::Host(host), bytes, .. } => _ = self.endpoint.forward(host, bytes),
             Event::Connected(Peer::Host(host)) => tracing::info!(%host, "connected"),
             Event::Rejected { host, reason } => tracing::warn!(%host, %reason, "rejected"),
@@ -84,8 +92,18 @@ impl Forwarder {
         }
     }
 
+    fn follow_configuration(&mut self) {
+        let newest = self.cluster.newest();
+        if newest.configuration.stamp != self.cluster.configuration.stamp {
+            self.net.set_cluster(newest.file.book.clone(), newest.file.trust());
+            self.cluster = newest;
+        }
+        self.updates.poll(Instant::now(), &self.cluster, &mut self.endpoint);
+    }
+
     fn follow_sky(&mut self) {
-        let windows = self.cluster.sky.in_range(self.site, self.cluster.sky_time(Instant::now()));
+        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        let windows = sky.site_named(&self.site).map_or_else(Vec::new, |site| sky.in_range(site, now));
         let in_range: Vec<_> = windows.iter().map(|window| window.host).collect();
         for &set in self.in_range.iter().filter(|host| !in_range.contains(host)) {
             self.endpoint.disconnect(set);

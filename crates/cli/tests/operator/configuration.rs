@@ -9,7 +9,7 @@ use statite_cluster::{ClusterFile, Signed, read_secret};
 use statite_net::{CellId, HostAddress, HostId, ProcessId, Versions};
 use statite_sky::WrittenPass;
 
-use crate::fleet::{Fleet, HOSTS, eventually};
+use crate::fleet::{Fleet, HOSTS, Process, eventually};
 use crate::load::Load;
 use crate::probe::Client;
 use crate::service::Service;
@@ -118,6 +118,27 @@ fn hosts_sites_and_cells_come_and_go_while_a_session_is_served() {
         fleet.failure(2, "cluster apply draft.toml").contains("session apart: its cell 1 would be removed")
     );
     assert_eq!(load.finish().refusals, 0);
+}
+
+#[test]
+fn a_forwarder_with_an_old_file_calls_a_host_that_has_been_added() {
+    let mut fleet = Fleet::start();
+    fleet.text("keys forwarder farm --out farm.credential");
+    assert!(fleet.failure(2, "forwarder operator.credential").contains("`statite keys forwarder`"));
+    let (log, mut command) =
+        (fleet.path("forwarder.log"), fleet.command("forwarder farm.credential --cluster installed.toml"));
+    let _forwarder = Process(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+
+    let new = ProcessId::from(HostId(HOSTS));
+    fleet.edit_cluster("cluster.toml", |file| {
+        file.book.hosts.push(fleet.spare_address(new));
+        file.sky.passes.push(WrittenPass { host: HOSTS, ..file.sky.passes[0].clone() });
+    });
+    fleet.json("cluster apply");
+    fleet.add_process(new);
+    eventually("it has called the new host", || {
+        fs::read_to_string(&log).unwrap().contains("connected host=h4")
+    });
 }
 
 #[test]
