@@ -120,11 +120,14 @@ impl Operator {
     ) -> Option<[HostId; 3]> {
         loop {
             let crew = self.lightest_crew(new, avoid, busy)?;
-            let unmeasured: Vec<_> =
-                crew.into_iter().filter(|host| new.needs.cores > 0.0 && !busy.0.contains_key(host)).collect();
+            let unmeasured: Vec<_> = crew
+                .into_iter()
+                .filter(|host| new.needs.cores > 0.0 && !busy.by_host.contains_key(host))
+                .collect();
             // A host that does not answer is found out when it is asked to reserve.
             let share = |speed: Option<SpeedReport>| speed.map_or(0.0, |it| it.busy_share(&new.needs));
-            busy.0.extend(unmeasured.iter().copied().zip(self.speeds_of(&unmeasured).into_iter().map(share)));
+            busy.by_host
+                .extend(unmeasured.iter().copied().zip(self.speeds_of(&unmeasured).into_iter().map(share)));
             if unmeasured.iter().all(|&host| busy.of(host) < LIGHT) {
                 return Some(crew);
             }

@@ -89,10 +89,14 @@ impl World<'_> {
             let crews = (0..SALTS)
                 .filter_map(|n| sky.first_crew_given(&busy, session.site, salt.wrapping_add(n), &avoid, now));
             let crew = crews.min_by_key(|crew| led.get(&crew[0].in_cell(session.cell)))?;
-            let report = |host| SpeedReport { speed: setup.trial(host, now), corrections: Vec::new() };
-            let measured = busy.0.len();
-            busy.0.extend(crew.map(|host| (host, report(host).busy_share(&needs))));
-            if busy.0.len() > measured {
+            let report = |host| SpeedReport {
+                speed: setup.trial(host, now),
+                corrections: Vec::new(),
+                room: <_>::default(),
+            };
+            let measured = busy.by_host.len();
+            busy.by_host.extend(crew.map(|host| (host, report(host).busy_share(&needs))));
+            if busy.by_host.len() > measured {
                 continue;
             }
             match crew.map(|host| self.reserve(session, host).ok_or(host)) {

@@ -31,7 +31,7 @@ use crate::siblings::Siblings;
 use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
 use crate::transfers::Transfers;
-use crate::{Environment, HostConfig, directories, usher};
+use crate::{Environment, HostConfig, directories, machine, usher};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
@@ -118,8 +118,10 @@ impl Host {
         let (live, bulk) = (port(config.bind.live, Plane::Live), port(config.bind.bulk, Plane::Bulk));
         let endpoint = Endpoint::bind(live)?;
         let (mailbox, inbox) = Mailbox::new(endpoint.waker());
+        let (disk, mut settings) = (environment.disk(), config.settings());
+        machine::cap(&mut settings.limits, &*disk, [&log_directory, &base_directory]);
         let (store, stored) = Store::open(
-            environment.disk(),
+            disk,
             &log_directory,
             &base_directory,
             statite_store::Settings {
@@ -159,7 +161,7 @@ impl Host {
             mailbox: mailbox.clone(),
         };
         let live = Live {
-            driver: Driver::new(id, config.settings(), rand::random(), stored, clock.now()),
+            driver: Driver::new(id, settings, rand::random(), stored, clock.now()),
             copies: Copies::new(supplies, donors, &spawner),
             transfers: Transfers::new(courier, bases.clone(), telemetry.clone(), mailbox.clone(), &spawner),
             callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),

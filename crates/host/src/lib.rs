@@ -27,6 +27,7 @@ mod directories;
 mod environment;
 mod host;
 mod live;
+mod machine;
 mod mail;
 mod monitor;
 mod planner;

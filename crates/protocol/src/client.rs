@@ -470,7 +470,7 @@ impl Client {
 
     fn hear(&mut self, now: Time, reason: Reason) {
         let hope = |reason: &Reason| match reason {
-            Reason::Disputed { .. } | Reason::Suspended(_) | Reason::TooManyClients => 3,
+            Reason::Disputed { .. } | Reason::Suspended(_) | Reason::TooManyClients | Reason::Overloaded => 3,
             Reason::Recovering => 2,
             Reason::Ended(_) => 0,
             _ => 1,
@@ -513,7 +513,7 @@ impl Client {
         self.hello_at = now + HELLO_INTERVAL;
         let searching = self.is_searching(now);
         // Moving the session would not help a client that its source has turned away.
-        let is_turned_away = matches!(&self.rumour, Some((Reason::TooManyClients | Reason::Suspended(_), at)) if now.since(*at) < COMPLAIN_AFTER);
+        let is_turned_away = matches!(&self.rumour, Some((Reason::TooManyClients | Reason::Suspended(_) | Reason::Overloaded, at)) if now.since(*at) < COMPLAIN_AFTER);
         let hello = Hello {
             holder: self.holder,
             fresh: self.fresh && self.source.is_none(),

@@ -9,7 +9,7 @@ use statite_sky::{Advice, HostId, SiteName, Situation};
 
 use crate::wire::{ClientMessage, Duty, HostMessage, PeerMessage};
 use crate::{
-    Batch, Charter, ClientId, Crew, Digest, Divergence, Effect, Ending, Entry, Index, Ledger, Outcome,
+    Batch, Charter, ClientId, Cores, Crew, Digest, Divergence, Effect, Ending, Entry, Index, Ledger, Outcome,
     Position, Ran, Seq, SessionId, Speed, Term, Ticket, Time, Write,
 };
 
@@ -66,7 +66,7 @@ pub enum Input {
         advice: Box<Advice>,
     },
     /// The answer to [`Action::Trial`].
-    Trial(Speed),
+    Trial(Speed, Cores),
 }
 
 /// Something to do, at once and without blocking. Messages may be lost; nothing else may.
@@ -148,7 +148,7 @@ pub enum Action {
         session: SessionId,
         situation: Situation,
     },
-    /// Measure this host's speed. It must be answered.
+    /// Measure this host's speed, and count its idle cores. It must be answered.
     Trial,
     Notice {
         session: SessionId,
@@ -320,6 +320,8 @@ pub enum Notice {
         why: String,
     },
     CopyFailed(String),
+    /// This host has stopped its copy for want of processor time, or has started it again.
+    Paused(bool),
     /// This host gave up its identity, because the crew has lost its majority.
     Sealed,
     Refounded {

@@ -45,11 +45,42 @@ pub struct Workload {
     pub engine: Engine,
 }
 
+/// A host's processor, as of a trial.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cores {
+    /// All that its copies could ever have.
+    pub total: f32,
+    /// How many nothing has used, on average since the trial before.
+    pub idle: f32,
+}
+
+impl Cores {
+    pub const UNLIMITED: Self = Self { total: f32::INFINITY, idle: f32::INFINITY };
+}
+
+/// The cores that a host could give to one more copy. It would pause followers to make room for a source.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    pub as_source: f32,
+    pub as_follower: f32,
+}
+
+impl Room {
+    pub const NONE: Self = Self { as_source: 0.0, as_follower: 0.0 };
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { as_source: f32::INFINITY, as_follower: f32::INFINITY }
+    }
+}
+
 /// What a host tells those who consider it for a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SpeedReport {
     pub speed: Speed,
     pub corrections: Vec<Correction>,
+    pub room: Room,
 }
 
 impl SpeedReport {

@@ -15,7 +15,7 @@ use statite_courier::donating::{Message, Stripe, TransferId};
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
-use statite_protocol::{Action, Call, CopyId, Driver, Input, ServiceAnswer, SessionId, Time};
+use statite_protocol::{Action, Call, CopyId, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
 use statite_sim::Alarm;
 use statite_sky::{HostId, ProcessId, Situation};
 
@@ -216,8 +216,12 @@ impl Process {
             }
             Action::Plan { session, situation } => self.plan(outside, session, situation),
             Action::Trial => {
+                let cores = outside.setup.scenario.hosts.cores(self.id.host);
+                // The machine is large, and nothing else runs on it.
+                let cores =
+                    Cores { total: cores.map_or(f32::INFINITY, |it| it.get() as f32), ..Cores::UNLIMITED };
                 let speed = outside.setup.trial(self.id.host, outside.now());
-                self.answer(outside, TRIAL, Input::Trial(speed));
+                self.answer(outside, TRIAL, Input::Trial(speed, cores));
             }
             Action::Notice { session, notice } => {
                 outside.watch.on_notice(outside.now(), outside.numbers[&session], self.id.host, &notice)

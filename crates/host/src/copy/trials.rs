@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use statite_membrane::{Engine, Trial};
-use statite_protocol::{Input, Speed};
+use statite_protocol::{Cores, Input, Speed};
 
 use super::Supplies;
 use super::speed::{Governor, Stopwatch};
+use crate::environment::Environment;
+use crate::machine::CoreCounter;
 use crate::threads::Spawner;
 
 const EMPTY_TURNS: u32 = 16;
@@ -21,27 +23,28 @@ const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 pub(super) struct Trials {
     supplies: Arc<Supplies>,
     spawner: Spawner,
-    /// The thread starts with the first request.
-    requests: Option<Sender<()>>,
+    requests: Sender<()>,
+    /// For the thread, which starts with the first request.
+    unstarted: Option<(Receiver<()>, CoreCounter)>,
 }
 
 impl Trials {
     pub fn new(supplies: Arc<Supplies>, spawner: &Spawner) -> Self {
-        Self { supplies, spawner: spawner.clone(), requests: None }
+        let (requests, asked) = crossbeam_channel::unbounded();
+        Self { supplies, spawner: spawner.clone(), requests, unstarted: Some((asked, CoreCounter::new())) }
     }
 
     /// The driver waits for each answer before it asks again.
     pub fn start(&mut self) {
-        let requests = self.requests.get_or_insert_with(|| {
-            let ((requests, asked), supplies) = (crossbeam_channel::unbounded(), self.supplies.clone());
-            self.spawner.spawn("trials", move || serve(&supplies, &asked));
-            requests
-        });
-        requests.send(()).expect("the thread outlives its handle");
+        if let Some((asked, counter)) = self.unstarted.take() {
+            let supplies = self.supplies.clone();
+            self.spawner.spawn("trials", move || serve(&supplies, &asked, counter));
+        }
+        self.requests.send(()).expect("the thread outlives its handle");
     }
 }
 
-fn serve(supplies: &Supplies, requests: &Receiver<()>) {
+fn serve(supplies: &Supplies, requests: &Receiver<()>, mut counter: CoreCounter) {
     while requests.recv().is_ok() {
         let mut trial = loop {
             match Trial::new(supplies.engine) {
@@ -53,11 +56,23 @@ fn serve(supplies: &Supplies, requests: &Receiver<()>) {
             std::thread::sleep(KEEP_INSTANCE);
         };
         loop {
-            supplies.mailbox.input(Input::Trial(measure(supplies, &mut trial)));
+            let cores = count_cores(&*supplies.environment, &mut counter);
+            supplies.mailbox.input(Input::Trial(measure(supplies, &mut trial), cores));
             if requests.recv_timeout(KEEP_INSTANCE).is_err() {
                 break;
             }
         }
+    }
+}
+
+fn count_cores(environment: &dyn Environment, counter: &mut CoreCounter) -> Cores {
+    let cores = counter.count();
+    // A copy that is slowed by sleeping takes no core meanwhile.
+    let sleeps = environment.speed() < 1.0 || !environment.least_turn_time().is_zero();
+    match environment.cores() {
+        Some(total) => Cores { total: total as f32, ..cores },
+        None if sleeps => Cores { total: f32::INFINITY, ..cores },
+        None => cores,
     }
 }
 

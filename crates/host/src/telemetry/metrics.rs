@@ -85,6 +85,7 @@ impl Metrics {
             Notice::CopyFailed(_) => trouble("copy_failed"),
             Notice::PassedOver { .. } => trouble("passed_over"),
             Notice::TurnFailed { .. } => trouble("turn_failed"),
+            Notice::Paused(true) => trouble("paused"),
             Notice::Sealed => trouble("sealed"),
             _ => {}
         }

@@ -64,7 +64,11 @@ fn log(session: SessionId, notice: &Notice) {
     let detail = detail.trim_start();
     match notice {
         Notice::Diverged { .. } => tracing::error!(%session, %detail, "{name}"),
-        Notice::CopyFailed(_) | Notice::Sealed | Notice::TurnFailed { .. } | Notice::Suspended(_) => {
+        Notice::CopyFailed(_)
+        | Notice::Paused(true)
+        | Notice::Sealed
+        | Notice::TurnFailed { .. }
+        | Notice::Suspended(_) => {
             tracing::warn!(%session, %detail, "{name}")
         }
         _ => tracing::info!(%session, %detail, "{name}"),

@@ -125,7 +125,12 @@ impl Meter {
 
     /// How long an entry that arrives now can expect to wait. `None` until that has been seen once.
     pub fn lag(&self, now: Time) -> Option<Duration> {
-        Some(self.last_lag?.max(self.target.map_or(Duration::ZERO, |(_, since)| now.since(since))))
+        Some(self.last_lag?.max(self.behind_for(now)))
+    }
+
+    /// For how long an entry that the copy has yet to reach has been waiting.
+    pub fn behind_for(&self, now: Time) -> Duration {
+        self.target.map_or(Duration::ZERO, |(_, since)| now.since(since))
     }
 
     /// The share of a core that this copy needs at `turn_rate` turns a second.

@@ -26,6 +26,7 @@ pub(crate) use projection::Projection;
 pub(crate) use relay::{Via, forward};
 
 use crate::context::{Context, Need};
+use crate::node::Activity;
 use crate::wire::{Ending, Hello, Tombstone};
 use crate::{
     Batch, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs, Notice, Origin,
@@ -44,6 +45,10 @@ pub(crate) struct Member {
     visitors: Visitors,
     needs: Needs,
     rebuild_at: Time,
+    /// The host has no processor time for the copy. As the source it runs no turns, and as a follower it replays none.
+    pub is_paused: bool,
+    /// No new turns are coming, so even a paused copy catches up with the log, and can then take over.
+    pub source_is_stopped: bool,
 }
 
 pub(crate) type Visitors = BTreeMap<ClientId, Visitor>;
@@ -70,7 +75,16 @@ pub(crate) struct Upkeep<'a> {
 impl Member {
     /// `copy` is one that was kept from an earlier identity.
     pub fn new(consensus: Consensus, bases: Bases, copy: Option<Projection>, needs: Needs) -> Self {
-        Self { consensus, bases, copy, visitors: BTreeMap::new(), needs, rebuild_at: Time::ZERO }
+        Self {
+            consensus,
+            bases,
+            copy,
+            visitors: BTreeMap::new(),
+            needs,
+            rebuild_at: Time::ZERO,
+            is_paused: false,
+            source_is_stopped: false,
+        }
     }
 
     /// Gives up the identity. Returns the bases on disk, and the copy if it has no job to finish.
@@ -128,6 +142,11 @@ impl Member {
     /// What the copy has done since this was last called.
     pub fn take_work(&mut self) -> Work {
         self.copy.as_mut().map(|copy| std::mem::take(&mut copy.meter.work)).unwrap_or_default()
+    }
+
+    /// The same for how long it waited.
+    pub fn take_activity(&mut self, now: Time) -> Activity {
+        self.copy.as_mut().map(|copy| copy.take_activity(now)).unwrap_or_default()
     }
 
     pub fn visitors(&self) -> &Visitors {
@@ -203,7 +222,7 @@ impl Member {
     /// Logs turns that it [`expects`](Self::expects).
     pub fn log_turns(&mut self, ctx: &mut Context, ran: Ran, usage: Usage) {
         let Some(copy) = &mut self.copy else { return };
-        copy.on_done(vec![ran.outcome], usage);
+        copy.on_done(ctx.now, vec![ran.outcome], usage);
         self.consensus.propose(ctx, EntryKind::Turns, ran.data);
     }
 
@@ -213,7 +232,7 @@ impl Member {
         match report {
             CopyReport::Ready { position, ledger } => copy.on_ready(ctx.now, position, *ledger),
             CopyReport::Replayed { outcomes, usage } if copy.expects(&outcomes) => {
-                copy.on_done(outcomes, usage)
+                copy.on_done(ctx.now, outcomes, usage)
             }
             CopyReport::Replayed { .. } => {
                 ctx.notice(Notice::CopyFailed("its reports came out of order".into()));
@@ -263,16 +282,16 @@ impl Member {
     pub fn advance(&mut self, ctx: &mut Context, eager: bool) {
         // A copy that is not hot yet will want the entries that arrive meanwhile, and memory is
         // cheaper than reading them back from a log that every session on the host shares.
-        let catching_up = self.copy.as_ref().is_some_and(|copy| !copy.is_hot(ctx.now));
+        let catching_up = self.copy.as_ref().is_some_and(|copy| !copy.is_hot(ctx.now)) && !self.is_paused;
         let extra = if catching_up { self.needs.state_bytes as usize / 4 } else { 0 };
         let applied = self.consensus.applied();
         self.consensus.log_mut().evict(ctx.now, applied, ctx.host.settings.log_cache_bytes + extra);
 
         let Some(copy) = &mut self.copy else { return };
-        if copy.release(ctx, &self.consensus) {
-            copy.feed(ctx, &mut self.consensus, eager);
-        } else {
+        if !copy.release(ctx, &self.consensus) {
             self.drop_copy(ctx);
+        } else if !self.is_paused || self.source_is_stopped {
+            copy.feed(ctx, &mut self.consensus, eager);
         }
     }
 
@@ -287,8 +306,10 @@ impl Member {
 
         // A copy that cannot keep up never cuts a base, so only a fetched one lets its log be trimmed.
         let is_outgrown = self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes);
+        let is_held = self.is_paused && !self.source_is_stopped;
         let must_restart = |copy: &Projection| {
-            copy.needs_newer_base(ctx, upkeep) || (is_outgrown && copy.falls_ever_further(ctx.now, upkeep))
+            copy.needs_newer_base(ctx, upkeep)
+                || (is_outgrown && copy.falls_ever_further(ctx.now, upkeep, is_held))
         };
         if let Some(donor) = donor.filter(|_| self.bases.can_start(ctx))
             && self.copy.as_ref().is_some_and(must_restart)
@@ -298,6 +319,10 @@ impl Member {
             self.copy = Some(Projection::build(ctx, &self.consensus, Origin::Fetch));
         }
         match &mut self.copy {
+            Some(_) if is_held => {}
+            Some(copy) if self.is_paused => {
+                donor.into_iter().for_each(|donor| copy.leap_to_spare_replay(ctx, donor))
+            }
             Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
             None if upkeep.waits_to_load && self.bases.to_build_from(&self.consensus, false).is_some() => {}
             None if ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),

@@ -10,6 +10,7 @@ use super::consensus::Consensus;
 use super::log::Verdict;
 use super::meter::{Forecast, Meter};
 use crate::context::{Context, Need};
+use crate::node::Activity;
 use crate::{
     Batch, Blueprint, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome, Position,
     Time, Usage,
@@ -63,6 +64,8 @@ pub(crate) struct Projection {
     fed: Position,
     done: Position,
     orders: usize,
+    /// Since it was last taken, and up to when its time with orders has been counted.
+    activity: (Activity, Time),
     feed_at: Time,
     /// The ledger as of `released_at`, and the outcomes after that, which await commit.
     released: Ledger,
@@ -95,6 +98,7 @@ impl Projection {
             fed: Position::GENESIS,
             done: Position::GENESIS,
             orders: 0,
+            activity: (Activity::default(), ctx.now),
             feed_at: Time::ZERO,
             released: Ledger::default(),
             released_at: Position::GENESIS,
@@ -188,8 +192,22 @@ impl Projection {
         ctx.need(Need::Order { session: ctx.session, copy: self.id, order });
     }
 
+    /// Call it before `orders` changes.
+    fn count_time(&mut self, now: Time) {
+        let since = std::mem::replace(&mut self.activity.1, now);
+        if self.orders > 0 {
+            self.activity.0.occupied += now.since(since);
+        }
+    }
+
+    pub fn take_activity(&mut self, now: Time) -> Activity {
+        self.count_time(now);
+        std::mem::take(&mut self.activity.0)
+    }
+
     pub fn run(&mut self, ctx: &mut Context, batch: Batch) {
         self.fed = batch.position;
+        self.count_time(ctx.now);
         self.orders += 1;
         self.order(ctx, Order::Run(batch));
     }
@@ -220,7 +238,10 @@ impl Projection {
         outcomes.first().is_none_or(|first| first.position.index == self.done.index.next())
     }
 
-    pub fn on_done(&mut self, outcomes: Vec<Outcome>, usage: Usage) {
+    pub fn on_done(&mut self, now: Time, outcomes: Vec<Outcome>, usage: Usage) {
+        self.count_time(now);
+        self.activity.0.orders += 1;
+        self.activity.0.running += usage.running;
         self.orders = self.orders.saturating_sub(1);
         self.state_bytes = usage.state_bytes;
         self.meter.worked(usage, &outcomes);
@@ -274,6 +295,7 @@ impl Projection {
                 self.feed_at =
                     (ctx.now + Duration::from_micros(1)).round_up(ctx.host.settings.replay_interval);
             }
+            self.count_time(ctx.now);
             self.orders += 1;
             self.order(ctx, Order::Replay { entries, eager: eager || self.is_strained });
         }
@@ -321,10 +343,23 @@ impl Projection {
             CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };
         if wanted && gains {
-            self.phase = Phase::Leaping { since: ctx.now, behind: forecast.behind };
-            self.order(ctx, Order::Leap { donor });
-            ctx.notice(Notice::Leaping { donor, behind: forecast.behind });
+            self.leap(ctx, donor, forecast.behind);
         }
+    }
+
+    /// For a copy whose host has no processor time to replay with. A leap that fails leaves it to replay all the same.
+    pub fn leap_to_spare_replay(&mut self, ctx: &mut Context, donor: HostId) {
+        let behind = self.meter.behind_for(ctx.now);
+        let may_leap = ctx.host.settings.catch_up != CatchUp::Replay && self.phase == Phase::Running;
+        if may_leap && behind > LEAST_BACKLOG {
+            self.leap(ctx, donor, behind);
+        }
+    }
+
+    fn leap(&mut self, ctx: &mut Context, donor: HostId, behind: Duration) {
+        self.phase = Phase::Leaping { since: ctx.now, behind };
+        self.order(ctx, Order::Leap { donor });
+        ctx.notice(Notice::Leaping { donor, behind });
     }
 
     /// Whether a copy that may not leap had better start again from a donor's state. A base on this host's own
@@ -340,14 +375,13 @@ impl Projection {
         applies && is_measured && can_keep_up && self.meter.forecast.is_some_and(is_far)
     }
 
-    /// Whether the copy is far behind, and too slow ever to make that up.
-    pub fn falls_ever_further(&self, now: Time, upkeep: &Upkeep) -> bool {
+    /// Whether the copy is far behind, and is held there or too slow ever to make that up.
+    pub fn falls_ever_further(&self, now: Time, upkeep: &Upkeep, is_held: bool) -> bool {
         let is_far = self.phase == Phase::Running && self.lag(now).is_none_or(|lag| lag > LEAST_BACKLOG);
         let has_had_its_time = now.since(self.began) > LEAST_LIFE;
-        is_far
-            && has_had_its_time
-            && !upkeep.catching_up
-            && self.meter.load(upkeep.turn_rate).is_some_and(|load| load >= 1.0)
+        let is_too_slow =
+            !upkeep.catching_up && self.meter.load(upkeep.turn_rate).is_some_and(|load| load >= 1.0);
+        is_far && has_had_its_time && (is_held || is_too_slow)
     }
 
     /// For a copy with speed to spare, that was built from this host's own disk.

@@ -46,6 +46,14 @@ impl Node {
         .find_map(|(short, why)| short.then_some(why))
     }
 
+    /// Why this host has no processor time for a new session, if it has none. A session that is running is not turned away
+    /// for that: it hears how much room there is, and comes only if it has nowhere else to keep its state.
+    pub(super) fn lacks_time_for(&self, now: Time, needs: Needs) -> Option<&'static str> {
+        let promised = self.offers.promised(now).chain([needs]);
+        let cores: f32 = promised.map(|needs| self.host.busy_share(&needs).min(1.0)).sum();
+        (cores >= self.shedder.room().as_follower).then_some("its processors are overloaded")
+    }
+
     pub(super) fn found(&mut self, now: Time, charter: Charter) -> Result<(), String> {
         let session = charter.id();
         if self.knows(session) {

@@ -8,10 +8,12 @@ mod operate;
 mod owner;
 mod remnant;
 mod seat;
+mod shedding;
 mod state;
 #[cfg(test)]
 mod tests;
 mod trials;
+mod waiting;
 
 use std::collections::BTreeMap;
 
@@ -21,7 +23,9 @@ use statite_sky::Booking;
 use self::offers::{Offers, Purpose};
 use self::remnant::Remnant;
 use self::seat::{Exit, Seat};
+use self::shedding::Shedder;
 use self::trials::Trials;
+pub(crate) use self::waiting::Activity;
 use crate::bookings::Origin;
 use crate::context::{Host, Need};
 use crate::member::{Papers, forward};
@@ -46,6 +50,7 @@ pub(crate) struct Node {
     unsynced_tombstone: Option<Ticket>,
     offers: Offers,
     trials: Trials,
+    shedder: Shedder,
     operator_draining: bool,
     disk_failing: bool,
 }
@@ -63,6 +68,7 @@ impl Node {
             unsynced_tombstone: None,
             offers,
             trials: Trials::default(),
+            shedder: Shedder::default(),
             operator_draining: false,
             disk_failing: false,
         };
@@ -102,7 +108,7 @@ impl Node {
                 }
                 return;
             }
-            Input::Trial(speed) => return self.on_trial(now, speed),
+            Input::Trial(speed, cores) => return self.on_trial(now, speed, cores),
             Input::OtherCell(bookings) => return self.host.bookings.hear(now, Origin::OtherCell, bookings),
             Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
@@ -138,6 +144,7 @@ impl Node {
     /// `now` must be freshly read: it is what leases are checked against.
     pub fn poll(&mut self, now: Time, actions: &mut Vec<Action>) {
         self.host.replicas = self.seats.len();
+        self.shed_if_due(now);
         let (mut exits, mut findings) = (Vec::new(), Vec::new());
         for (&session, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.wake <= now) {
             let ctx = &mut self.host.at(now, session);

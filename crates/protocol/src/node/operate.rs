@@ -11,17 +11,19 @@ use crate::{Charter, ClientId, Ending, Progress, SessionId, Time};
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
         let done = match request {
-            Request::Reserve(needs) => match self.shortage(now, needs) {
-                Some(why) => Err(format!("this host cannot take the session: {why}")),
-                None => {
-                    return Response::Reserved(self.offers.make(
-                        now,
-                        &mut self.host,
-                        Purpose::Founding,
-                        needs,
-                    ));
+            Request::Reserve(needs) => {
+                match self.shortage(now, needs).or_else(|| self.lacks_time_for(now, needs)) {
+                    Some(why) => Err(format!("this host cannot take the session: {why}")),
+                    None => {
+                        return Response::Reserved(self.offers.make(
+                            now,
+                            &mut self.host,
+                            Purpose::Founding,
+                            needs,
+                        ));
+                    }
                 }
-            },
+            }
             Request::Found(charter) => self.found(now, charter),
             Request::Speed => return self.speed_report(now).map_or(Response::Pending, Response::Speed),
             Request::Status => return Response::Status(self.status(now)),

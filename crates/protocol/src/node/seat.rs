@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use super::inquest::{Finding, Inquest};
+use super::shedding::{Claim, Priority};
 use super::state;
-use crate::context::Context;
+use crate::context::{Context, Host};
 use crate::member::{Member, Upkeep, Urgency};
 use crate::source::{Departure, Handover, Source};
 use crate::wire::{
     Brief, ClientMessage, Duty, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
     SessionStatus, Tombstone, Welcome,
 };
-use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, TICK, Term, Time};
+use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, SessionId, TICK, Term, Time};
 
 /// Without a leader for this long, a member asks what has become of the session.
 const ENQUIRE_AFTER: Duration = Duration::from_millis(500);
@@ -146,6 +147,7 @@ impl Seat {
             turn_rate: brief.turn_rate,
             catching_up: brief.catching_up,
         };
+        member.source_is_stopped = brief.is_stopped;
         member.keep_up(ctx, &upkeep);
 
         let report = Report {
@@ -156,10 +158,14 @@ impl Seat {
             fetch: member.fetch(),
             has_copy: member.copy().is_some(),
             lag: member.lag(ctx.now),
-            load: member.copy().and_then(|copy| copy.meter.load(brief.lasting_rate())),
+            load: member
+                .copy()
+                .and_then(|copy| copy.meter.load(brief.lasting_rate()))
+                .filter(|_| !member.is_paused),
             clients: member.visitors().keys().copied().collect(),
             unserved: member.hears_complaint(),
             draining: ctx.host.draining,
+            is_paused: member.is_paused,
             slow_disk_for: ctx.host.sync_times.slow_for(ctx.now),
         };
         ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
@@ -210,6 +216,7 @@ impl Seat {
         }
 
         let near = matches!(self.duty, Duty::Successor { near: true, .. });
+        self.member.source_is_stopped |= self.source.is_some() || self.handover.has_arrived();
         self.member.advance(ctx, near || self.source.is_some() || self.handover.has_arrived());
         if !self.member.consensus.knows_closed()
             && let Some(tombstone) = self.member.tombstone()
@@ -300,6 +307,20 @@ impl Seat {
             Finding::NoMajority => Some(Exit::Seal),
             Finding::Refound(_) | Finding::Lost => None,
         }
+    }
+
+    pub fn claim(&self, session: SessionId, host: &Host) -> Claim {
+        let (needs, is_serving) = (self.member.needs(), self.source.is_some());
+        let priority = match self.duty {
+            _ if is_serving => Priority::Service,
+            Duty::Successor { .. } => Priority::Service,
+            Duty::Standby if !self.member.source_is_stopped => Priority::Standby,
+            Duty::Standby | Duty::Witness => Priority::Follower,
+        };
+        // A copy is one thread.
+        let cores = host.busy_share(&needs).min(1.0);
+        let is_running = !self.member.is_paused;
+        Claim { session, priority, cores, state_bytes: needs.state_bytes, is_running, is_serving }
     }
 
     pub fn holding(&self) -> Holding {

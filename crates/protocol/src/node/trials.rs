@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Node;
 use crate::member::Work;
 use crate::wire::PeerBody;
-use crate::{Action, Correction, HostId, Needs, SessionId, Speed, SpeedReport, Time, Workload};
+use crate::{Action, Cores, Correction, HostId, Needs, Room, SessionId, Speed, SpeedReport, Time, Workload};
 
 /// A result is current for this long. A host with no copies runs a trial only when it is asked.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,9 +34,9 @@ impl Trials {
         self.latest.map_or(Time::ZERO, |(_, at)| at + TRIAL_INTERVAL)
     }
 
-    fn report(&self) -> Option<SpeedReport> {
+    fn report(&self, room: Room) -> Option<SpeedReport> {
         let corrections = self.corrections.iter().map(|&(correction, _)| correction).collect();
-        Some(SpeedReport { speed: self.latest?.0, corrections })
+        Some(SpeedReport { speed: self.latest?.0, corrections, room })
     }
 
     /// Returns the speed, if it has held since the trial before.
@@ -64,17 +64,21 @@ impl Node {
     /// `None` while that is being measured.
     pub(super) fn speed_report(&mut self, now: Time) -> Option<SpeedReport> {
         if now < self.trials.due() {
-            return self.trials.report();
+            return self.trials.report(self.shedder.room());
         }
+        self.start_trial();
+        None
+    }
+
+    pub(super) fn start_trial(&mut self) {
         if !std::mem::replace(&mut self.trials.is_running, true) {
             self.host.act(Action::Trial);
         }
-        None
     }
 
     pub(super) fn start_trial_if_due(&mut self, now: Time) {
         if !self.seats.is_empty() && now >= self.trials.due() {
-            self.speed_report(now);
+            self.start_trial();
         }
     }
 
@@ -86,12 +90,13 @@ impl Node {
         }
     }
 
-    pub(super) fn on_trial(&mut self, now: Time, speed: Speed) {
+    pub(super) fn on_trial(&mut self, now: Time, speed: Speed, cores: Cores) {
         let span = self.trials.latest.map_or(Duration::ZERO, |(_, at)| now.since(at));
         let held = self.trials.record(now, speed);
-        let mut replayed = Vec::new();
+        let (mut replayed, mut used) = (Vec::new(), Duration::ZERO);
         for seat in self.seats.values_mut() {
             let work = seat.member.take_work();
+            used += work.running;
             match (held, &mut seat.source) {
                 (None, _) => {}
                 (Some(speed), Some(source)) => source.on_work(&mut seat.member, work, span, speed),
@@ -101,7 +106,8 @@ impl Node {
         if let Some(speed) = held {
             self.learn_corrections(now, speed, span, replayed);
         }
-        self.host.speed = self.trials.report();
+        self.host.speed = self.trials.report(self.shedder.room());
+        self.on_cores(now, cores, used.div_duration_f32(span.max(Duration::from_millis(1))));
         for (asker, session) in std::mem::take(&mut self.trials.askers) {
             self.on_speed_asked(now, asker, session);
         }

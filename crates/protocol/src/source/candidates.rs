@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use statite_sky::{Advice, BusyShares};
 
-use super::roster::Roster;
+use super::roster::{Follower, Roster};
 use crate::context::Context;
 use crate::wire::PeerBody;
-use crate::{HostId, Needs};
+use crate::{HostId, MemberId, Needs, Room};
 
 /// A host that has not answered by then is invited all the same. Its first trial has to be compiled.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
@@ -35,7 +35,8 @@ impl Candidates {
         self.unmeasured.clear();
         for &host in advice.crew.iter().chain(&advice.upcoming) {
             let unanswered_for = ctx.host.peer_speeds.note_advised(ctx.now, host);
-            if !self.shares.0.contains_key(&host) && unanswered_for.is_none_or(|it| it < ANSWER_WITHIN) {
+            if !self.shares.by_host.contains_key(&host) && unanswered_for.is_none_or(|it| it < ANSWER_WITHIN)
+            {
                 self.unmeasured.push(host);
             }
             ask_if_due(ctx, host);
@@ -51,9 +52,13 @@ impl Candidates {
         self.last_resorts.contains(&host)
     }
 
+    pub fn is_hopeless(&self, host: HostId) -> bool {
+        self.shares.is_hopeless(host)
+    }
+
     /// Whether an answer has come that the advice is waiting for.
     pub fn has_news(&self, ctx: &Context) -> bool {
-        let is_news = |host| self.is_unmeasured(host) && !self.shares.0.contains_key(&host);
+        let is_news = |host| self.is_unmeasured(host) && !self.shares.by_host.contains_key(&host);
         !self.unmeasured.is_empty() && ctx.host.peer_speeds.reports().any(|(host, _)| is_news(host))
     }
 
@@ -69,29 +74,39 @@ impl Candidates {
         let (me, hot) = (ctx.host.id, roster.hot_hosts(ctx.now));
         let own = ctx.host.speed.iter().map(|own| (me, own));
         let reports: Vec<_> = ctx.host.peer_speeds.reports().chain(own).collect();
-        let shares = reports.iter().map(|&(host, report)| {
-            let share = match report.busy_share_among(&needs, reports.iter().map(|&(_, other)| other)) {
+        let mut shares = BusyShares::default();
+        for &(host, report) in &reports {
+            let share = report.busy_share_among(&needs, reports.iter().map(|&(_, other)| other));
+            let is_counted = |(member, follower): (MemberId, &Follower)| {
+                member.host() == host && follower.report.as_ref().is_none_or(|report| !report.is_paused)
+            };
+            let room =
+                if host == me || roster.iter().any(is_counted) { Room::default() } else { report.room };
+            let share = match share {
                 share if host == me && is_outrun => share.max(1.0),
+                share if share.min(1.0) > room.as_source => share.max(1.0),
                 share if hot.contains(&host) => share.min(MOST_IF_HOT),
                 share => share,
             };
-            let still_holds = |old: &f32| {
-                (1.0 / TOLERANCE..TOLERANCE).contains(&(share / old))
-                    && (share < 1.0 || *old >= BusyShares::HOPELESS)
-                    && (share > MOST_IF_HOT || *old < BusyShares::HOPELESS)
-            };
-            (host, self.shares.0.get(&host).copied().filter(still_holds).unwrap_or(share))
-        });
-        let shares = BusyShares(shares.collect());
+            shares.by_host.insert(host, steadied(self.shares.by_host.get(&host).copied(), share));
+            shares.full.extend((share.min(1.0) > room.as_follower).then_some(host));
+        }
         let is_a_discovery = |host| {
             roster.iter().any(|(member, _)| member.host() == host)
-                && self.shares.0.contains_key(&host)
+                && self.shares.by_host.contains_key(&host)
                 && !self.is_last_resort(host)
         };
-        self.last_resorts =
-            shares.0.keys().copied().filter(|&it| shares.is_hopeless(it) && !is_a_discovery(it)).collect();
+        self.last_resorts = shares
+            .by_host
+            .keys()
+            .copied()
+            .filter(|&it| shares.is_hopeless(it) && !is_a_discovery(it))
+            .collect();
         self.shares = shares;
-        let notable = self.shares.0.iter().filter(|&(&host, &share)| host != me && share >= NOTABLE);
+        let notable =
+            self.shares.by_host.iter().filter(|&(&host, &share)| {
+                host != me && (share >= NOTABLE || self.shares.full.contains(&host))
+            });
         notable.for_each(|(&host, _)| ask_if_due(ctx, host));
         self.shares.clone()
     }
@@ -101,4 +116,13 @@ fn ask_if_due(ctx: &mut Context, host: HostId) {
     if ctx.host.peer_speeds.take_question(ctx.now, host) {
         ctx.send(host, PeerBody::AskSpeed);
     }
+}
+
+fn steadied(old: Option<f32>, new: f32) -> f32 {
+    let still_holds = |&old: &f32| {
+        let was_hopeless = old >= BusyShares::HOPELESS;
+        let has_crossed = if was_hopeless { new <= MOST_IF_HOT } else { new >= 1.0 };
+        (1.0 / TOLERANCE..TOLERANCE).contains(&(new / old)) && !has_crossed
+    };
+    old.filter(still_holds).unwrap_or(new)
 }

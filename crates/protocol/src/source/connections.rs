@@ -152,6 +152,7 @@ impl Connections {
         (term, refounded, since): (Term, Term, Time),
         ledger: &Ledger,
         visitors: &mut Visitors,
+        is_overloaded: bool,
     ) {
         let clients = &ledger.clients;
         self.follow_ledger(ctx.now, clients, visitors);
@@ -165,6 +166,7 @@ impl Connections {
 
         let suspension = ledger.suspension.as_ref().filter(|_| ledger.closure == Closure::Open);
         let halt = suspension.map(|suspension| Reason::Suspended(suspension.failure.why.clone()));
+        let halt = halt.or((is_overloaded && ledger.closure == Closure::Open).then_some(Reason::Overloaded));
         // Clients that were not told would complain, and each new source would wait for the same client afresh.
         let is_braked = self.waits_for_a_client(ctx.now, clients);
         for (&client, visitor) in visitors.iter_mut() {

@@ -10,6 +10,7 @@ mod effects;
 mod gate;
 mod handover;
 mod log_paths;
+mod overload;
 mod pacer;
 mod placement;
 mod queue;
@@ -25,12 +26,13 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_sky::Advice;
+use statite_sky::{Advice, Move};
 
 use self::crossing::Crossing;
 use self::demand::Demand;
 pub(crate) use self::handover::Handover;
 use self::log_paths::LogPaths;
+use self::overload::{Outlook, Overload};
 use self::pacer::Pacer;
 use self::placement::Placement;
 use self::reshape::Reshaper;
@@ -77,6 +79,7 @@ pub(crate) struct Source {
     strain: Strain,
     pacer: Pacer,
     demand: Demand,
+    overload: Overload,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
     /// What an operator has asked for, which is logged once the service is open.
@@ -123,6 +126,7 @@ impl Source {
             strain: Strain::new(ctx.now),
             pacer: Pacer::default(),
             demand: Demand::default(),
+            overload: Overload::default(),
             service: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
@@ -345,7 +349,7 @@ impl Source {
         }
         let in_range = self.placement.is_in_range(ctx.host.id, ctx.now);
         if let Some(service) = self.service.as_mut().filter(|_| in_range) {
-            service.emit(ctx, member, self.inherited);
+            service.emit(ctx, member, self.inherited, self.overload.refuses());
         }
         if let Some(tombstone) = self.disband(ctx, member) {
             return Some(Departure::Disbanded(tombstone));
@@ -378,7 +382,13 @@ impl Source {
         if let Some(service) = &mut self.service {
             service.bar(&self.barred, member);
             service.close(self.closure);
-            service.run(ctx, member, &mut self.pacer, in_range && ctx.now >= self.turns_wait_until);
+            let has_time = !member.is_paused && !self.overload.stops_turns();
+            service.run(
+                ctx,
+                member,
+                &mut self.pacer,
+                in_range && has_time && ctx.now >= self.turns_wait_until,
+            );
         }
         None
     }
@@ -393,15 +403,20 @@ impl Source {
         let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
         let is_stranded = self.is_out_of_range(ctx);
-        self.demand.observe(Some(load).filter(|_| self.service.is_some() && !is_stranded));
+        self.overload.observe(ctx.now, self.outlook(ctx, member, load));
+        let is_overloaded = self.overload.stops_turns();
+        let load = if is_overloaded { Load::Ordinary } else { load };
+        self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx)));
+        if is_stranded || is_overloaded {
+            self.strain = Strain::new(ctx.now);
+        }
         if is_stranded {
             self.placement.forgive(Shunned::TooSlow);
-            self.strain = Strain::new(ctx.now);
             // Clients cannot wait to see whether the last source has come back since the election.
             self.predecessor.take().into_iter().for_each(|it| self.roster.end_roll_call(ctx.now, it));
         }
         self.pass_over_slow_disks(ctx, is_stranded);
-        if self.service.is_none() || is_stranded {
+        if self.is_stopped(ctx) {
             self.roster.excuse_everything();
         } else if load == Load::CatchingUp {
             // It runs turns faster than they arrive, which is no fair test of the others.
@@ -410,10 +425,11 @@ impl Source {
         for (host, why) in self.roster.unfit_hosts(ctx.now) {
             self.placement.shun(ctx, host, why);
         }
-        if load == Load::Outrun || ctx.now < self.turns_wait_until {
+        let is_outrun = load == Load::Outrun || is_overloaded;
+        if is_outrun || ctx.now < self.turns_wait_until {
             self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
         }
-        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since), load == Load::Outrun);
+        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since), is_outrun);
         self.crossing.advance(ctx, member, &self.roster, &self.placement);
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
@@ -425,6 +441,23 @@ impl Source {
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);
+        }
+    }
+
+    fn is_stopped(&self, ctx: &Context) -> bool {
+        self.service.is_none() || self.is_out_of_range(ctx) || self.overload.stops_turns()
+    }
+
+    fn outlook(&self, ctx: &Context, member: &Member, load: Load) -> Outlook {
+        let relief = self.placement.relief(ctx.now);
+        let is_ready = |next: Move| next.after.is_zero() && self.roster.hot_hosts(ctx.now).contains(&next.to);
+        let is_advised_to_leave = self.placement.has_advice_avoiding(ctx.host.id);
+        Outlook {
+            is_paused: member.is_paused,
+            load,
+            busy_share: ctx.host.busy_share(&member.needs()),
+            relief: if is_advised_to_leave { relief.map(|next| next.after) } else { Some(Duration::ZERO) },
+            may_leave_now: !is_advised_to_leave || relief.is_some_and(is_ready),
         }
     }
 
@@ -455,7 +488,7 @@ impl Source {
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
         // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
-        let catching_up = self.service.is_some() && !is_steady && !self.is_out_of_range(ctx);
+        let catching_up = self.service.is_some() && !is_steady && !self.is_stopped(ctx);
         let is_hot = |host| hot_followers.contains(&host);
         let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
@@ -508,6 +541,7 @@ impl Source {
                 needs: member.needs(),
                 turn_rate,
                 catching_up,
+                is_stopped: self.is_stopped(ctx),
                 via_site: self.crossing.is_via_site(follower.host()),
             };
             ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));

@@ -34,6 +34,8 @@ pub(super) struct Placement {
     advised_at: Time,
     asked_at: Option<Time>,
     avoiding: Vec<HostId>,
+    /// What was being avoided when the advice came.
+    avoided: Vec<HostId>,
     candidates: Candidates,
     shunned: BTreeMap<HostId, (Shunned, Time)>,
     /// The hosts that were taken back early, and until when they will not be again.
@@ -54,6 +56,7 @@ impl Placement {
             advised_at: now,
             asked_at: None,
             avoiding,
+            avoided: Vec::new(),
             candidates: Candidates::default(),
             shunned,
             on_probation: BTreeMap::new(),
@@ -195,11 +198,21 @@ impl Placement {
             });
         }
         self.candidates.on_advice(ctx, &advice);
+        self.avoided.clone_from(&self.avoiding);
         (self.advice, self.advised_at) = (Some(advice), ctx.now);
     }
 
     pub fn has_advice(&self) -> bool {
         self.advice.is_some()
+    }
+
+    pub fn has_advice_avoiding(&self, host: HostId) -> bool {
+        self.avoided.contains(&host)
+    }
+
+    /// The next move, if it is to a host that can run the session.
+    pub fn relief(&self, now: Time) -> Option<Move> {
+        self.next(now).filter(|next| !self.candidates.is_hopeless(next.to))
     }
 
     /// What is left of a span that the advice gave.

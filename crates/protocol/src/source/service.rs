@@ -307,7 +307,7 @@ impl Service {
     }
 
     /// Everything that the outside world sees of a session leaves from here.
-    pub fn emit(&mut self, ctx: &mut Context, member: &mut Member, inherited: Index) {
+    pub fn emit(&mut self, ctx: &mut Context, member: &mut Member, inherited: Index, is_overloaded: bool) {
         let lease = member.consensus.lease(ctx);
         let (Some((consensus, ledger, visitors)), Some(lease)) = (member.audience(inherited), lease) else {
             self.serving_since = None;
@@ -324,7 +324,7 @@ impl Service {
         if ledger.closure != Closure::Closed && ledger.owes_effects() {
             self.effects.issue(ctx, term, lease, ledger);
         }
-        self.connections.serve(ctx, (term, refounded, since), ledger, visitors);
+        self.connections.serve(ctx, (term, refounded, since), ledger, visitors, is_overloaded);
     }
 
     /// Judges a recovered log by what clients and the service have seen. Returns a term that this source's

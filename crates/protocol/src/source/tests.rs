@@ -52,7 +52,13 @@ impl Harness {
 
     fn serve(&mut self) -> Vec<Emit> {
         let ctx = &mut self.host.at(ms(self.now), SessionId::default());
-        self.connections.serve(ctx, (Term(5), self.refounded, ms(0)), &self.ledger, &mut self.visitors);
+        self.connections.serve(
+            ctx,
+            (Term(5), self.refounded, ms(0)),
+            &self.ledger,
+            &mut self.visitors,
+            false,
+        );
         let emit = |action| match action {
             Action::Reply { message: HostMessage::Emit(emit), .. } => emit,
             other => panic!("{other:?}"),

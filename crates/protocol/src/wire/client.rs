@@ -122,6 +122,7 @@ impl Refusal {
             | Reason::Recovering
             | Reason::Suspended(_)
             | Reason::Disputed { .. }
+            | Reason::Overloaded
             | Reason::TooManyClients => true,
             Reason::Ended(_) | Reason::Removed(_) | Reason::OutOfStep { .. } | Reason::Displaced { .. } => {
                 false
@@ -157,6 +158,8 @@ pub enum Reason {
     Displaced {
         generation: u32,
     },
+    /// The hosts in range have too little processor time for the session. Everything is kept.
+    Overloaded,
 }
 
 /// Why a session is over for a client.
@@ -179,6 +182,9 @@ impl fmt::Display for Reason {
             Self::Suspended(why) => write!(f, "the session is suspended, because the app failed: {why}"),
             Self::Disputed { .. } => {
                 f.write_str("the session is suspended, because its recovered log has been contradicted")
+            }
+            Self::Overloaded => {
+                f.write_str("the hosts in range have too little processor time for the session")
             }
             Self::TooManyClients => f.write_str("the session has as many connected clients as it can take"),
             Self::Ended(Ending::Closed) => f.write_str("the session was closed"),

@@ -141,6 +141,8 @@ pub struct Brief {
     pub turn_rate: f32,
     /// The source is working off a backlog, or may be about to, so that rate will not last.
     pub catching_up: bool,
+    /// The source runs no turns, so a paused copy can catch up once and then costs nothing.
+    pub is_stopped: bool,
     /// It should answer through the site's forwarder, as well as over the mesh.
     pub via_site: bool,
 }
@@ -186,6 +188,8 @@ pub struct Report {
     /// One of them says that the source has stopped serving it.
     pub unserved: bool,
     pub draining: bool,
+    /// Its host has no processor time for its copy.
+    pub is_paused: bool,
     /// For how long its host's syncs have been too slow for any follower there to be hot.
     pub slow_disk_for: Duration,
 }

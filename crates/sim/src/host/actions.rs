@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use statite_protocol::wire::{self, HostMessage, PeerMessage};
 use statite_protocol::{
-    Action, Call, ClientId, HostId, Input, Notice, ServiceAnswer, SessionId, Speed, Term, Ticket, Write,
+    Action, Call, ClientId, Cores, HostId, Input, Notice, ServiceAnswer, SessionId, Speed, Term, Ticket,
+    Write,
 };
 
 use super::HostEvent;
@@ -14,6 +15,7 @@ use statite_sky::{LogPath, Situation};
 
 use crate::dice::Dice;
 use crate::network::{End, Topic};
+use crate::plan::Weather;
 use crate::report::{Checked, ensure};
 use crate::terminal::{Terminal, TerminalEvent};
 use crate::trace::tell;
@@ -72,8 +74,14 @@ impl World {
             Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
             Action::Trial => {
+                // While the faults of some rough seeds last, most hosts have time for only one copy.
+                let is_short = self.plan.weather > Weather::Single
+                    && self.plan.seed % 3 == 0
+                    && (self.plan.seed / 3 + u64::from(id.0)) % 4 != 0
+                    && self.agenda.now() < self.faults.over_at;
+                let cores = if is_short { Cores { total: 0.0, idle: 0.0 } } else { Cores::UNLIMITED };
                 let speed = Speed { slowness: 1.0 / self.host(id).speed as f32, ..Speed::REFERENCE };
-                self.later(id, ms(1), HostEvent::Input(Input::Trial(speed)));
+                self.later(id, ms(1), HostEvent::Input(Input::Trial(speed, cores)));
             }
             Action::Plan { session, situation } => {
                 let mut advice = self.sky.advise(&situation, self.agenda.now());

@@ -43,6 +43,7 @@ impl World {
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.conduct == Conduct::Liar), "refusals: disputed")
             }
+            Reason::Overloaded => (self.plan.weather > Weather::Single, "refusals: overloaded"),
             Reason::TooManyClients => (others.count() > MOST_CONNECTED, "refusals: too many clients"),
             Reason::Ended(Ending::Closed) => (orders.closed, "refusals: closed"),
             Reason::Ended(Ending::Lost) => (is_wrong, "refusals: lost"),

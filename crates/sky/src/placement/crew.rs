@@ -7,6 +7,7 @@
 use super::successor::{Handover, cheapest};
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
+use crate::busy::BusyShares;
 use crate::geometry::Span;
 use crate::salt::scatter;
 
@@ -72,7 +73,8 @@ impl Planner<'_> {
         let candidate = |host| self.candidate(situation, view, successor, host);
         let mut candidates: Vec<_> = hosts.iter().copied().filter_map(candidate).collect();
         let lasts = |c: &&Candidate| {
-            c.reach_end > self.now + self.timing.replace && !situation.busy.is_hopeless(c.host)
+            c.reach_end > self.now + self.timing.replace
+                && situation.busy.as_follower(c.host) < BusyShares::HOPELESS
         };
         let lasting = || candidates.iter().filter(lasts);
         let too_few = lasting().count() < 2;
@@ -127,7 +129,7 @@ impl Planner<'_> {
         // Of two members that are otherwise alike, the one that has set is the one to let go.
         let spent =
             if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
-        let price = base + leaving + distance + spent + cost::busy_member(situation.busy.of(host));
+        let price = base + leaving + distance + spent + cost::busy_member(situation.busy.as_follower(host));
         Some(Candidate { host, plane: self.geometry.plane(host), hop_ms, window, reach_end, price })
     }
 

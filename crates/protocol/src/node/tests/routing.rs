@@ -159,6 +159,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         waits_to_load: false,
         needs: Default::default(),
         turn_rate: 0.0,
+        is_stopped: false,
         catching_up: false,
     };
     let body = PeerBody::Member { from: member(1), to: me, message: MemberMessage::Brief(brief) };

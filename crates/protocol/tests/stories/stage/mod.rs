@@ -449,7 +449,7 @@ impl Stage {
                 self.hosts[from].inbox.push_back(Input::Service { session, term, answer });
             }
             // A story's slow host is slow only for its app, which no trial shows.
-            Action::Trial => host.inbox.push_back(Input::Trial(Speed::REFERENCE)),
+            Action::Trial => host.inbox.push_back(Input::Trial(Speed::REFERENCE, Cores::UNLIMITED)),
             Action::Plan { session, situation } => {
                 let advice = self.advise(&situation);
                 self.hosts[from].inbox.push_back(Input::Advice { session, advice: Box::new(advice) });

@@ -1,0 +1,91 @@
+//! What the machine has, which is the most that a host will use unless it is given limits.
+
+use std::path::Path;
+use std::time::Instant;
+use std::{fs, thread};
+
+use rustix::thread::{CpuSet, sched_getaffinity};
+use statite_protocol::{Cores, Limits};
+use statite_store::Disk;
+
+/// Lowers `limits` to the memory and the disks that there are. Processes that share a machine each see all of it.
+pub(crate) fn cap(limits: &mut Limits, disk: &dyn Disk, [logs, bases]: [&Path; 2]) {
+    let memory = rustix::system::sysinfo();
+    let memory = (memory.totalram as u64).saturating_mul(memory.mem_unit.into());
+    for (limit, has) in [
+        (&mut limits.memory_bytes, Some(container_memory().map_or(memory, |most| most.min(memory)))),
+        (&mut limits.log_disk_bytes, disk.capacity(logs)),
+        (&mut limits.base_disk_bytes, disk.capacity(bases)),
+    ] {
+        if *limit == u64::MAX {
+            *limit = has.unwrap_or(u64::MAX);
+        }
+    }
+}
+
+/// The least limit of this process's control group and those above it.
+fn container_memory() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let limit = |group| fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max")).ok();
+    group.ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+}
+
+/// Counts the cores that this process may use, and those that nothing is using.
+pub(crate) struct CoreCounter {
+    allowed: CpuSet,
+    /// Fewer than are allowed, if a container has a quota.
+    total: f32,
+    /// The allowed cores' idle seconds at the last count.
+    last: Option<(Instant, f64)>,
+}
+
+impl CoreCounter {
+    /// Call it before any thread is kept to some of the cores.
+    pub fn new() -> Self {
+        let total = thread::available_parallelism().map_or(f32::INFINITY, |cores| cores.get() as f32);
+        Self { allowed: sched_getaffinity(None).unwrap_or_default(), total, last: None }
+    }
+
+    /// The idle cores are a mean since the last count. If they cannot be counted, none is taken to be idle.
+    pub fn count(&mut self) -> Cores {
+        let statistics = fs::read_to_string("/proc/stat").unwrap_or_default();
+        let ticks = idle_ticks(&statistics, |core| core < CpuSet::MAX_CPU && self.allowed.is_set(core));
+        let seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
+        let last = self.last.replace((Instant::now(), seconds));
+        let idle = last.map_or(0.0, |(then, before)| (seconds - before) / then.elapsed().as_secs_f64());
+        Cores { total: self.total, idle: idle.max(0.0) as f32 }
+    }
+}
+
+/// A core that waits for a disk is idle too.
+fn idle_ticks(statistics: &str, is_allowed: impl Fn(usize) -> bool) -> u64 {
+    let of_core = |line: &str| {
+        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+        let idle = times.split_whitespace().skip(3).take(2).filter_map(|it| it.parse::<u64>().ok());
+        is_allowed(core.parse().ok()?).then(|| idle.sum::<u64>())
+    };
+    statistics.lines().filter_map(of_core).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_store::RealDisk;
+
+    use super::*;
+
+    #[test]
+    fn only_the_allowed_cores_idle_time_counts() {
+        let statistics =
+            "cpu  9 9 9 900 90 9\ncpu0 1 1 1 100 10 1\ncpu1 2 2 2 200 20 2\ncpu2 3 3 3 300 30 3\nctxt 5";
+        assert_eq!(idle_ticks(statistics, |core| core != 1), 440);
+    }
+
+    #[test]
+    fn limits_that_are_not_given_are_the_machines() {
+        let (mut limits, here) = (Limits { base_disk_bytes: 7, ..Limits::default() }, Path::new("."));
+        cap(&mut limits, &RealDisk, [here; 2]);
+        assert!(limits.memory_bytes < 1 << 50 && limits.log_disk_bytes < u64::MAX, "{limits:?}");
+        assert_eq!(limits.base_disk_bytes, 7);
+    }
+}

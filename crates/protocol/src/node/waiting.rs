@@ -1,0 +1,128 @@
+//! Tells from how long copies' work waits whether this host is short of processor time.
+//!
+//! How busy the host looks says little: its live thread is never idle long before it is full. Nor does one long wait,
+//! which is what a stall of the machine looks like. A host is short only if it goes on doing work, and that is not enough.
+
+use std::time::Duration;
+
+use crate::Time;
+
+const WINDOW: Duration = Duration::from_millis(250);
+/// A host with copies is polled every tick. After a longer gap than this, it was the whole process that waited.
+const STALL: Duration = Duration::from_millis(100);
+/// A sign counts once it has been seen in this many windows in a row.
+const WINDOWS: u32 = 3;
+/// With orders waiting this long on average, the host takes no more. Replay gathers for a few milliseconds by design.
+const LONG_WAIT: Duration = Duration::from_millis(10);
+/// Copies that get less of a core than this between them are not what the host is busy with.
+const LEAST_USED: f32 = 0.25;
+
+/// What one copy did in a window.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Activity {
+    /// The orders that it finished, and the processor time that they took.
+    pub orders: u32,
+    pub running: Duration,
+    /// For how long it had an order that was not finished.
+    pub occupied: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    opened: Time,
+    polled: Time,
+    was_stalled: bool,
+    long_waits: u32,
+    shortfalls: u32,
+}
+
+impl Waiting {
+    /// Returns whether a window is over, and must be judged.
+    pub fn poll(&mut self, now: Time) -> bool {
+        self.was_stalled |= now.since(std::mem::replace(&mut self.polled, now)) > STALL;
+        now >= self.opened + WINDOW
+    }
+
+    /// Each copy comes with the share of a core that it needs.
+    pub fn judge(&mut self, now: Time, copies: impl Iterator<Item = (f32, Activity)>) {
+        let span = now.since(std::mem::replace(&mut self.opened, now));
+        let (mut used, mut waited, mut orders) = (0.0, Duration::ZERO, 0);
+        // Of the copies that always had work, and often no core. One that is catching up gets more than it needs.
+        let (mut needed, mut got) = (0.0, 0.0);
+        for (need, it) in copies.filter(|(_, it)| it.orders > 0) {
+            let [running, occupied] = [it.running, it.occupied].map(|time| time.div_duration_f32(span));
+            (used, orders) = (used + running, orders + it.orders);
+            waited += it.occupied.saturating_sub(it.running);
+            if occupied > 0.9 && occupied - running > 0.25 {
+                (needed, got) = (needed + need, got + running);
+            }
+        }
+        let counts = !std::mem::take(&mut self.was_stalled) && used >= LEAST_USED;
+        let count = |so_far: u32, is_seen: bool| if counts && is_seen { so_far + 1 } else { 0 };
+        self.long_waits = count(self.long_waits, waited > LONG_WAIT * orders);
+        self.shortfalls = count(self.shortfalls, got < 0.95 * needed);
+    }
+
+    /// Whether more work would harm what the host has.
+    pub fn is_long(&self) -> bool {
+        self.long_waits >= WINDOWS
+    }
+
+    /// Whether copies have just begun to fall behind for want of a core.
+    pub fn shortfall_has_begun(&self) -> bool {
+        self.shortfalls == 1
+    }
+
+    /// Whether that has gone on.
+    pub fn falls_short(&self) -> bool {
+        self.shortfalls >= WINDOWS
+    }
+
+    /// Starts counting again, now that something has been done about it.
+    pub fn reset(&mut self) {
+        self.shortfalls = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four copies that need half a core each, in windows of which so many milliseconds went to each.
+    /// The host's polls in a window are `gap` apart.
+    fn after(windows: &[(u64, u64)], gap: u64) -> (bool, bool) {
+        let (mut waiting, mut now, ms) = (Waiting::default(), Time::ZERO, Duration::from_millis);
+        for &(running, occupied) in windows {
+            while !waiting.poll(now) {
+                now = now + ms(gap);
+            }
+            let it = Activity {
+                orders: running.div_ceil(10) as u32,
+                running: ms(running),
+                occupied: ms(occupied),
+            };
+            waiting.judge(now, [(0.5, it); 4].into_iter());
+        }
+        (waiting.is_long(), waiting.falls_short())
+    }
+
+    #[test]
+    fn a_host_declines_when_work_waits_long_and_sheds_only_when_it_is_not_done() {
+        assert_eq!(after(&[(125, 140); 8], 25), (false, false));
+        assert_eq!(after(&[(100, 215); 8], 25), (true, false));
+        assert_eq!(after(&[(80, 250); 3], 25), (true, true));
+    }
+
+    #[test]
+    fn a_stall_is_no_overload() {
+        assert_eq!(after(&[(80, 250), (80, 250), (125, 140), (80, 250), (80, 250)], 25), (false, false));
+        assert_eq!(after(&[(80, 250); 8], 125), (false, false), "the whole process keeps stopping");
+        assert_eq!(after(&[(0, 250); 8], 25), (false, false), "every copy is stuck");
+        assert_eq!(after(&[(160, 250); 8], 25), (false, false), "they work off what built up");
+    }
+
+    #[test]
+    fn a_slow_core_is_no_overload() {
+        assert_eq!(after(&[(245, 250); 8], 25), (false, false));
+    }
+}
