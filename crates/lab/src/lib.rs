@@ -21,6 +21,7 @@
 //! host's internals, and never takes a host's word as proof.
 
 mod bare_path;
+mod calibration;
 mod clock;
 mod cluster;
 mod cores;

@@ -163,7 +163,10 @@ impl Testbed {
         };
         let least_turn_time = blueprint.scenario.hosts.least_turn_time(host.host);
         let cores = blueprint.scenario.hosts.cores(host.host);
-        let conditions = Conditions { speed: traits.speed, least_turn_time, cores, ..Conditions::default() };
+        let calibration = blueprint.scenario.hosts.calibrated.then(crate::calibration::slowness);
+        let calibration = calibration.transpose().doing("time this machine's processor")?;
+        let conditions =
+            Conditions { speed: traits.speed, calibration, least_turn_time, cores, ..Conditions::default() };
         Ok(HostProcess::new(host, disk, conditions, launch))
     }
 

@@ -122,7 +122,8 @@ impl Environment for Rig {
     }
 
     fn speed(&self) -> f64 {
-        self.conditions.lock().speed
+        let Conditions { speed, calibration, .. } = *self.conditions.lock();
+        calibration.map_or(speed, |factor| speed.min(1.0) * factor)
     }
 
     fn least_turn_time(&self) -> Duration {

@@ -25,6 +25,8 @@ pub(crate) struct Setup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Conditions {
     pub speed: f64,
+    /// What the speed is multiplied by, if it is relative to another processor than this machine's.
+    pub calibration: Option<f64>,
     pub least_turn_time: Duration,
     pub cores: Option<NonZeroU32>,
     pub clock_offset_s: f64,

@@ -218,6 +218,8 @@ impl Scenario {
             {
                 let profile = next_of_mix(&group.mix, &mut owed).or(group.profile.as_ref());
                 let load = profile.and_then(|name| self.profiles.get(name)).unwrap_or(&self.load);
+                let drawn = self.uneven.as_ref().map(|it| it.load_of(self.seed, plans.len() as u32, load));
+                let load = drawn.as_ref().unwrap_or(load);
                 let number = counts.entry(site).or_default();
                 *number += 1;
                 let name = format!("{}-{number}", sky.site_name(site).unwrap_or_default());

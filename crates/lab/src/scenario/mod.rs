@@ -7,6 +7,7 @@ mod fleet;
 mod links;
 mod load;
 mod source;
+mod uneven;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ pub use self::fleet::{FleetSettings, Outage};
 pub use self::links::{LinkDown, LinkQuality, Links};
 pub use self::load::{Lifetime, Load, Quiet, SessionGroup, SessionPlan};
 pub use self::source::{Override, ScenarioError, Source};
+pub use self::uneven::Uneven;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -50,6 +52,8 @@ pub struct Scenario {
     /// Named loads. Keys that a profile leaves out come from `load`.
     pub profiles: BTreeMap<String, Load>,
     pub sessions: Vec<SessionGroup>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uneven: Option<Uneven>,
     pub faults: Vec<Fault>,
     pub draw: Draw,
     pub expect: Expect,
@@ -71,6 +75,7 @@ impl Default for Scenario {
             load: Load::default(),
             profiles: BTreeMap::new(),
             sessions: Vec::new(),
+            uneven: None,
             faults: Vec::new(),
             draw: Draw::default(),
             expect: Expect::default(),
@@ -106,11 +111,20 @@ pub struct Hosts {
     pub protocol: Tuning,
     /// Hosts that are slow by the same amount on any machine, which a `speed` cannot promise.
     pub capped: Vec<Cap>,
+    /// Speeds are relative to the reference processor, on which `compute_us` is true, and not to this machine's. Hosts on
+    /// a faster machine are slowed to match.
+    pub calibrated: bool,
 }
 
 impl Default for Hosts {
     fn default() -> Self {
-        Self { cells: 1, limits: Limits::default(), protocol: Tuning::default(), capped: Vec::new() }
+        Self {
+            cells: 1,
+            limits: Limits::default(),
+            protocol: Tuning::default(),
+            capped: Vec::new(),
+            calibrated: false,
+        }
     }
 }
 

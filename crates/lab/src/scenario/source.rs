@@ -70,6 +70,10 @@ impl Source {
         embedded.map_err(|error| explain(Mistake::new(format!("sky.{}", error.key), error.problem)))?;
         scenario.links.embed_files(directory).map_err(explain)?;
         scenario.validate().map_err(explain)?;
+        if scenario.uneven.is_some() {
+            scenario.draw_speeds();
+            scenario.validate().map_err(explain)?;
+        }
         Ok(scenario)
     }
 

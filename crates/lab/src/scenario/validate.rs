@@ -10,7 +10,7 @@ use statite_sky::{HostId, Sky};
 
 use super::{
     Aftermath, Cells, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario, SessionPlan,
-    Target,
+    Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -80,6 +80,7 @@ impl Scenario {
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
 
+        self.validate_uneven()?;
         self.load.validate(self.duration).map_err(|mistake| mistake.under("load"))?;
         for (name, load) in &self.profiles {
             load.validate(self.duration).map_err(|mistake| mistake.under(format!("profiles.{name}")))?;
@@ -92,6 +93,21 @@ impl Scenario {
             fault
                 .validate(&sky, self.hosts.cells, &plans)
                 .map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
+        }
+        Ok(())
+    }
+
+    fn validate_uneven(&self) -> Result<(), Mistake> {
+        let Some(Uneven { compute, fast, marginal, hopeless }) = self.uneven else { return Ok(()) };
+        let is_in_threes = self.sky.train.as_ref().is_some_and(|train| train.hosts % 3 == 0);
+        require(is_in_threes, "uneven", "it needs a `sky.train` of a multiple of 3 hosts")?;
+        let computes = self.load.compute_us * self.load.input_rate() >= 1e4;
+        require(computes, "uneven", "it needs a `load` that takes a hundredth of a core")?;
+        for (name, [least, most]) in
+            [("compute", compute), ("fast", fast), ("marginal", marginal), ("hopeless", hopeless)]
+        {
+            within(&format!("uneven.{name}"), least, 0.1..=20.0)?;
+            within(&format!("uneven.{name}"), most, least..=20.0)?;
         }
         Ok(())
     }

@@ -57,7 +57,7 @@ pub(super) fn base_mib(load: &Load) -> f64 {
 }
 
 /// Of one copy, for its turns alone.
-pub(super) fn app_cores(load: &Load) -> f64 {
+pub(crate) fn app_cores(load: &Load) -> f64 {
     load.input_rate() * load.compute_us * TURN_TIME / 1e6
 }
 
