@@ -45,6 +45,11 @@ impl Claim {
     }
 }
 
+/// By the copies that run.
+fn cores_needed(claims: &[Claim]) -> f32 {
+    claims.iter().filter(|it| it.is_running).map(|it| it.cores).sum()
+}
+
 #[derive(Default)]
 pub(super) struct Shedder {
     pub waiting: Waiting,
@@ -66,14 +71,18 @@ impl Shedder {
         if self.waiting.is_long() { Room::NONE } else { self.room }
     }
 
+    fn falls_short(&self, claims: &[Claim]) -> bool {
+        self.waiting.falls_short(self.cores.is_none_or(|cores| cores_needed(claims) <= cores))
+    }
+
     /// The copies have `used` so many cores since the trial before.
     fn on_cores(&mut self, now: Time, Cores { total, idle }: Cores, used: f32, claims: &[Claim]) {
         self.cores = Some(total);
         let (available, running) = ((used + idle).min(total), claims.iter().filter(|it| it.is_running));
-        if self.waiting.falls_short() {
+        if self.falls_short(claims) {
             self.waiting.reset();
             // With cores idle, the copies wait for something else, and stopping some would not help.
-            if available < running.clone().map(|it| it.cores).sum() {
+            if available < cores_needed(claims) {
                 self.measured = Some((available, now));
                 self.may_refuse = running.clone().all(|it| it.is_serving);
             }
@@ -126,7 +135,7 @@ impl Node {
         let copies = claims.iter().zip(self.seats.values_mut());
         self.shedder.waiting.judge(now, copies.map(|(it, seat)| (it.cores, seat.member.take_activity(now))));
         // Idle cores are counted from one trial to the next, so two bracket the shortfall.
-        if self.shedder.waiting.shortfall_has_begun() || self.shedder.waiting.falls_short() {
+        if self.shedder.waiting.shortfall_has_begun() || self.shedder.falls_short(&claims) {
             self.start_trial();
         }
         self.shed(now, &mut claims);
@@ -196,9 +205,13 @@ mod tests {
         let mut claims = claims(&[Service, Service, Service, Service, Standby, Follower]);
         let mut second = |cores| second(&mut it, &mut now, &mut claims, cores);
         assert_eq!(second((3.0, 0.0)), [0, 1, 2, 3, 4, 5], "a full machine on which everything gets done");
-        assert_eq!(second((1.5, 4.0)), [0, 1, 2, 3, 4, 5], "they wait for something other than a core");
-        assert_eq!(second((1.5, 0.0)), [0, 1, 2, 3]);
-        assert_eq!(second((1.5, 0.0)), [2, 3]);
+        for _ in 0..4 {
+            assert_eq!(second((1.5, 4.0)), [0, 1, 2, 3, 4, 5], "they wait for something other than a core");
+        }
+        for (before, after) in [(6, &[0, 1, 2, 3][..]), (4, &[2, 3])] {
+            (0..3).for_each(|_| assert_eq!(second((1.5, 0.0)).len(), before, "others may soon be done"));
+            assert_eq!(second((1.5, 0.0)), after);
+        }
         (0..30).for_each(|_| assert_eq!(second((1.0, 0.5)), [2, 3]));
         assert_eq!(second((1.0, 9.0)), [1, 2, 3]);
         assert_eq!(second((3.0, 7.0)), [0, 1, 2, 3, 4, 5]);
@@ -207,9 +220,9 @@ mod tests {
     #[test]
     fn a_host_on_a_machine_with_no_idle_core_tries_more_in_the_end() {
         let (mut it, mut now, mut claims) = (Shedder::default(), Time::ZERO, claims(&[Priority::Service; 3]));
-        assert_eq!(second(&mut it, &mut now, &mut claims, (1.0, 0.0)), [2]);
+        assert!((0..5).any(|_| second(&mut it, &mut now, &mut claims, (1.0, 0.0)) == [2]));
         let reopened = (0..40).any(|_| {
-            let used = claims.iter().filter(|it| it.is_running).map(|it| it.cores).sum();
+            let used = cores_needed(&claims);
             second(&mut it, &mut now, &mut claims, (used, 0.0)).len() == 3
         });
         assert!(reopened);

@@ -12,6 +12,8 @@ const WINDOW: Duration = Duration::from_millis(250);
 const STALL: Duration = Duration::from_millis(100);
 /// A sign counts once it has been seen in this many windows in a row.
 const WINDOWS: u32 = 3;
+/// The same for a host whose own cores would be enough. Something else has taken them, and may soon give them back.
+const WINDOWS_IF_CONTENDED: u32 = 16;
 /// With orders waiting this long on average, the host takes no more. Replay gathers for a few milliseconds by design.
 const LONG_WAIT: Duration = Duration::from_millis(10);
 /// Copies that get less of a core than this between them are not what the host is busy with.
@@ -74,8 +76,8 @@ impl Waiting {
     }
 
     /// Whether that has gone on.
-    pub fn falls_short(&self) -> bool {
-        self.shortfalls >= WINDOWS
+    pub fn falls_short(&self, has_enough_cores: bool) -> bool {
+        self.shortfalls >= if has_enough_cores { WINDOWS_IF_CONTENDED } else { WINDOWS }
     }
 
     /// Starts counting again, now that something has been done about it.
@@ -103,7 +105,7 @@ mod tests {
             };
             waiting.judge(now, [(0.5, it); 4].into_iter());
         }
-        (waiting.is_long(), waiting.falls_short())
+        (waiting.is_long(), waiting.falls_short(false))
     }
 
     #[test]
