@@ -67,7 +67,7 @@ impl Terminal {
         let costs = &session.costs;
         if now < outside.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
-            outside.watch.on_wait(self.number, costs.step.mul_f64(waiting as f64));
+            outside.watch.on_wait(outside.now(), self.number, costs.step.mul_f64(waiting as f64));
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
         }
         while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {

@@ -19,9 +19,15 @@ impl Containment {
     pub(crate) fn of(setup: &Setup, sessions: &[SessionReport]) -> Option<Self> {
         let (least, limits) = (setup.scenario.expect.kept_under_overload?, setup.scenario.limits());
         let overloads = setup.overloads();
+        // A session that an overload has refused is excused further refusals until it has caught up.
         let cause = |session: u32, began_s: f64| {
-            let at = Duration::from_secs_f64(began_s);
-            overloads.iter().rfind(|it| it.applies_to(session) && it.touches(at, at))
+            let SessionReport { refusals, catch_ups, .. } = &sessions[session as usize];
+            let since_s = catch_ups.iter().copied().rfind(|&at| at < began_s).unwrap_or(0.0);
+            let spell = refusals.iter().map(|it| it.0).filter(|at| (since_s..=began_s).contains(at));
+            spell
+                .rev()
+                .map(Duration::from_secs_f64)
+                .find_map(|at| overloads.iter().rfind(|it| it.applies_to(session) && it.touches(at, at)))
         };
         let report = |overload| {
             let refusals =

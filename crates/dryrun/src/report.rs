@@ -34,6 +34,8 @@ pub struct SessionReport {
     /// Each with its second in the sky's schedule.
     pub refusals: Vec<(f64, Cause)>,
     pub reopenings: Vec<f64>,
+    /// When its client had worked off the backlog from each spell of refusals.
+    pub catch_ups: Vec<f64>,
     pub longest_refusal_s: f64,
     /// Of an input for its acknowledgement, until the last was offered. A slow source refuses nobody, and shows here.
     pub longest_wait_s: f64,

@@ -12,6 +12,9 @@ use crate::report::{Cause, SessionReport};
 use crate::setup::{Change, Setup};
 use crate::world::World;
 
+/// More than a real run allows, so a dry run excuses a refused session for no longer than a real one does.
+const CAUGHT_UP: Duration = Duration::from_millis(60);
+
 pub(crate) struct Watch<'a> {
     setup: &'a Setup,
     trace: Option<&'a dyn Fn(&str)>,
@@ -32,6 +35,8 @@ struct Watched {
     /// Hosts that have had a base, and have not been found too slow since.
     seeded: BTreeSet<HostId>,
     refused_at: Option<Duration>,
+    /// It has been refused, and its client still has a backlog.
+    is_behind: bool,
 }
 
 impl<'a> Watch<'a> {
@@ -111,9 +116,12 @@ impl<'a> Watch<'a> {
         }
     }
 
-    pub fn on_wait(&mut self, session: usize, wait: Duration) {
-        let report = &mut self.sessions[session].report;
+    pub fn on_wait(&mut self, now: Duration, session: usize, wait: Duration) {
+        let Watched { report, refused_at, is_behind, .. } = &mut self.sessions[session];
         report.longest_wait_s = report.longest_wait_s.max(wait.as_secs_f64());
+        if wait <= CAUGHT_UP && refused_at.is_none() && std::mem::take(is_behind) {
+            report.catch_ups.push(now.as_secs_f64());
+        }
     }
 
     pub fn on_declined(&mut self, now: Duration, session: usize) {
@@ -160,6 +168,7 @@ impl World<'_> {
         self.outside.watch.tell(now, session, format_args!("refused: {cause}"));
         let watched = &mut self.outside.watch.sessions[session];
         watched.refused_at.get_or_insert(now);
+        watched.is_behind = true;
         watched.report.refusals.push((now.as_secs_f64(), cause));
     }
 
