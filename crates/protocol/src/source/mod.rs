@@ -32,7 +32,7 @@ use self::crossing::Crossing;
 use self::demand::Demand;
 pub(crate) use self::handover::Handover;
 use self::log_paths::LogPaths;
-use self::overload::{Outlook, Overload};
+use self::overload::Overload;
 use self::pacer::Pacer;
 use self::placement::Placement;
 use self::reshape::Reshaper;
@@ -382,13 +382,8 @@ impl Source {
         if let Some(service) = &mut self.service {
             service.bar(&self.barred, member);
             service.close(self.closure);
-            let has_time = !member.is_paused && !self.overload.stops_turns();
-            service.run(
-                ctx,
-                member,
-                &mut self.pacer,
-                in_range && has_time && ctx.now >= self.turns_wait_until,
-            );
+            let may_run_turns = in_range && !member.is_paused && ctx.now >= self.turns_wait_until;
+            service.run(ctx, member, &mut self.pacer, may_run_turns);
         }
         None
     }
@@ -403,10 +398,10 @@ impl Source {
         let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
         let is_stranded = self.is_out_of_range(ctx);
-        self.overload.observe(ctx.now, self.outlook(ctx, member, load));
-        let is_overloaded = self.overload.stops_turns();
+        self.overload.observe(ctx.now, member.is_paused, self.may_leave_now(ctx));
+        let is_overloaded = member.is_paused;
         let load = if is_overloaded { Load::Ordinary } else { load };
-        self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx)));
+        self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx, member)));
         if is_stranded || is_overloaded {
             self.strain = Strain::new(ctx.now);
         }
@@ -416,7 +411,7 @@ impl Source {
             self.predecessor.take().into_iter().for_each(|it| self.roster.end_roll_call(ctx.now, it));
         }
         self.pass_over_slow_disks(ctx, is_stranded);
-        if self.is_stopped(ctx) {
+        if self.is_stopped(ctx, member) {
             self.roster.excuse_everything();
         } else if load == Load::CatchingUp {
             // It runs turns faster than they arrive, which is no fair test of the others.
@@ -444,21 +439,15 @@ impl Source {
         }
     }
 
-    fn is_stopped(&self, ctx: &Context) -> bool {
-        self.service.is_none() || self.is_out_of_range(ctx) || self.overload.stops_turns()
+    fn is_stopped(&self, ctx: &Context, member: &Member) -> bool {
+        self.service.is_none() || self.is_out_of_range(ctx) || member.is_paused
     }
 
-    fn outlook(&self, ctx: &Context, member: &Member, load: Load) -> Outlook {
-        let relief = self.placement.relief(ctx.now);
+    /// Whether a host that can run the session is ready to take it, or it is not known yet whether there is one.
+    fn may_leave_now(&self, ctx: &Context) -> bool {
         let is_ready = |next: Move| next.after.is_zero() && self.roster.hot_hosts(ctx.now).contains(&next.to);
-        let is_advised_to_leave = self.placement.has_advice_avoiding(ctx.host.id);
-        Outlook {
-            is_paused: member.is_paused,
-            load,
-            busy_share: ctx.host.busy_share(&member.needs()),
-            relief: if is_advised_to_leave { relief.map(|next| next.after) } else { Some(Duration::ZERO) },
-            may_leave_now: !is_advised_to_leave || relief.is_some_and(is_ready),
-        }
+        !self.placement.has_advice_avoiding(ctx.host.id)
+            || self.placement.relief(ctx.now).is_some_and(is_ready)
     }
 
     /// A host whose syncs are slow is never hot, and so can neither stand by nor take over. It is kept if no other
@@ -488,7 +477,7 @@ impl Source {
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
         // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
-        let catching_up = self.service.is_some() && !is_steady && !self.is_stopped(ctx);
+        let catching_up = self.service.is_some() && !is_steady && !self.is_stopped(ctx, member);
         let is_hot = |host| hot_followers.contains(&host);
         let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
@@ -541,7 +530,7 @@ impl Source {
                 needs: member.needs(),
                 turn_rate,
                 catching_up,
-                is_stopped: self.is_stopped(ctx),
+                is_stopped: self.is_stopped(ctx, member),
                 via_site: self.crossing.is_via_site(follower.host()),
             };
             ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
