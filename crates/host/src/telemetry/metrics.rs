@@ -18,7 +18,7 @@ use super::health::{Vitals, complaint};
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
 
-const TROUBLES: [&str; 5] = ["diverged", "copy_failed", "passed_over", "turn_failed", "sealed"];
+const TROUBLES: [&str; 6] = ["diverged", "copy_failed", "passed_over", "paused", "turn_failed", "sealed"];
 
 pub(crate) struct Metrics {
     pub turns_run: Counter,
