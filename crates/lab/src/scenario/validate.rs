@@ -99,7 +99,7 @@ impl Scenario {
 
     fn validate_uneven(&self) -> Result<(), Mistake> {
         let Some(Uneven { compute, fast, marginal, hopeless }) = self.uneven else { return Ok(()) };
-        let is_in_threes = self.sky.train.as_ref().is_some_and(|train| train.hosts % 3 == 0);
+        let is_in_threes = self.sky.train.as_ref().is_some_and(|train| train.hosts.is_multiple_of(3));
         require(is_in_threes, "uneven", "it needs a `sky.train` of a multiple of 3 hosts")?;
         let computes = self.load.compute_us * self.load.input_rate() >= 1e4;
         require(computes, "uneven", "it needs a `load` that takes a hundredth of a core")?;

@@ -76,8 +76,8 @@ impl World {
             Action::Trial => {
                 // While the faults of some rough seeds last, most hosts have time for only one copy.
                 let is_short = self.plan.weather > Weather::Single
-                    && self.plan.seed % 3 == 0
-                    && (self.plan.seed / 3 + u64::from(id.0)) % 4 != 0
+                    && self.plan.seed.is_multiple_of(3)
+                    && !(self.plan.seed / 3 + u64::from(id.0)).is_multiple_of(4)
                     && self.agenda.now() < self.faults.over_at;
                 let cores = if is_short { Cores { total: 0.0, idle: 0.0 } } else { Cores::UNLIMITED };
                 let speed = Speed { slowness: 1.0 / self.host(id).speed as f32, ..Speed::REFERENCE };
