@@ -138,7 +138,7 @@ pub struct Advice {
     pub in_range: Vec<(HostId, Duration)>,
     /// For each host in `crew` or `upcoming`, the time within which it needs its base.
     pub seed_within: Vec<(HostId, Duration)>,
-    /// For each of those that lacks a base, whom it had best get one from, best first.
+    /// For each of those that is not hot, whom it had best get its state from, best first.
     pub donors: Vec<(HostId, Vec<HostId>)>,
     /// Those whose base must not start yet: it is not their turn on the links, or a nearer donor is being seeded.
     pub waiting: Vec<HostId>,

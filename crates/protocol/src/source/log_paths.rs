@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use statite_sky::LogPath;
 
-use super::roster::Roster;
+use super::roster::{Follower, Roster};
 use crate::member::Via;
 use crate::{Crew, HostId, MemberId, Time};
 
@@ -23,14 +23,7 @@ pub(super) struct LogPaths {
 }
 
 impl LogPaths {
-    pub fn choose(
-        &mut self,
-        now: Time,
-        roster: &Roster,
-        crew: &Crew,
-        advised: &[(HostId, LogPath)],
-        is_prompt: impl Fn(MemberId) -> bool,
-    ) {
+    pub fn choose(&mut self, now: Time, roster: &mut Roster, crew: &Crew, advised: &[(HostId, LogPath)]) {
         self.direct_until.retain(|_, &mut until| now < until);
         let is_stalled = |&&(member, via): &&(MemberId, Via)| {
             let is_waited_for = matches!(via, Via::Member(other) if crew.voters.contains(&other) && crew.voters.contains(&member));
@@ -45,12 +38,23 @@ impl LogPaths {
         let path = |&(host, path): &(HostId, LogPath)| {
             let (member, _) = streaming_on(host)?;
             let via = match path {
-                _ if is_prompt(member) || self.direct_until.contains_key(&member) => return None,
+                _ if self.direct_until.contains_key(&member) => return None,
                 LogPath::From(other) => Via::Member(streaming_on(other)?.0),
                 LogPath::Over(link) => Via::Link(link),
             };
             Some((member, via))
         };
         self.indirect = advised.iter().filter_map(path).collect();
+
+        // A commit never waits for a member to relay its entries.
+        let is_relayed =
+            |voter| self.indirect.iter().any(|it| matches!(it, (member, Via::Member(_)) if *member == voter));
+        let can_commit = |(it, follower): (_, &Follower)| {
+            crew.voters.contains(&it) && follower.is_streaming(now) && !is_relayed(it)
+        };
+        if !roster.iter().any(can_commit) {
+            self.indirect.retain(|(member, _)| !crew.voters.contains(member));
+        }
+        roster.set_indirect(self.indirect.iter().map(|&(member, _)| member).collect());
     }
 }

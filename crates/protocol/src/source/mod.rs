@@ -432,7 +432,7 @@ impl Source {
         let is_prompt = |member| self.roster.is_prompt(member, crew, ctx.host.settings.prompt_within);
         self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
         let advised = if self.crossing.is_open() { &[] } else { self.placement.log_paths() };
-        self.log_paths.choose(ctx.now, &self.roster, crew, advised, is_prompt);
+        self.log_paths.choose(ctx.now, &mut self.roster, crew, advised);
         if self.placement.has_advice() && ctx.now >= self.brief_at {
             self.brief_at = ctx.now + BRIEF_INTERVAL;
             self.brief(ctx, member, load);

@@ -122,6 +122,8 @@ impl Follower {
 pub(super) struct Roster {
     followers: BTreeMap<MemberId, Follower>,
     nearest: Option<(MemberId, Duration)>,
+    /// Their entries go by way of other hosts, so they are farther than their round trips say.
+    indirect: Vec<MemberId>,
     /// When the followers were last looked at.
     observed: Time,
     /// Where the log of a member that was lost and removed ends, and until when that matters.
@@ -179,8 +181,9 @@ impl Roster {
         let round_trips = voters.filter_map(|(member, follower)| Some((member, follower.round_trip?)));
         // The favour for the incumbent keeps two equally near followers from taking turns.
         let incumbent = self.nearest.map(|(member, _)| member);
-        self.nearest = round_trips
-            .min_by_key(|&(member, trip)| if Some(member) == incumbent { trip * 9 / 10 } else { trip });
+        self.nearest = round_trips.min_by_key(|&(member, trip)| {
+            (self.indirect.contains(&member), if Some(member) == incumbent { trip * 9 / 10 } else { trip })
+        });
     }
 
     pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
@@ -225,7 +228,11 @@ impl Roster {
     pub fn is_prompt(&self, member: MemberId, crew: &Crew, within: Duration) -> bool {
         let (Some((nearest, least)), Some(follower)) = (self.nearest, self.get(member)) else { return true };
         let is_near = follower.round_trip.is_none_or(|trip| trip.saturating_sub(least) < within);
-        member == nearest || (is_near && crew.voters.contains(&member))
+        member == nearest || (is_near && crew.voters.contains(&member) && !self.indirect.contains(&member))
+    }
+
+    pub fn set_indirect(&mut self, members: Vec<MemberId>) {
+        self.indirect = members;
     }
 
     pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {

@@ -3,19 +3,16 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
+use statite_protocol::HostId;
 use statite_protocol::wire::{MemberMessage, PeerBody};
-use statite_protocol::{HostId, Settings};
 use statite_sky::LogPath;
 
 use crate::stage::{Fate, Stage};
 
-/// Only host 1 gets each entry at once. Host 2's come by `path`.
+/// Host 2's entries come by `path`.
 fn indirect(path: LogPath) -> Stage {
-    let mut stage = Stage::founded_with(Settings { prompt_within: Duration::ZERO, ..Settings::default() });
-    stage.run(1500);
-    stage.worst_wait = 0;
+    let mut stage = Stage::serving();
     stage.log_paths = vec![(HostId(2), path)];
     stage.run(500);
     stage
@@ -60,9 +57,9 @@ fn hosts_that_are_not_members_forward_entries_over_their_link() {
 }
 
 #[test]
-fn the_follower_that_clients_wait_for_gets_its_entries_directly() {
+fn a_commit_never_waits_for_a_member_to_relay_its_entries() {
     let mut stage = Stage::serving();
-    stage.log_paths = vec![(HostId(1), LogPath::Over((HostId(4), HostId(5))))];
+    stage.log_paths = vec![(HostId(1), LogPath::From(HostId(2))), (HostId(2), LogPath::From(HostId(1)))];
     stage.run(500);
     assert_eq!(hops(&mut stage), [(0, 1), (0, 2)]);
 }

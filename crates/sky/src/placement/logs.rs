@@ -12,6 +12,8 @@ const CROWDED: f64 = 0.1;
 const CROWDED_FOR_VOTER: f64 = 0.3;
 /// A log leaves its link for a parallel one once logs take this share of it, and the other is emptier by the margin.
 const FULL: f64 = 0.5;
+/// The same if every hot member is across such links, so that a detour would delay commits.
+const FULL_FOR_COMMITS: f64 = 0.75;
 const MARGIN: f64 = 0.1;
 
 impl Planner<'_> {
@@ -26,6 +28,13 @@ impl Planner<'_> {
         let mut members: Vec<_> =
             known.filter_map(|host| Some((host, route(situation.source, host)?))).collect();
         members.sort_by_key(|(host, route)| (!situation.hot.contains(host), route.delay, *host));
+
+        let is_across = |host| !self.geometry.parallel_links(situation.source, host).is_empty();
+        let full = if situation.hot.iter().all(|&host| !self.is_known(host) || is_across(host)) {
+            FULL_FOR_COMMITS
+        } else {
+            FULL
+        };
 
         let (mut paths, mut links, mut fed) = (Vec::new(), Vec::new(), Vec::new());
         for (host, straight) in members {
@@ -46,7 +55,7 @@ impl Planner<'_> {
                 continue;
             }
             fed.push(host);
-            match way.is_striped.then(|| detour(situation, &way, &straight.links)).flatten() {
+            match way.is_striped.then(|| detour(situation, &way, &straight.links, full)).flatten() {
                 Some(link) => {
                     paths.push((host, LogPath::Over(link)));
                     links.push(link);
@@ -66,7 +75,7 @@ fn link_time(links: &[Link]) -> f64 {
 }
 
 /// The parallel link to take in place of the one on the straight route, if any.
-fn detour(situation: &Situation, way: &Way, straight: &[Link]) -> Option<LinkId> {
+fn detour(situation: &Situation, way: &Way, straight: &[Link], full: f64) -> Option<LinkId> {
     let rate = situation.log_bytes_per_second;
     let shares: Vec<_> = way.links.iter().copied().zip(way.log_shares(rate)).collect();
     let is_booked =
@@ -82,6 +91,6 @@ fn detour(situation: &Situation, way: &Way, straight: &[Link]) -> Option<LinkId>
     let share = (rate as f64 + others.map(|it| it.log_bytes_per_second as f64).sum::<f64>())
         / present.bytes_per_second();
     let &(emptiest, least) = shares.iter().min_by(|a, b| a.1.total_cmp(&b.1))?;
-    let chosen = if share > FULL && least + MARGIN < share { emptiest } else { present };
+    let chosen = if share > full && least + MARGIN < share { emptiest } else { present };
     (!straight.contains(&chosen)).then_some(chosen.id())
 }

@@ -67,6 +67,9 @@ impl Planner<'_> {
         let mut coming: Vec<_> = seats.iter().map(|seat| seat.host).collect();
         coming.retain(|&host| situation.has_base(host) && !situation.hot.contains(&host));
 
+        // They may fetch the pages that changed while their base was on its way.
+        plan.donors.extend(coming.iter().map(|&host| (host, self.donors(situation, host))));
+
         for need in self.needs(situation, view, handover, seats) {
             let donors = self.donors(situation, need.host);
             let present = situation.fetch_of(need.host).and_then(|fetch| fetch.donor);

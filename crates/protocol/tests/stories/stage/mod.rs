@@ -91,7 +91,6 @@ pub struct Stage {
     pub applied: Vec<Bytes>,
     pub processes: Vec<Process>,
 
-    settings: Settings,
     running: Vec<Pid>,
     client: Client,
     expected: VecDeque<(u64, Digest)>,
@@ -113,10 +112,6 @@ impl Stage {
 
     /// Hosts 0, 1 and 2 have just been told of the session.
     pub fn founded() -> Self {
-        Self::founded_with(Settings::default())
-    }
-
-    pub fn founded_with(settings: Settings) -> Self {
         let founders = [0, 1, 2].map(|host| MemberId::new(HostId(host), 0));
         let mut stage = Self {
             now: 0,
@@ -155,7 +150,6 @@ impl Stage {
             applied: Vec::new(),
             processes: Vec::new(),
             running: Vec::new(),
-            settings,
             client: Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO),
             expected: VecDeque::new(),
             history: Digest::default(),
@@ -213,7 +207,7 @@ impl Stage {
 
     pub fn start(&mut self, host: usize) {
         let settings =
-            Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..self.settings.clone() };
+            Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..Settings::default() };
         let stored = self.hosts[host].disk.stored(self.charter.id());
         let seed = Digest(self.now).chain(b"seed").0;
         self.hosts[host].node = Some(Driver::new(HostId(host as u32), settings, seed, stored, self.time()));
