@@ -20,11 +20,15 @@ const LINK_SHARE: f64 = 0.95;
 /// On the wide links before and after a thin one, pieces are spread out to this many times its rate.
 const APPROACH_RATE: u64 = 3;
 
+/// Pieces are too far apart on a thin link to carry the probes: a log that joined it would long have been held up.
+const PROBE_INTERVAL: Duration = Duration::from_millis(12);
+
 struct Crossing {
     path: Path,
     waiting: VecDeque<(Stripe, Bytes)>,
     /// When the next piece may leave.
     due: Instant,
+    probe_at: Instant,
 }
 
 /// By the host at each link's far end.
@@ -36,7 +40,8 @@ impl Forwarder {
     pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
         let (me, (near, far)) = (transport.host(), stripe.link);
         if me == near {
-            let new = || Crossing { path: Path::new(far, now), waiting: VecDeque::new(), due: now };
+            let new =
+                || Crossing { path: Path::new(far, now), waiting: VecDeque::new(), due: now, probe_at: now };
             let waiting = &mut self.0.entry(far).or_insert_with(new).waiting;
             waiting.extend((waiting.len() < MOST_WAITING).then_some((stripe, piece)));
         } else {
@@ -63,17 +68,19 @@ impl Crossing {
         let unknown_rate = self.waiting.front()?.0.bytes_per_second;
         self.path.refresh(|| transport.route(far).unwrap_or_default(), LINK_SHARE, unknown_rate, now);
         self.path.fill(self.waiting.iter().any(|(stripe, _)| stripe.is_behind));
+        if now >= self.probe_at {
+            self.probe_at = now + PROBE_INTERVAL;
+            transport.send(far, Message::LinkProbe(self.path.probe(now)));
+        }
         while self.due <= now && transport.queued(far) < MAX_QUEUED {
             let (stripe, piece) = self.waiting.pop_front()?;
-            if let Some(probe) = self.path.sent(piece.len(), now) {
-                transport.send(far, Message::LinkProbe(probe));
-            }
+            self.path.spend(piece.len());
             // A piece takes many milliseconds of a thin link, so any burst above the pace would be a long queue.
             let pace = self.path.pace();
             transport.set_rate(far, (1.02 * pace) as u64);
             self.due = self.due.max(now - CATCH_UP) + Duration::from_secs_f64(piece.len() as f64 / pace);
             transport.send_stripe(far, stripe, piece);
         }
-        (!self.waiting.is_empty()).then(|| self.due.max(now + CATCH_UP / 2))
+        (!self.waiting.is_empty()).then(|| self.due.min(self.probe_at).max(now + CATCH_UP / 2))
     }
 }

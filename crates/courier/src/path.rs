@@ -86,6 +86,7 @@ impl Path {
     /// Has the pace be all that the throttle allows.
     pub fn fill(&mut self, pressed: bool) {
         (self.needed, self.throttle.pressed) = (f64::INFINITY, pressed);
+        self.throttle.is_backlogged = true;
     }
 
     /// The bytes per second at which shipments leave, unless others crowd them out.
@@ -108,13 +109,19 @@ impl Path {
     /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes
     /// ride with pieces so that they never wake either host by themselves.
     pub fn sent(&mut self, bytes: usize, now: Instant) -> Option<u64> {
-        self.throttle.spend(bytes as f64 / self.capacity);
+        self.spend(bytes);
         self.unprobed_bytes += bytes;
         let gap = if self.unprobed_bytes >= 2 * PIECE { LEAST_PROBE_GAP } else { MOST_PROBE_GAP };
-        (now >= self.probed + gap).then(|| {
-            (self.probed, self.unprobed_bytes) = (now, 0);
-            (now - self.origin).as_micros() as u64
-        })
+        (now >= self.probed + gap).then(|| self.probe(now))
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.throttle.spend(bytes as f64 / self.capacity);
+    }
+
+    pub fn probe(&mut self, now: Instant) -> u64 {
+        (self.probed, self.unprobed_bytes) = (now, 0);
+        (now - self.origin).as_micros() as u64
     }
 
     pub fn echoed(&mut self, probe: u64, now: Instant) {

@@ -34,6 +34,8 @@ const LEAST_SHARE_WHEN_PRESSED: f64 = 0.04;
 pub(crate) struct Throttle {
     /// Whether the present share is too little for the deadlines of what waits to be sent.
     pub pressed: bool,
+    /// The sender always has something to send, so it is using its share even in a round that sees no piece leave.
+    pub is_backlogged: bool,
     /// The share of the path's capacity that may be used.
     share: f64,
     /// The share at which the queue is expected back, and the rounds spent above it without one.
@@ -66,6 +68,7 @@ impl Throttle {
         let baselines = [f64::INFINITY; 2];
         Self {
             pressed: false,
+            is_backlogged: false,
             share: FIRST_SHARE,
             suspect: 0.0,
             rounds_beyond: u32::MAX,
@@ -105,7 +108,7 @@ impl Throttle {
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
         if queue > if self.pressed { TOLERATED_WHEN_PRESSED } else { TOLERATED_QUEUE } {
-            self.back_off(queue, round_trip, used);
+            self.back_off(queue, round_trip, if self.is_backlogged { self.share } else { used });
         } else if used >= 0.75 * self.share {
             // A share that is not being used has not been tested, so it does not grow.
             self.advance();

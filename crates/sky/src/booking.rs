@@ -49,6 +49,8 @@ pub enum Stage {
     Late,
     /// It is not a successor's, and successors need most of the link.
     Deferred,
+    /// There is no room for its log.
+    NoRoom,
     /// It is not wanted yet. Others count it as load to come, and do not wait for it.
     Planned,
 }

@@ -182,11 +182,9 @@ impl Planner<'_> {
         if !need.is_started {
             base.stage = self.stage(situation, &base, bytes, way);
             let ahead = way.seconds(0, |session, other| turn(session, other) < turn(situation.salt, &base));
-            let has_room =
-                way.log_share(situation.log_bytes_per_second) < MOST_LOGS || way.log_share(0) == 0.0;
             // Many sessions want their bases at the same instant, as when a plane comes within reach.
             let has_heard = now >= base.since + HEARD_WITHIN || way.backlog(0) < START_AHEAD_S;
-            if ahead > START_AHEAD_S || !has_room || !has_heard {
+            if ahead > START_AHEAD_S || base.stage == Stage::NoRoom || !has_heard {
                 return (base, None);
             }
             base.stage = Stage::Started;
@@ -206,7 +204,9 @@ impl Planner<'_> {
         let fitting = BookedBase { stage: Stage::Fits, ..base.clone() };
         let arrives =
             way.seconds(bytes, |session, other| turn(session, other) < turn(situation.salt, &fitting));
+        let most_logs = if way.log_share(0) > 0.0 { MOST_LOGS } else { 1.0 };
         match base.vital {
+            _ if way.log_share(situation.log_bytes_per_second) > most_logs => Stage::NoRoom,
             true if arrives <= left(base.due) || vital <= longest => Stage::Fits,
             true => Stage::Late,
             false if vital <= longest || longest == 0.0 => Stage::Fits,
