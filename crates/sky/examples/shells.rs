@@ -64,6 +64,7 @@ fn main() -> Result<(), ConfigError> {
             sessions,
             duration: Duration::from_secs(3600),
             host_limit: Resources::UNLIMITED,
+            drains: Vec::new(),
         });
         let hops = forecast.hops_ms(None);
         let figure = |value: Option<f64>| value.unwrap_or(f64::NAN);

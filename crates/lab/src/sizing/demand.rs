@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use statite_sky::forecast::{Demand, Resources, SessionDemand};
+use statite_sky::forecast::{Demand, Drain, Drained, Resources, SessionDemand};
 use statite_sky::{CellId, HostId, Occupancy, Sky, rank_cells};
 
 use super::costs::{self, MIB};
-use crate::scenario::{Scenario, SessionPlan};
+use crate::scenario::{Fault, Kind, Role, Scenario, SessionPlan, Target};
 
 /// `draw` varies the choices that sessions make between equally good hosts, as two runs would.
 pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
@@ -44,7 +44,22 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
             log_disk_mib: mib(limits.log_disk_mib),
             base_disk_mib: mib(limits.base_disk_mib),
         },
+        drains: scenario.faults.iter().filter_map(|fault| drain(scenario, &plans, fault)).collect(),
     }
+}
+
+/// Only a drain whose time and hosts the scenario gives can be forecast.
+fn drain(scenario: &Scenario, plans: &[SessionPlan], fault: &Fault) -> Option<Drain> {
+    let from = scenario.warm_up + fault.at.filter(|_| fault.kind == Kind::Drain {})?;
+    let hosts = match fault.target.as_ref()? {
+        Target::Host(host) => Drained::Hosts(vec![HostId(*host)]),
+        Target::Hosts(hosts) => Drained::Hosts(hosts.iter().copied().map(HostId).collect()),
+        Target::Role(Role::Plane) => {
+            Drained::PlaneOf(plans.iter().position(|plan| Some(&plan.name) == fault.session.as_ref())?)
+        }
+        Target::Role(_) => return None,
+    };
+    Some(Drain { hosts, during: from..fault.lasts.map_or(Duration::MAX, |lasts| from + lasts) })
 }
 
 /// By session, the cell that an operator's rule gives it if all are created in order at the start.

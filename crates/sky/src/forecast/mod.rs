@@ -10,7 +10,7 @@ mod rehearsal;
 mod tables;
 mod verdict;
 
-use std::ops::{Add, Sub};
+use std::ops::{Add, Range, Sub};
 use std::time::Duration;
 
 pub use self::ground::GroundUse;
@@ -100,6 +100,21 @@ pub struct Demand {
     pub duration: Duration,
     /// One of a host's processes declines a copy that would take it past this.
     pub host_limit: Resources,
+    pub drains: Vec<Drain>,
+}
+
+/// A time for which an operator withdraws hosts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Drain {
+    pub hosts: Drained,
+    pub during: Range<SkyTime>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Drained {
+    Hosts(Vec<HostId>),
+    /// The plane in which this session's source is when the drain begins.
+    PlaneOf(usize),
 }
 
 /// The outcome of following placement's advice for a while.

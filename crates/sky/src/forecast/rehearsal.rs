@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::load::{Flow, Load};
-use super::{Demand, Forecast, GroundUse, Hop, Placement, SessionDemand, SiteOutlook, Stay};
+use super::{Demand, Drained, Forecast, GroundUse, Hop, Placement, SessionDemand, SiteOutlook, Stay};
 use crate::advice::{Advice, Fetching, HostId, LogPath, SiteId, Situation, SkyTime};
 use crate::booking::Bookings;
 use crate::sky::Sky;
@@ -36,6 +36,14 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     let mut sessions: Vec<_> = known.map(|(index, demand)| Session::new(index, demand)).collect();
 
     while stage.now < demand.duration {
+        for drain in
+            demand.drains.iter().filter(|it| (stage.now..stage.now + step).contains(&it.during.start))
+        {
+            let hosts = drained_hosts(sky, &drain.hosts, &sessions);
+            for session in &mut sessions {
+                session.shunned.extend(hosts.iter().map(|&host| (host, drain.during.end)));
+            }
+        }
         for session in &mut sessions {
             let outlook = &mut sites[session.demand.site.0 as usize];
             outlook.session_s += step.as_secs_f64();
@@ -69,6 +77,17 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         fleet_peak,
         ground: GroundUse::of(sky, demand, &stage.forecast.stays),
         ..stage.forecast
+    }
+}
+
+fn drained_hosts(sky: &Sky, drained: &Drained, sessions: &[Session]) -> Vec<HostId> {
+    match drained {
+        Drained::Hosts(hosts) => hosts.clone(),
+        Drained::PlaneOf(index) => {
+            let crew = sessions.iter().find(|it| it.index == *index).and_then(|it| it.crew.as_ref());
+            let plane = crew.and_then(|crew| sky.plane(crew.source));
+            sky.hosts().filter(|&host| sky.plane(host) == plane).collect()
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Placement followed for a long time, and what the forecast makes of it.
 
-use statite_sky::forecast::{Demand, Forecast, Resources, SessionDemand};
+use statite_sky::forecast::{Demand, Drain, Drained, Forecast, Resources, SessionDemand};
 use statite_sky::{CellId, SiteId, Sky};
 
 use crate::{REFERENCE_SHELL, secs, sky};
@@ -16,7 +16,12 @@ fn demand(sky: &Sky, per_site: usize, seconds: f64) -> Demand {
         base_mib: 256.0,
         log_mbit: 8.0,
     });
-    Demand { sessions: sessions.collect(), duration: secs(seconds), host_limit: Resources::UNLIMITED }
+    Demand {
+        sessions: sessions.collect(),
+        duration: secs(seconds),
+        host_limit: Resources::UNLIMITED,
+        drains: Vec::new(),
+    }
 }
 
 fn broken(forecast: &Forecast) -> Vec<&'static str> {
@@ -105,6 +110,20 @@ fn hosts_are_never_filled_past_their_limit() {
     let forecast = sky.forecast(&Demand { host_limit, ..free });
     assert!(forecast.host_needs().fits(host_limit) && forecast.declined > 0);
     assert!(forecast.share(|site| site.served_s) > 0.99, "{forecast}");
+}
+
+#[test]
+fn sessions_leave_a_drained_plane_and_stay_served() {
+    let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
+    let drains = vec![Drain { hosts: Drained::PlaneOf(0), during: secs(180.0)..secs(300.0) }];
+    let forecast = sky.forecast(&Demand { drains, ..demand(&sky, 12, 400.0) });
+    let planes_at = |at: f64| -> Vec<_> {
+        let stays = forecast.stays.iter().filter(|stay| (stay.from..stay.until).contains(&secs(at)));
+        stays.map(|stay| sky.plane(stay.host)).collect()
+    };
+    let drained = planes_at(179.0)[0];
+    assert!(!planes_at(200.0).contains(&drained) && !planes_at(299.0).contains(&drained), "{forecast}");
+    assert!(forecast.share(|site| site.served_s) > 0.999, "{forecast}");
 }
 
 #[test]
