@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::booking::{Booking, Bookings, LinkId, Stage};
+use crate::booking::{Booking, Bookings, LinkId};
 use crate::busy::BusyShares;
 use crate::site_name::SiteName;
 
@@ -104,7 +104,7 @@ impl Situation {
 
     pub(crate) fn is_booked_as_started(&self, host: HostId) -> bool {
         let mut booked = self.own_booking().into_iter().flat_map(|booking| &booking.bases);
-        booked.any(|base| base.to == host && base.stage == Stage::Started)
+        booked.any(|base| base.to == host && base.is_under_way())
     }
 
     pub(crate) fn others_on(&self, link: LinkId) -> impl Iterator<Item = &Booking> {

@@ -42,6 +42,7 @@ pub struct BookedBase {
 /// Bases take their turns on a link in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
+    /// It is crossing a busy link, and others wait for it.
     Started,
     /// It can arrive in time, behind those that are due sooner.
     Fits,
@@ -51,8 +52,21 @@ pub enum Stage {
     Deferred,
     /// There is no room for its log.
     NoRoom,
+    /// It is crossing a link with time to spare, only as fast as its deadline needs.
+    Paced,
     /// It is not wanted yet. Others count it as load to come, and do not wait for it.
     Planned,
+}
+
+impl BookedBase {
+    pub(crate) fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Started | Stage::Paced)
+    }
+
+    /// Whether it is under way, and will take its share of the link before `due`.
+    pub(crate) fn crosses_before(&self, due: SkyTime) -> bool {
+        self.stage == Stage::Started || (self.stage == Stage::Paced && self.due <= due)
+    }
 }
 
 impl Booking {

@@ -24,6 +24,8 @@ pub(super) const BUSY: f64 = 0.5;
 const START_AHEAD_S: f64 = 2.5;
 /// In this long a booking reaches the other sources, so that those which queued at the same time know their order.
 const HEARD_WITHIN: Duration = Duration::from_millis(1000);
+/// A successor's base goes before another member's unless that one is due this much sooner.
+const SUCCESSORS_LEAD: Duration = Duration::from_secs(30);
 /// A base that can cross in this many seconds, with everything booked beside it, is not worth holding back for a nearer donor.
 const BRIEF_S: f64 = 2.0;
 /// A newcomer waits for another if its base would then take at most this share of the time.
@@ -63,12 +65,12 @@ impl Planner<'_> {
         seats: &[&Seat],
     ) -> Plan {
         let mut plan = Plan::default();
-        // Members that will be able to donate, and cannot yet.
-        let mut coming: Vec<_> = seats.iter().map(|seat| seat.host).collect();
-        coming.retain(|&host| situation.has_base(host) && !situation.hot.contains(&host));
+        // Members that will be able to donate and cannot yet, each with the earliest time that it aims for.
+        let mut coming: Vec<_> = seats.iter().map(|seat| (seat.host, self.now)).collect();
+        coming.retain(|&(host, _)| situation.has_base(host) && !situation.hot.contains(&host));
 
         // They may fetch the pages that changed while their base was on its way.
-        plan.donors.extend(coming.iter().map(|&host| (host, self.donors(situation, host))));
+        plan.donors.extend(coming.iter().map(|&(host, _)| (host, self.donors(situation, host))));
 
         for need in self.needs(situation, view, handover, seats) {
             let donors = self.donors(situation, need.host);
@@ -78,8 +80,9 @@ impl Planner<'_> {
             plan.donors.push((need.host, donors));
 
             let backlog = way.backlog(situation.state_bytes);
-            let is_much_nearer = |&other: &HostId| {
-                let way = self.way(situation, other, need.host);
+            let is_much_nearer = |&(other, ready): &(HostId, f64)| {
+                let way =
+                    self.way(situation, other, need.host).filter(|_| ready <= need.wanted.max(self.now));
                 way.is_some_and(|way| way.backlog(situation.state_bytes) < MUCH_NEARER * backlog)
             };
             if !need.is_started && backlog > BRIEF_S && coming.iter().any(is_much_nearer) {
@@ -87,12 +90,13 @@ impl Planner<'_> {
                 continue;
             }
             let (base, within) = self.book(situation, &need, &way);
-            plan.waiting.extend((base.stage != Stage::Started).then_some(need.host));
+            plan.waiting.extend((!base.is_under_way()).then_some(need.host));
             plan.within.extend(within.map(|within| (need.host, within)));
             plan.also_tell.extend(way.links.iter().filter(|_| way.is_striped).map(|link| link.from));
-            plan.bases.push(base);
             // A lost standby is replaced now, however soon the successor will be a better donor.
-            coming.extend((need.is_wanted || way.is_striped).then_some(need.host));
+            let ready = if base.stage == Stage::Paced { need.wanted } else { self.now };
+            coming.extend((need.is_wanted || way.is_striped).then_some((need.host, ready)));
+            plan.bases.push(base);
         }
         plan
     }
@@ -146,7 +150,9 @@ impl Planner<'_> {
             // A site's sessions move together, and would all pull through one of two equal links.
             let spread =
                 1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
-            let crowding = 1.0 + way.backlog(0) / cost::BACKLOG_AS_ONE_LINK_S;
+            // Were sessions that are still choosing all to count each other, they would all change donors together.
+            let ahead = way.seconds(0, |session, other| other.is_under_way() || session < situation.salt);
+            let crowding = 1.0 + ahead / cost::BACKLOG_AS_ONE_LINK_S;
             Some(((link_time * crowding + disturbance) * spread, donor))
         };
         let others = situation.members.iter().copied().filter(|&it| it != newcomer && self.is_known(it));
@@ -165,14 +171,16 @@ impl Planner<'_> {
             .into_iter()
             .flat_map(|it| &it.bases)
             .filter(|it| it.stage != Stage::Planned);
+        let since = queued.filter(|it| it.vital == need.vital).map(|it| it.since).min().unwrap_or(now);
         let mut base = BookedBase {
-            since: queued.filter(|it| it.vital == need.vital).map(|it| it.since).min().unwrap_or(now),
+            since,
             to: need.host,
             links: way.links.iter().map(Link::id).collect(),
             bytes_per_link: way.bytes_per_link(bytes),
-            due: self.timing.sky_time(need.due),
+            // What is overdue is due anew at each instant. Others' bookings are older, so each would wait for all the rest.
+            due: if need.due > self.now { self.timing.sky_time(need.due) } else { since },
             vital: need.vital,
-            stage: if need.is_wanted { Stage::Started } else { Stage::Planned },
+            stage: if need.is_wanted { Stage::Paced } else { Stage::Planned },
         };
         let backlog = way.seconds(bytes, |_, other| other.stage != Stage::Planned || other.due <= base.due);
         let busyness = backlog / self.until(need.wanted).as_secs_f64().max(f64::MIN_POSITIVE);
@@ -181,16 +189,20 @@ impl Planner<'_> {
         }
         if !need.is_started {
             base.stage = self.stage(situation, &base, bytes, way);
-            let ahead = way.seconds(0, |session, other| turn(session, other) < turn(situation.salt, &base));
+            let ahead =
+                way.seconds(0, |session, other| goes_first((session, other), (situation.salt, &base)));
             // Many sessions want their bases at the same instant, as when a plane comes within reach.
             let has_heard = now >= base.since + HEARD_WITHIN || way.backlog(0) < START_AHEAD_S;
             if ahead > START_AHEAD_S || base.stage == Stage::NoRoom || !has_heard {
                 return (base, None);
             }
-            base.stage = Stage::Started;
         }
-        // The link runs no faster than its whole backlog needs.
-        let started = way.seconds(bytes, |_, other| other.stage == Stage::Started);
+        base.stage = Stage::Started;
+        // The link runs no faster than its backlog needs, this base's and that of the most urgent one behind it.
+        let first_due = way.rivals().filter(|other| other.stage == Stage::Fits).map(|other| other.due).min();
+        let left = first_due.map_or(f64::INFINITY, |due| due.saturating_sub(now).as_secs_f64());
+        let busyness = busyness.max(backlog / left.max(f64::MIN_POSITIVE));
+        let started = way.seconds(bytes, |_, other| other.crosses_before(base.due));
         (base, Duration::try_from_secs_f64(started / busyness.clamp(BUSY / 2.0, 1.0)).ok())
     }
 
@@ -203,7 +215,7 @@ impl Planner<'_> {
         let vital = way.seconds(bytes, |_, other| other.vital && other.stage != Stage::Planned);
         let fitting = BookedBase { stage: Stage::Fits, ..base.clone() };
         let arrives =
-            way.seconds(bytes, |session, other| turn(session, other) < turn(situation.salt, &fitting));
+            way.seconds(bytes, |session, other| goes_first((session, other), (situation.salt, &fitting)));
         let most_logs = if way.log_share(0) > 0.0 { MOST_LOGS } else { 1.0 };
         match base.vital {
             _ if way.log_share(situation.log_bytes_per_second) > most_logs => Stage::NoRoom,
@@ -215,9 +227,15 @@ impl Planner<'_> {
     }
 }
 
+/// Each base comes with its session.
+fn goes_first(other: (u64, &BookedBase), own: (u64, &BookedBase)) -> bool {
+    other.1.crosses_before(own.1.due) || turn(other.0, other.1) < turn(own.0, own.1)
+}
+
 /// Lower goes first. Of those that fit, the largest go first: they leave the least room unused, and the fewest logs
 /// on the link meanwhile. Of those that are late, the smallest, which are served again soonest.
 fn turn(session: u64, base: &BookedBase) -> impl Ord + use<> {
-    let fitting = (base.stage == Stage::Fits).then_some((base.due, Reverse(base.bytes_per_link)));
+    let due = if base.vital { base.due } else { base.due + SUCCESSORS_LEAD };
+    let fitting = (base.stage == Stage::Fits).then_some((due, Reverse(base.bytes_per_link)));
     (base.stage, fitting, base.bytes_per_link, session)
 }

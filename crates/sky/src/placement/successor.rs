@@ -3,7 +3,7 @@
 use super::timetable::Entry;
 use super::{Planner, View, cost};
 use crate::advice::{HostId, Situation};
-use crate::booking::{BookedBase, Stage};
+use crate::booking::BookedBase;
 use crate::busy::BusyShares;
 use crate::geometry::Pass;
 use crate::salt::scatter;
@@ -97,7 +97,7 @@ impl Planner<'_> {
         let fetch = situation.fetch_of(host).filter(|fetch| fetch.donor.is_some());
         let bytes = fetch.and_then(|fetch| fetch.bytes_left).unwrap_or(situation.state_bytes);
         let is_ahead = |session: u64, other: &BookedBase| {
-            other.stage == Stage::Started || (fetch.is_none() && (other.due, session) < (due, situation.salt))
+            other.crosses_before(due) || (fetch.is_none() && (other.due, session) < (due, situation.salt))
         };
         let donors = situation.hot.iter().copied().filter(|&it| self.is_known(it)).chain([situation.source]);
         let seconds =

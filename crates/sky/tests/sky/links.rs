@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use statite_sky::{Advice, Bookings, Fetching, HostId, LogPath, Situation, Sky, Stage};
+use statite_sky::{Advice, Booking, Bookings, Fetching, HostId, LogPath, Situation, Sky, Stage};
 
 use crate::{secs, sky};
 
@@ -94,6 +94,52 @@ fn under_overload_those_that_can_arrive_go_first_and_the_rest_get_none_of_the_li
         }
     }
     assert_eq!(stages, [Stage::Started, Stage::Late, Stage::Late, Stage::Fits, Stage::Fits]);
+}
+
+#[test]
+fn an_urgent_base_does_not_wait_for_those_that_are_paced_to_later_deadlines() {
+    let sky = planes(&[(0, 3, 2500)]);
+    let mut booking = sky.advise(&session(0, 256), secs(190.0)).booking;
+    booking.bases.iter_mut().for_each(|base| (base.stage, base.due) = (Stage::Paced, secs(300.0)));
+    let others = (1..20).map(|session| Arc::new(Booking { session, ..booking.clone() }));
+    let mut bookings: Bookings = others.collect();
+    let mut advise = |now| {
+        let advice = sky.advise(&Situation { bookings: Arc::new(bookings.clone()), ..session(0, 256) }, now);
+        bookings.insert(Arc::new(advice.booking.clone()));
+        advice
+    };
+    advise(secs(190.0));
+    assert_eq!(stage_of_successor(&advise(secs(191.5))), Stage::Started);
+}
+
+#[test]
+fn overdue_bases_do_not_all_wait_for_each_other_when_bookings_are_stale() {
+    let (sky, mut bookings) = (planes(&[(0, 3, 2500)]), Arc::new(Bookings::default()));
+    // Each has lost a voter, and wants host 2 at once.
+    let short = |salt| Situation {
+        members: vec![HostId(1)],
+        hot: vec![HostId(1)],
+        avoid: [3, 4, 5].map(HostId).into(),
+        ..session(salt, 4096)
+    };
+    let mut advice = Vec::new();
+    for now in (10..30).map(f64::from) {
+        let advise = |salt| sky.advise(&Situation { bookings: bookings.clone(), ..short(salt) }, secs(now));
+        advice = (0..12).map(advise).collect();
+        // Each hears only of the others' places in the queue, a second late.
+        let queued = |advice: &Advice| {
+            let mut booking = advice.booking.clone();
+            booking.bases.iter_mut().for_each(|base| base.stage = Stage::Fits);
+            Arc::new(booking)
+        };
+        bookings = Arc::new(advice.iter().map(queued).collect());
+    }
+    let stages: Vec<_> = advice.iter().map(|advice| advice.booking.bases[0].stage).collect();
+    assert_eq!(
+        stages.iter().filter(|&&it| it == Stage::Started).count(),
+        2,
+        "one for each donor: {stages:?}"
+    );
 }
 
 #[test]
