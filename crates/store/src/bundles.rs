@@ -1,10 +1,13 @@
 //! App bundles, each under the BLAKE3 hash of its bytes. Every call waits for the disk.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
 
@@ -15,11 +18,13 @@ pub struct Bundles {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     pace: Pace,
+    /// Held throughout a sweep, so a bundle that has just been stored or read is never the one being deleted.
+    unused_since: Arc<Mutex<BTreeMap<[u8; 32], Instant>>>,
 }
 
 impl Bundles {
     pub(crate) fn new(disk: Arc<dyn Disk>, directory: &Path, pace: Pace) -> Self {
-        Self { disk, directory: directory.to_owned(), pace }
+        Self { disk, directory: directory.to_owned(), pace, unused_since: Arc::default() }
     }
 
     /// Stores a bundle durably, replacing a damaged copy if there is one, and returns its hash.
@@ -29,6 +34,7 @@ impl Bundles {
             return Err(io::Error::new(ErrorKind::InvalidInput, what));
         }
         let hash = blake3::hash(bundle).into();
+        self.unused_since.lock().remove(&hash);
         let mut draft = Draft::create(&*self.disk, &self.directory, self.pace.clone(), Haste::default())?;
         (draft.write_all(&(bundle.len() as u64).to_le_bytes()))
             .and_then(|()| draft.write_all(bundle))
@@ -39,6 +45,7 @@ impl Bundles {
 
     /// `None` if the bundle is missing or damaged. Either way, the remedy is to fetch it.
     pub fn get(&self, hash: &[u8; 32]) -> io::Result<Option<Bytes>> {
+        self.unused_since.lock().remove(hash);
         let file = match self.disk.open(&self.path(hash)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
@@ -51,6 +58,30 @@ impl Bundles {
             .and_then(|(len, padded)| padded.get(..usize::try_from(u64::from_le_bytes(*len)).ok()?));
         let verified = bundle.filter(|bundle| blake3::hash(bundle) == *hash);
         Ok(verified.map(|bundle| contents.slice_ref(bundle)))
+    }
+
+    /// The hashes of the bundles on disk, damaged or not.
+    fn list(&self) -> io::Result<Vec<[u8; 32]>> {
+        let hash = |path: &PathBuf| {
+            let name = path.file_name()?.to_str()?.strip_suffix(".bundle")?;
+            blake3::Hash::from_hex(name).ok().map(Into::into)
+        };
+        Ok(self.disk.list(&self.directory)?.iter().filter_map(hash).collect())
+    }
+
+    /// Deletes the bundles that have been out of `in_use`, and neither read nor stored, for `kept_for`. That is counted
+    /// between calls in this process, so no wall clock can make it early. Returns those that it deleted.
+    pub fn sweep(
+        &self,
+        now: Instant,
+        in_use: &BTreeSet<[u8; 32]>,
+        kept_for: Duration,
+    ) -> io::Result<Vec<[u8; 32]>> {
+        let mut unused_since = self.unused_since.lock();
+        let unused = self.list()?.into_iter().filter(|hash| !in_use.contains(hash));
+        *unused_since = unused.map(|hash| (hash, unused_since.get(&hash).copied().unwrap_or(now))).collect();
+        let expired = unused_since.extract_if(.., |_, since| now.duration_since(*since) > kept_for);
+        expired.map(|(hash, _)| self.disk.remove(&self.path(&hash)).map(|()| hash)).collect()
     }
 
     fn path(&self, hash: &[u8; 32]) -> PathBuf {
