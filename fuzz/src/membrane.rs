@@ -60,6 +60,7 @@ fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        upgrade: None,
     })
 }
 

@@ -1,10 +1,86 @@
-//! Apps' bundles on this host's disk.
+//! Apps' bundles on this host's disk: finding one, having one ready for an upgrade, and deleting those that nothing uses.
 
-use statite_membrane::Bundle;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use statite_membrane::{Bundle, Program};
+use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
 
+use crate::copy::Supplies;
+use crate::threads::{Spawner, Worker};
+
+const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
+
 /// One that is damaged counts as missing.
-pub(crate) fn read(bundles: &Bundles, hash: &[u8; 32]) -> Option<Bundle> {
+pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
     let read = bundles.get(hash).inspect_err(|error| tracing::warn!(%error, "cannot read a bundle"));
     Bundle::decode(read.ok()??).ok()
+}
+
+/// From this host's disk, or else from the first of `peers` that has it. Either way it is on the disk afterwards.
+pub(crate) fn find(
+    supplies: &Supplies,
+    hash: BundleHash,
+    peers: impl Iterator<Item = HostId>,
+) -> Result<Bundle, String> {
+    if let Some(bundle) = read(&supplies.bundles, &hash) {
+        return Ok(bundle);
+    }
+    let mut failures = String::new();
+    for peer in peers {
+        match supplies.courier.fetch_bundle(hash, peer) {
+            Ok(bytes) => return Bundle::decode(bytes).map_err(|error| error.to_string()),
+            Err(error) => failures += &format!("; {peer}: {error}"),
+        }
+    }
+    Err(format!("the app's bundle cannot be had, so deploy it again{failures}"))
+}
+
+pub(crate) struct BundleKeeper {
+    supplies: Arc<Supplies>,
+    /// A member asks for one bundle at a time, and for another only when an operator does.
+    worker: Worker,
+    kept_for: Duration,
+    pub sweep_at: Instant,
+}
+
+impl BundleKeeper {
+    pub fn new(supplies: Arc<Supplies>, kept_for: Duration, spawner: &Spawner) -> Self {
+        let mut keeper =
+            Self { supplies, worker: Worker::new("bundles", spawner), kept_for, sweep_at: Instant::now() };
+        keeper.sweep_at += keeper.interval();
+        keeper
+    }
+
+    pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {
+        let supplies = self.supplies.clone();
+        self.worker.run(move || {
+            let compile = |found| Program::load(&found, supplies.engine).map_err(|error| error.to_string());
+            let outcome = find(&supplies, bundle, peers.into_iter()).and_then(compile).map(drop);
+            supplies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
+        });
+    }
+
+    pub fn sweep_if_due(&mut self, now: Instant, in_use: impl FnOnce() -> BTreeSet<BundleHash>) {
+        if now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = now + self.interval();
+        if self.worker.backlog() > 0 {
+            return;
+        }
+        let (bundles, in_use, kept_for) = (self.supplies.bundles.clone(), in_use(), self.kept_for);
+        self.worker.run(move || match bundles.sweep(now, &in_use, kept_for) {
+            Ok(deleted) => deleted.into_iter().map(blake3::Hash::from).for_each(|bundle| {
+                tracing::info!(%bundle, "deleted a bundle that nothing uses");
+            }),
+            Err(error) => tracing::warn!(%error, "cannot delete unused bundles"),
+        });
+    }
+
+    fn interval(&self) -> Duration {
+        (self.kept_for / 4).clamp(SWEEP_INTERVALS[0], SWEEP_INTERVALS[1])
+    }
 }

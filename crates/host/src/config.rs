@@ -46,6 +46,11 @@ pub struct HostConfig {
     #[serde(default = "default_drain_time", with = "humantime_serde")]
     #[schemars(with = "String")]
     pub drain_time: Duration,
+    /// How long a bundle is kept once no base or log on this host names it, such as `"24h"`. That is also how long
+    /// an app that was deployed waits for its first session.
+    #[serde(default = "default_keep_bundles", with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub keep_unused_bundles: Duration,
     pub bind: Bind,
     #[serde(default)]
     pub limits: Limits,
@@ -153,6 +158,10 @@ fn default_scrap_mib() -> u64 {
     statite_store::Settings::default().scrap_bytes >> 20
 }
 
+fn default_keep_bundles() -> Duration {
+    Duration::from_secs(24 * 3600)
+}
+
 fn default_drain_time() -> Duration {
     Duration::from_secs(60)
 }
@@ -172,6 +181,7 @@ impl HostConfig {
             release_mib_s: None,
             engine: Engine::default(),
             drain_time: default_drain_time(),
+            keep_unused_bundles: default_keep_bundles(),
             bind,
             limits: Limits::default(),
             protocol: Tuning::default(),

@@ -18,6 +18,7 @@ use statite_sky::{CellId, ProcessId};
 use statite_store::{LogEvent, Store, StoreError};
 use statite_sys::{Slices, prefer};
 
+use crate::bundles::BundleKeeper;
 use crate::clock::Clock;
 use crate::configuration::{Configurator, Gossip, Stored, read_credential};
 use crate::copy::{Copies, Donors, Supplies};
@@ -150,7 +151,7 @@ impl Host {
             Monitor::start(address, sources, &spawner).map_err(|cause| HostError::Metrics { address, cause })
         };
         let monitor = config.bind.metrics.map(monitor).transpose()?;
-        let supplies = Supplies {
+        let supplies = Arc::new(Supplies {
             host: id,
             engine: config.engine,
             environment,
@@ -159,9 +160,10 @@ impl Host {
             courier: courier.clone(),
             telemetry: telemetry.clone(),
             mailbox: mailbox.clone(),
-        };
+        });
         let live = Live {
             driver: Driver::new(id, settings, rand::random(), stored, clock.now()),
+            bundles: BundleKeeper::new(supplies.clone(), config.keep_unused_bundles, &spawner),
             copies: Copies::new(supplies, donors, &spawner),
             transfers: Transfers::new(courier, bases.clone(), telemetry.clone(), mailbox.clone(), &spawner),
             callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),

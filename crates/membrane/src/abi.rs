@@ -30,7 +30,9 @@ pub(crate) const JOINED: Function = function("statite_joined", &[I32], &[], None
 pub(crate) const INPUT: Function = function("statite_input", &[I32, I32], &[], None);
 pub(crate) const TIMER: Function = function("statite_timer", &[I64], &[], None);
 pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32], &[], None);
-pub(crate) const HANDLERS: [Function; 5] = [START, JOINED, INPUT, TIMER, ANSWER];
+pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
+pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
+pub(crate) const HANDLERS: [Function; 7] = [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT];
 
 pub(crate) const HOST_CALLS: &[Function] = &[
     function("payload", &[I32, I32], &[I32], None),
@@ -46,6 +48,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("log", &[I32, I32, I32], &[], Some(Log)),
     function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
+    function("export_data", &[I32, I32], &[I32], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.

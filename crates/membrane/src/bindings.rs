@@ -3,6 +3,9 @@
 use std::time::SystemTime;
 
 use rand::RngCore;
+use statite_protocol::BundleHash;
+
+use crate::Bundle;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LogLevel {
@@ -25,6 +28,11 @@ pub trait Bindings: Send + 'static {
 
     fn random(&mut self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
+    }
+
+    /// The version that an upgrade names. Replay asks too, and gets the same bytes on every host.
+    fn bundle(&mut self, _hash: BundleHash) -> Result<Bundle, String> {
+        Err("no other version of the app is at hand".into())
     }
 
     /// Whether the host has discarded this copy. A long turn asks now and then, in replay too, and fails if so.

@@ -1,6 +1,6 @@
 //! A bundle is an app as hosts know it: module, manifest and assets in one blob, named by its hash.
 //!
-//! The grants are under the hash along with the code, so a session keeps both for its whole life and
+//! The grants are under the hash along with the code, so they change only together, in an upgrade, and
 //! no two hosts can disagree about what it may do.
 
 use std::{

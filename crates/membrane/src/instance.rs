@@ -15,6 +15,8 @@ pub(crate) struct Instance {
     input: Handler<(u32, u32)>,
     timer: Handler<u64>,
     answer: Handler<(u64, u32, u32)>,
+    export: Handler<()>,
+    import: Handler<u32>,
     globals: Vec<Global>,
     depth: Global,
 }
@@ -41,6 +43,8 @@ impl Instance {
             input: handler(store, instance, abi::INPUT.name)?,
             timer: handler(store, instance, abi::TIMER.name)?,
             answer: handler(store, instance, abi::ANSWER.name)?,
+            export: handler(store, instance, abi::EXPORT.name)?,
+            import: handler(store, instance, abi::IMPORT.name)?,
             globals,
             depth,
         })
@@ -60,6 +64,14 @@ impl Instance {
             Event::Timer { id } => self.call(store, &self.timer, *id),
             Event::Answer { effect, status, body } => {
                 self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
+            }
+            // Both versions hear of it: the old one to give its data, and then the new one in place of its start.
+            Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
+                self.call(store, &self.export, ())
+            }
+            Event::Upgrade { .. } => {
+                self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
+                self.call(store, &self.import, store.data().turn.payload.len() as u32)
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use statite_protocol::{ClientId, Effect, Emission};
+use statite_protocol::{BundleHash, ClientId, Effect, Emission};
 use statite_sys::thread_time;
 use wasmtime::{Memory, ResourceLimiter};
 
@@ -43,6 +43,8 @@ pub(crate) struct Turn {
     pub time_limit: TimeLimit,
     pub refused_growth: Option<u64>,
     pub spent: Spent,
+    /// While the app hands its data to a new version: that data so far, and the most that the new one could hold.
+    pub exported: Option<(Vec<u8>, usize)>,
 }
 
 #[derive(Default)]
@@ -72,6 +74,11 @@ impl Membrane {
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
         std::mem::swap(&mut self.pace, &mut other.pace);
+    }
+
+    /// The bundle with this hash, from the host.
+    pub fn find_bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        self.bindings.bundle(hash)
     }
 
     pub fn grants(&self, capability: Capability) -> bool {
@@ -133,6 +140,17 @@ impl Membrane {
         self.turn.emitted.push(Emission::Effect(effect));
         self.state.effects_emitted += 1;
         Ok(self.state.effects_emitted)
+    }
+
+    pub fn export(&mut self, part: &[u8]) -> Result<(), Declined> {
+        let (data, limit) = self.turn.exported.as_mut().ok_or(Declined::Invalid)?;
+        if data.len() + part.len() > *limit {
+            // An app that ignored the error would hand over only some of its data.
+            *limit = 0;
+            return Err(Declined::TooLarge);
+        }
+        data.extend_from_slice(part);
+        Ok(())
     }
 
     fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {

@@ -1,5 +1,7 @@
 //! One copy of a session's app: how it is born or restored, how it runs a turn, and how it becomes an image.
 
+mod upgrade;
+
 use std::{cell::RefCell, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -124,7 +126,7 @@ impl Wasm {
         match *event {
             Event::Timer { id } => _ = state.timers.set(id, state.clock),
             Event::Answer { effect, .. } => state.effects_answered = effect.0.saturating_sub(1),
-            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } => {}
+            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } | Event::Upgrade { .. } => {}
         }
     }
 
@@ -199,6 +201,7 @@ impl Wasm {
             | Event::Input { payload, .. }
             | Event::Answer { body: payload, .. } => payload.clone(),
             Event::Joined { .. } | Event::Timer { .. } => Bytes::new(),
+            Event::Upgrade { bundle } => return self.upgrade(*bundle, emitted),
         };
         let earlier = emitted.len();
         let membrane = self.store.get_mut().data_mut();
@@ -208,6 +211,7 @@ impl Wasm {
             time_limit,
             refused_growth: None,
             spent: Spent::default(),
+            exported: None,
         };
 
         let outcome = self.run(event);
@@ -255,7 +259,7 @@ fn admit(membrane: &mut Membrane, event: &Event) -> Result<bool, Failure> {
             }
             state.effects_answered = effect.0;
         }
-        Event::Joined { .. } | Event::Input { .. } => {}
+        Event::Joined { .. } | Event::Input { .. } | Event::Upgrade { .. } => {}
     }
     Ok(true)
 }
@@ -286,7 +290,7 @@ impl App for Wasm {
             Event::Answer { effect, .. } => {
                 state.effects_answered = effect.0.min(state.effects_emitted).max(state.effects_answered)
             }
-            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } => {}
+            Event::Start { .. } | Event::Joined { .. } | Event::Input { .. } | Event::Upgrade { .. } => {}
         }
     }
 

@@ -11,6 +11,9 @@ use crate::{ClientId, Seq};
 /// The largest input, output, effect body or answer.
 pub const MAX_PAYLOAD: usize = 64 * 1024;
 
+/// Names one version of an app: the BLAKE3 hash of its bundle.
+pub type BundleHash = [u8; 32];
+
 /// What one turn handles.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -35,6 +38,10 @@ pub enum Event {
         status: u16,
         body: Bytes,
     },
+    /// The app hands its data to this version of itself, which handles every later event.
+    Upgrade {
+        bundle: BundleHash,
+    },
 }
 
 impl fmt::Display for Event {
@@ -45,6 +52,9 @@ impl fmt::Display for Event {
             Self::Input { client, payload } => write!(f, "{} bytes from client {}", payload.len(), client.0),
             Self::Timer { id } => write!(f, "timer {id}"),
             Self::Answer { effect, .. } => write!(f, "the answer to effect {effect}"),
+            Self::Upgrade { bundle } => {
+                write!(f, "the upgrade to {:.12}", blake3::Hash::from(*bundle).to_hex())
+            }
         }
     }
 }
@@ -102,6 +112,7 @@ impl Default for Policy {
 pub trait App {
     /// Runs a new turn with its capabilities bound, appending what they returned to `tape`, even if it fails.
     ///
+    /// An upgrade that fails must leave the app as it was.
     /// The app must bound what one turn records and emits, and the effects it leaves unanswered.
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap>;
 

@@ -9,8 +9,8 @@ use statite_sky::{Advice, HostId, SiteName, Situation};
 
 use crate::wire::{ClientMessage, Duty, HostMessage, PeerMessage};
 use crate::{
-    Batch, Charter, ClientId, Cores, Crew, Digest, Divergence, Effect, Ending, Entry, Index, Ledger, Outcome,
-    Position, Ran, Seq, SessionId, Speed, Term, Ticket, Time, Write,
+    Batch, BundleHash, Charter, ClientId, Cores, Crew, Digest, Divergence, Effect, Ending, Entry, Index,
+    Ledger, Outcome, Position, Ran, Seq, SessionId, Speed, Term, Ticket, Time, Write,
 };
 
 /// Something that happened. The sender of a message has been authenticated.
@@ -53,6 +53,12 @@ pub enum Input {
         session: SessionId,
         transfer: TransferId,
         base: Option<Position>,
+    },
+    /// The answer to [`Action::PrepareBundle`].
+    BundlePrepared {
+        session: SessionId,
+        bundle: BundleHash,
+        outcome: Result<(), String>,
     },
     /// The answer to [`Action::Call`].
     Service {
@@ -131,6 +137,12 @@ pub enum Action {
         session: SessionId,
         base: Position,
     },
+    /// Have this bundle on disk and ready to run, fetching it from `peers` if need be. It must be answered.
+    PrepareBundle {
+        session: SessionId,
+        bundle: BundleHash,
+        peers: Vec<HostId>,
+    },
     /// The session has left, and will make no more calls and ask for no more plans.
     Forget {
         session: SessionId,
@@ -180,6 +192,8 @@ pub struct Blueprint {
     pub copy: CopyId,
     pub charter: Arc<Charter>,
     pub from: Origin,
+    /// The version that a fetched base will most likely be of. Only the base itself can say.
+    pub bundle: BundleHash,
     /// Where a missing bundle can be fetched.
     pub peers: Vec<HostId>,
 }
@@ -338,6 +352,11 @@ pub enum Notice {
     Suspended(String),
     Ended(Ending),
     Retired,
+    /// The source has run this upgrade, which counts once it is committed. With `failure`, the old version carries on.
+    Upgraded {
+        bundle: String,
+        failure: Option<String>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

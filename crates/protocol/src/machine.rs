@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::backlog::ITEM_OVERHEAD;
 use crate::undo::Undo;
 use crate::{
-    Account, App, ClientId, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Ledger, Note,
-    Outcome, Position, Step, Trap, wire,
+    Account, App, BundleHash, ClientId, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Ledger,
+    Note, Outcome, Position, Step, Trap, wire,
 };
 
 /// One slice of the app's state is digested after each this many turns.
@@ -29,6 +29,8 @@ pub struct Batch {
     pub position: Position,
     /// The source.
     pub host: HostId,
+    /// Tried before anything else, whatever `most_bytes` is.
+    pub upgrade: Option<BundleHash>,
     pub events: Vec<Event>,
     pub notes: Vec<Note>,
     /// It stops short once it has recorded and emitted this much. With zero it runs no turn at all.
@@ -52,6 +54,14 @@ pub struct Recording {
     pub digest: Digest,
 }
 
+impl Entry {
+    /// The version that this entry upgrades the app to, if it does. It decodes the whole entry.
+    pub fn upgrade(&self) -> Option<BundleHash> {
+        let recording: Recording = wire::decode(&self.data).ok().filter(|_| self.kind == EntryKind::Turns)?;
+        if let (Event::Upgrade { bundle }, _) = recording.turns.first()? { Some(*bundle) } else { None }
+    }
+}
+
 /// A batch that has been run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Ran {
@@ -71,6 +81,8 @@ pub struct Ran {
 pub struct Divergence {
     pub position: Position,
     pub why: String,
+    /// It does not disagree. This host could not run an upgrade, for want of the bundle or of memory.
+    pub is_hosts_fault: bool,
 }
 
 /// Everything in a base besides the app's own state.
@@ -92,6 +104,7 @@ enum Subject {
     NextInput(ClientId),
     Timer(u64),
     NextAnswer,
+    Upgrade,
 }
 
 impl Subject {
@@ -102,6 +115,7 @@ impl Subject {
             Event::Input { client, .. } => Self::NextInput(client),
             Event::Timer { id } => Self::Timer(id),
             Event::Answer { .. } => Self::NextAnswer,
+            Event::Upgrade { .. } => Self::Upgrade,
         }
     }
 }
@@ -112,7 +126,9 @@ fn contents(event: &Event) -> Digest {
     match event {
         Event::Input { payload, .. } => Digest::default().chain(payload),
         Event::Answer { status, body, .. } => Digest((*status).into()).chain(body),
-        Event::Start { .. } | Event::Joined { .. } | Event::Timer { .. } => Digest::default(),
+        Event::Start { .. } | Event::Joined { .. } | Event::Timer { .. } | Event::Upgrade { .. } => {
+            Digest::default()
+        }
     }
 }
 
@@ -154,7 +170,7 @@ impl<A: App> Machine<A> {
     /// A turn that traps ends the entry with a note, and leaves the app half changed unless it can be
     /// [undone](crate::undo). Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
-        let Batch { position, host, events, mut notes, most_bytes, sent_ahead, .. } = batch;
+        let Batch { position, host, upgrade, events, mut notes, most_bytes, sent_ahead, .. } = batch;
         self.note_expiries(&mut notes);
         self.undo.expire(&mut self.app, self.bookmark.ledger.uptime);
         let may_run = !(sent_ahead && self.stopped_short);
@@ -165,6 +181,17 @@ impl<A: App> Machine<A> {
         let mut marks = Vec::with_capacity(events.len());
         let mut timers = 0;
 
+        if let Some(bundle) = upgrade {
+            match self.upgrade(bundle, &mut tape, &mut outcome) {
+                Ok(()) => {
+                    turns.push((Event::Upgrade { bundle }, tape.len() as u32));
+                    marks.push(self.bookmark.mark());
+                }
+                Err(trap) => {
+                    notes.insert(0, Note::UpgradeFailed { bundle: bundle.into(), why: trap.why.into() })
+                }
+            }
+        }
         while may_run && tape.len() + outcome.weight < most_bytes {
             let event = match self.app.next_timer() {
                 Some((id, Duration::ZERO)) if timers < TIMERS_PER_BATCH => {
@@ -204,6 +231,18 @@ impl<A: App> Machine<A> {
         Ran { data, outcome, left_over, next_timer, is_spoiled }
     }
 
+    /// Unlike any other turn, one that fails spoils nothing, so it is noted once and left to the operator.
+    fn upgrade(&mut self, bundle: BundleHash, tape: &mut Vec<u8>, outcome: &mut Outcome) -> Result<(), Trap> {
+        let event = Event::Upgrade { bundle };
+        self.undo.release(&mut self.app);
+        self.app.record(&event, tape, &mut self.emitted).inspect_err(|_| {
+            tape.clear();
+            self.emitted.clear();
+        })?;
+        self.finish_turn(&event, outcome);
+        Ok(())
+    }
+
     fn note_expiries(&self, notes: &mut Vec<Note>) {
         let ledger = &self.bookmark.ledger;
         if notes.iter().any(|note| matches!(note, Note::Served { .. }))
@@ -233,7 +272,7 @@ impl<A: App> Machine<A> {
 
     /// Replays the entry that follows this copy's position.
     pub fn replay(&mut self, entry: &Entry) -> Result<Outcome, Divergence> {
-        let diverged = |why: String| Divergence { position: entry.position, why };
+        let diverged = |why: String| Divergence { position: entry.position, why, is_hosts_fault: false };
         if entry.position.index != self.bookmark.position.index.next() {
             return Err(diverged(format!("the entry does not follow {}", self.bookmark.position)));
         }
@@ -252,7 +291,10 @@ impl<A: App> Machine<A> {
                 tape.split_off(..*length as usize).ok_or_else(|| diverged("the tape is short".into()))?;
             let turn = self.bookmark.turns + 1;
             let differs = |how: &str| diverged(format!("turn {turn} ({event}): {how}"));
-            self.app.replay(event, own, &mut self.emitted).map_err(|trap| differs(&trap.why))?;
+            self.app.replay(event, own, &mut self.emitted).map_err(|trap| Divergence {
+                is_hosts_fault: trap.depends_on_host && matches!(event, Event::Upgrade { .. }),
+                ..differs(&trap.why)
+            })?;
             self.finish_turn(event, &mut outcome);
             if recording.marks.get(number) != Some(&self.bookmark.mark()) {
                 return Err(differs("its outputs, effects or sampled state are not the source's"));
@@ -303,6 +345,7 @@ impl<A: App> Machine<A> {
             Event::Joined { client } => Some(Step::Joined(*client)),
             Event::Input { client, payload } => Some(Step::Took(*client, Account::hash(payload))),
             Event::Answer { .. } => Some(Step::Answered),
+            Event::Upgrade { bundle } => Some(Step::Upgraded(Box::new(*bundle))),
             Event::Timer { .. } => None,
         });
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use statite_protocol::{App, Digest, Effect, Emission, Event, Policy, Seq, Trap};
+use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
 use crate::dice::ms;
 
@@ -28,6 +28,17 @@ const STALLS: u128 = 1 << 62;
 const OVERLAY_TIMER: u64 = 0;
 const REMINDER_TIMER: u64 = 1;
 const MOST_UNANSWERED: u64 = 4;
+
+/// A version of the app. One that is `broken` cannot take the data of any other.
+pub fn bundle(number: u64, broken: bool) -> BundleHash {
+    let mut bundle = [u8::from(broken); 32];
+    bundle[1..9].copy_from_slice(&number.to_le_bytes());
+    bundle
+}
+
+pub fn is_broken(bundle: BundleHash) -> bool {
+    bundle[0] == 1
+}
 
 /// The bytes of a client's input are a function of its number, so anyone can check them.
 pub fn input(number: Seq, length: usize, kind: u8) -> Bytes {
@@ -117,6 +128,9 @@ impl Mixer {
     }
 
     fn turn(&mut self, event: &Event, tape: [u8; 16], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if matches!(event, Event::Upgrade { bundle } if is_broken(*bundle)) {
+            return Err(Trap::new("the new version could not take the data"));
+        }
         let state = &mut self.state;
         self.anchor = self.surroundings.monotonic;
         let calls = u128::from_le_bytes(tape);
@@ -157,6 +171,10 @@ impl Mixer {
                     state.unanswered += 1;
                     emitted.push(Emission::Effect(Effect { path: "/mix".into(), body: state.show(0) }));
                 }
+            }
+            Event::Upgrade { bundle } => {
+                state.digest = state.digest.chain(bundle);
+                emitted.push(Emission::Output { to: None, payload: state.show(0) });
             }
             Event::Answer { body, .. } => {
                 state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;

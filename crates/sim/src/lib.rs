@@ -24,6 +24,7 @@ mod sink;
 mod sweep;
 mod terminal;
 mod trace;
+mod upgrades;
 mod world;
 
 pub use agenda::{Agenda, Alarm};

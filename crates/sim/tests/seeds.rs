@@ -31,7 +31,7 @@ fn so_does_a_set_with_every_kind_of_incident() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
     let incidents = sweep.tally.counts.keys().filter(|what| what.starts_with("incidents: ")).count();
-    assert_eq!(incidents, 10, "\n{}", sweep.tally);
+    assert_eq!(incidents, 11, "\n{}", sweep.tally);
     for what in [
         "closes",
         "fences through the site",
@@ -43,6 +43,9 @@ fn so_does_a_set_with_every_kind_of_incident() {
         "turns left to another host",
         "resumptions by an operator",
         "old crews revived",
+        "upgrades done",
+        "upgrades that failed",
+        "upgrades refused",
         "refusals: barred",
         "refusals: displaced",
         "refusals: disputed",

@@ -96,7 +96,7 @@ fn payload(event: &Event) -> Option<&[u8]> {
         Event::Start { args: bytes }
         | Event::Input { payload: bytes, .. }
         | Event::Answer { body: bytes, .. } => Some(bytes),
-        Event::Joined { .. } | Event::Timer { .. } => None,
+        Event::Joined { .. } | Event::Timer { .. } | Event::Upgrade { .. } => None,
     }
 }
 

@@ -204,6 +204,7 @@ impl Process {
                 self.later(outside, takes, HostEvent::Saved { session, transfer, base });
             }
             Action::DropBase { session, base } => _ = self.disk.bases.remove(&(session, base)),
+            Action::PrepareBundle { .. } => unreachable!("no scenario upgrades an app"),
             Action::Forget { .. } => {}
             Action::Greet(_) => self.tell_siblings(outside),
             Action::Call { session, term, call, .. } => {

@@ -13,16 +13,21 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
-use statite_protocol::{Charter, Divergence, HostId, Position, wire};
+use statite_protocol::{BundleHash, Charter, Divergence, HostId, Position, wire};
 
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
 
+/// The version that the base is of. Each that the log upgrades to has [a file of its own](upgrade_file).
 const BUNDLE: &str = "app.bundle";
 const BASE: &str = "state.base";
 const LOG: &str = "turns.log";
 /// Written last, so a directory that has it holds a whole save.
 const SUMMARY: &str = "session.summary";
+
+fn upgrade_file(bundle: BundleHash) -> String {
+    format!("{}.bundle", blake3::Hash::from(bundle))
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -57,6 +62,7 @@ pub struct Saved {
     pub confirmed: bool,
 }
 
+#[derive(Clone)]
 pub struct Archive {
     directory: PathBuf,
 }

@@ -4,14 +4,15 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
 use statite_courier::Base;
-use statite_membrane::{Bundle, Engine, Program, SystemBindings, Wasm};
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
 use statite_protocol::{
-    Bookmark, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Suspension, wire,
+    Bookmark, BundleHash, Charter, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position,
+    Suspension, wire,
 };
 use statite_store::BaseReader;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved};
-use crate::copy::restore;
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
+use crate::copy::{bundle_of, restore};
 
 /// How far a saved session ran.
 #[derive(Clone, Debug)]
@@ -79,6 +80,7 @@ impl Archive {
             for entry in &entries {
                 let outcome = match machine.replay(entry) {
                     Ok(outcome) => outcome,
+                    Err(unable) if unable.is_hosts_fault => return Err(app_error(unable.why)),
                     Err(divergence) => return Ok(Run { machine, turns, divergence: Some(divergence) }),
                 };
                 turns += u64::from(outcome.turns);
@@ -93,20 +95,35 @@ impl Archive {
     }
 
     fn load(&self, saved: &Saved, engine: Engine) -> Result<Machine<Wasm>, ArchiveError> {
-        let bundle =
-            Bundle::decode(self.read(BUNDLE)?.into()).map_err(|problem| self.damaged(BUNDLE, problem))?;
-        if bundle.hash() != saved.charter.bundle {
-            return Err(self.damaged(BUNDLE, "it is not the app that the session ran"));
-        }
+        let bundle = self.bundle(BUNDLE, self.base_bundle(&saved.charter, saved.base)?)?;
         let program = Program::load(&bundle, engine).map_err(app_error)?;
-        // Replay binds nothing, so these are never used.
-        let bindings = Box::new(SystemBindings::default());
+        let bindings = Box::new(SavedBundles(self.clone()));
         if saved.base == Position::GENESIS {
             return Ok(Machine::new(Wasm::new(&program, bindings).map_err(app_error)?, Bookmark::default()));
         }
         let base = BaseReader::begin(self.open(BASE)?).and_then(Base::read);
         let base = base.map_err(|problem| self.damaged(BASE, problem))?;
-        restore(&program, base, bindings).map_err(|problem| self.damaged(BASE, problem))
+        restore(base, saved.charter.bundle, |_| Ok(program), bindings)
+            .map_err(|problem| self.damaged(BASE, problem))
+    }
+
+    pub(super) fn base_bundle(&self, charter: &Charter, base: Position) -> Result<BundleHash, ArchiveError> {
+        if base == Position::GENESIS {
+            return Ok(charter.bundle);
+        }
+        let reader = BaseReader::begin(self.open(BASE)?).map_err(|problem| self.damaged(BASE, problem))?;
+        let bookmark =
+            wire::decode(&reader.preamble().ledger).map_err(|problem| self.damaged(BASE, problem))?;
+        Ok(bundle_of(&bookmark, charter.bundle))
+    }
+
+    fn bundle(&self, name: &str, hash: BundleHash) -> Result<Bundle, ArchiveError> {
+        let bundle =
+            Bundle::decode(self.read(name)?.into()).map_err(|problem| self.damaged(name, problem))?;
+        match bundle.hash() == hash {
+            true => Ok(bundle),
+            false => Err(self.damaged(name, "it is not the app that the session ran")),
+        }
     }
 
     fn next_part(&self, log: &mut BufReader<File>) -> Result<Option<Vec<Entry>>, ArchiveError> {
@@ -117,6 +134,21 @@ impl Archive {
         log.read_exact(&mut length).map_err(|problem| self.damaged(LOG, problem))?;
         log.take(u64::from_le_bytes(length)).read_to_end(&mut part).map_err(self.failed(LOG))?;
         wire::decode(&part).map(Some).map_err(|problem| self.damaged(LOG, problem))
+    }
+}
+
+/// Replay asks its bindings for nothing else.
+struct SavedBundles(Archive);
+
+impl Bindings for SavedBundles {
+    fn probe(&mut self) -> u64 {
+        0
+    }
+
+    fn log(&mut self, _: LogLevel, _: &str) {}
+
+    fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        self.0.bundle(&upgrade_file(hash), hash).map_err(|error| error.to_string())
     }
 }
 

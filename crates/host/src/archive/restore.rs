@@ -7,7 +7,7 @@ use statite_membrane::Engine;
 use statite_protocol::{Ancestor, Charter, Ledger, Needs, SiteId, wire};
 
 use super::replay::{Run, app_error};
-use super::{Archive, ArchiveError, BUNDLE, Saved};
+use super::{Archive, ArchiveError, Saved};
 
 /// The state at the end of a save.
 pub struct SavedState {
@@ -26,9 +26,10 @@ impl Archive {
             return Err(ArchiveError::Diverged(divergence));
         }
         let (ledger, bookmark) = (machine.bookmark.ledger.clone(), machine.bookmark.into_restored());
+        let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base = Base { position: bookmark.position, ledger: wire::encode(&bookmark), image };
-        Ok(SavedState { saved, ledger, bundle: self.read(BUNDLE)?.into(), first_base })
+        Ok(SavedState { saved, ledger, bundle, first_base })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Copying a session from its hosts' disks. No host needs a live copy or a vote for that.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -10,10 +11,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_admin::{Call, Operator, OperatorError, Reply, Sighting};
 use statite_protocol::wire::{self, SessionStatus, Trace};
-use statite_protocol::{Entry, HostId, Index, Position, SessionId};
+use statite_protocol::{BundleHash, Entry, HostId, Index, Position, SessionId};
 use statite_store::BaseReader;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, upgrade_file};
 
 /// Bases are replaced and crews move while a save is made, and each attempt starts from a fresh look.
 const ATTEMPTS: usize = 4;
@@ -42,8 +43,9 @@ impl Archive {
         for _ in 0..ATTEMPTS {
             let (through, confirmed) = newest_end(operator, &mut session);
             session = operator.look_again(&session).unwrap_or(session);
+            let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
             for plan in plans(&session, through, confirmed) {
-                outcome = self.copy(operator, plan).inspect_err(|_| self.remove_files());
+                outcome = self.copy(operator, plan, &holders).inspect_err(|_| self.remove_files());
                 if matches!(outcome, Ok(_) | Err(ArchiveError::File { .. })) {
                     return outcome;
                 }
@@ -63,24 +65,29 @@ impl Archive {
     }
 
     fn remove_files(&self) {
-        for name in [SUMMARY, BUNDLE, BASE, LOG] {
-            let _ = fs::remove_file(self.directory.join(name));
+        let _ = fs::remove_file(self.directory.join(SUMMARY));
+        let is_ours = |name: &str| [BASE, LOG].contains(&name) || name.ends_with(".bundle");
+        for file in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+            if file.file_name().to_str().is_some_and(is_ours) {
+                let _ = fs::remove_file(file.path());
+            }
         }
     }
 
-    fn copy(&self, operator: &mut Operator, plan: Plan) -> Result<Saved, ArchiveError> {
+    fn copy(&self, operator: &mut Operator, plan: Plan, holders: &[HostId]) -> Result<Saved, ArchiveError> {
         let Plan { session, base, log_host: host, through, confirmed, .. } = plan;
         let Trace::Held { charter, .. } = operator.inspect(host, session)? else {
             return Err(ArchiveError::Changed(host));
         };
-        self.copy_bundle(operator, plan, charter.bundle)?;
         self.copy_base(operator, plan)?;
-        self.copy_log(operator, plan)?;
+        let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
+        let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&charter, base)?)]).collect();
+        bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, holders, name, *hash))?;
 
         let saved = Saved { charter: *charter, host, base, through, confirmed };
         let summary = wire::encode(&saved);
         self.write(SUMMARY, &[blake3::hash(&summary).as_bytes(), &summary[..]].concat())?;
-        for name in [BUNDLE, BASE, LOG, SUMMARY, "."] {
+        for name in bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG, SUMMARY, "."]) {
             self.open(name)?.get_ref().sync_all().map_err(self.failed(name))?;
         }
         // A parent that cannot be read cannot be synced, which is no reason to discard the save.
@@ -88,10 +95,19 @@ impl Archive {
         Ok(saved)
     }
 
-    /// A member that has never built a copy may lack the bundle.
-    fn copy_bundle(&self, operator: &mut Operator, plan: Plan, hash: [u8; 32]) -> Result<(), ArchiveError> {
-        let mut fetch = |host| fetch_bytes(operator, host, &Call::GetBundle(hash));
-        self.write(BUNDLE, &fetch(plan.base_host).or_else(|_| fetch(plan.log_host))?)
+    /// A member that has never built a copy, or not yet replayed an upgrade, may lack a bundle.
+    fn copy_bundle(
+        &self,
+        operator: &mut Operator,
+        holders: &[HostId],
+        name: &str,
+        hash: BundleHash,
+    ) -> Result<(), ArchiveError> {
+        let mut fetched = Err(ArchiveError::NoHolder);
+        for &host in holders {
+            fetched = fetched.or_else(|_| Ok(fetch_bytes(operator, host, &Call::GetBundle(hash))?));
+        }
+        self.write(name, &fetched?)
     }
 
     /// An empty file stands for a fresh instance.
@@ -111,9 +127,9 @@ impl Archive {
     }
 
     /// A position names a whole history. So if the log has the base's position and ends at the
-    /// planned one, all that lies between is right.
-    fn copy_log(&self, operator: &mut Operator, plan: Plan) -> Result<(), ArchiveError> {
-        let (mut file, mut last) = (self.create(LOG)?, plan.base);
+    /// planned one, all that lies between is right. Returns the versions that it upgrades to.
+    fn copy_log(&self, operator: &mut Operator, plan: Plan) -> Result<BTreeSet<BundleHash>, ArchiveError> {
+        let (mut file, mut last, mut upgrades) = (self.create(LOG)?, plan.base, BTreeSet::new());
         let is_foreign = plan.base_host != plan.log_host && plan.base.index > plan.log_start;
         if is_foreign && fetch_entries(operator, plan, plan.base.index)?[0].position != plan.base {
             return Err(ArchiveError::Changed(plan.log_host));
@@ -122,11 +138,12 @@ impl Archive {
             let mut entries = fetch_entries(operator, plan, last.index.next())?;
             entries.retain(|entry| entry.position.index <= plan.through.index);
             last = entries.last().expect("the first is the one asked for").position;
+            upgrades.extend(entries.iter().filter_map(Entry::upgrade));
             let part = wire::encode(&entries);
             let length = (part.len() as u64).to_le_bytes();
             file.write_all(&length).and_then(|()| file.write_all(&part)).map_err(self.failed(LOG))?;
         }
-        if last == plan.through { Ok(()) } else { Err(ArchiveError::Changed(plan.log_host)) }
+        if last == plan.through { Ok(upgrades) } else { Err(ArchiveError::Changed(plan.log_host)) }
     }
 
     fn create(&self, name: &str) -> Result<File, ArchiveError> {

@@ -4,15 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
-use statite_membrane::{Bindings, LogLevel};
-use statite_protocol::SessionId;
+use statite_membrane::{Bindings, Bundle, LogLevel};
+use statite_protocol::{BundleHash, HostId, SessionId};
 
 use super::{Signs, Supplies};
+use crate::bundles;
 
 pub(super) struct HostBindings {
     pub supplies: Arc<Supplies>,
     pub session: SessionId,
     pub signs: Arc<Signs>,
+    /// The crew when the copy was built. If none of them has a bundle, the copy is built again.
+    pub peers: Vec<HostId>,
 }
 
 impl Bindings for HostBindings {
@@ -26,6 +29,10 @@ impl Bindings for HostBindings {
 
     fn log(&mut self, level: LogLevel, line: &str) {
         self.supplies.telemetry.app_log(self.session, level, line);
+    }
+
+    fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        bundles::find(&self.supplies, hash, self.peers.iter().copied().take_while(|_| !self.is_discarded()))
     }
 
     fn is_discarded(&self) -> bool {

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
 use statite_courier::{Base, Fetched};
-use statite_membrane::{Bindings, Bundle, Program, Wasm};
-use statite_protocol::{Blueprint, Bookmark, HostId, Machine, Position, wire};
+use statite_membrane::{Bindings, Program, Wasm};
+use statite_protocol::{Blueprint, Bookmark, BundleHash, HostId, Machine, Position, wire};
 
 use super::bindings::HostBindings;
 use super::instance::Instance;
-use crate::bundles;
 
 pub(crate) enum Seed {
     Genesis,
@@ -21,10 +20,10 @@ pub(crate) enum Seed {
 impl Instance {
     pub fn build(&self, blueprint: &Blueprint, seed: Seed) -> Result<Machine<Wasm>, String> {
         // Compiling goes on while a base is still arriving.
-        let bundle = self.bundle(blueprint.charter.bundle, &blueprint.peers)?;
-        let program = Program::load(&bundle, self.supplies.engine).map_err(|error| error.to_string())?;
+        let likely = matches!(seed, Seed::Fetch(_)).then(|| self.program(blueprint.bundle).ok()).flatten();
         let base = match seed {
             Seed::Genesis => {
+                let program = self.program(self.first_bundle)?;
                 let app = Wasm::new(&program, self.bindings()).map_err(|error| error.to_string())?;
                 return Ok(Machine::new(app, Bookmark::default()));
             }
@@ -36,7 +35,7 @@ impl Instance {
                 }
             }
         };
-        restore(&program, base, self.bindings())
+        self.restore(base, likely)
     }
 
     /// A leap that fails before it has changed anything leaves the copy where it was.
@@ -53,21 +52,21 @@ impl Instance {
                     (bookmark.position, wire::encode(&bookmark))
                 }
             };
-        restore(&program, Base { position, ledger, image }, self.bindings())
+        self.restore(Base { position, ledger, image }, Some(program))
     }
 
-    fn bundle(&self, hash: [u8; 32], peers: &[HostId]) -> Result<Bundle, String> {
-        if let Some(bundle) = bundles::read(&self.supplies.bundles, &hash) {
-            return Ok(bundle);
-        }
-        let mut failures = String::new();
-        for &peer in peers.iter().take_while(|_| !self.is_discarded()) {
-            match self.supplies.courier.fetch_bundle(hash, peer) {
-                Ok(bytes) => return Bundle::decode(bytes).map_err(|error| error.to_string()),
-                Err(error) => failures += &format!("; {peer}: {error}"),
-            }
-        }
-        Err(format!("the app's bundle cannot be had, so deploy it again{failures}"))
+    fn program(&self, bundle: BundleHash) -> Result<Arc<Program>, String> {
+        Program::load(&self.bindings().bundle(bundle)?, self.supplies.engine)
+            .map_err(|error| error.to_string())
+    }
+
+    /// `at_hand` spares reading the bundle, if the base is of that version.
+    fn restore(&self, base: Base, at_hand: Option<Arc<Program>>) -> Result<Machine<Wasm>, String> {
+        let find = |bundle| match at_hand.filter(|program| program.bundle().hash() == bundle) {
+            Some(program) => Ok(program),
+            None => self.program(bundle),
+        };
+        restore(base, self.first_bundle, find, self.bindings())
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
@@ -80,19 +79,27 @@ impl Instance {
             supplies: self.supplies.clone(),
             session: self.session,
             signs: self.signs.clone(),
+            peers: self.peers.clone(),
         })
     }
 }
 
+/// The version of the app that a base is of, given the session's first.
+pub(crate) fn bundle_of(bookmark: &Bookmark, first: BundleHash) -> BundleHash {
+    bookmark.ledger.upgrades.bundle().unwrap_or(first)
+}
+
 pub(crate) fn restore(
-    program: &Arc<Program>,
     base: Base,
+    first_bundle: BundleHash,
+    find: impl FnOnce(BundleHash) -> Result<Arc<Program>, String>,
     bindings: Box<dyn Bindings>,
 ) -> Result<Machine<Wasm>, String> {
     let bookmark: Bookmark = wire::decode(&base.ledger).map_err(|error| error.to_string())?;
     if bookmark.position != base.position {
         return Err(format!("the base at {} holds the ledger of {}", base.position, bookmark.position));
     }
-    let app = Wasm::restore(program, base.image, bindings).map_err(|error| error.to_string())?;
+    let program = find(bundle_of(&bookmark, first_bundle))?;
+    let app = Wasm::restore(&program, base.image, bindings).map_err(|error| error.to_string())?;
     Ok(Machine::new(app, bookmark))
 }

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use statite_membrane::{Finish, Wasm};
-use statite_protocol::{CopyId, Job, JobReport, Machine, Order, Runner, SessionId, Usage};
+use statite_protocol::{
+    Blueprint, BundleHash, HostId, Job, JobReport, Machine, Order, Runner, SessionId, Usage,
+};
 use statite_sys::give_way;
 
 use super::cut::Progress;
@@ -16,14 +18,19 @@ pub(super) struct Instance {
     pub supplies: Arc<Supplies>,
     pub session: SessionId,
     pub signs: Arc<Signs>,
+    /// From the blueprint: the session's first version, and the hosts that bundles can be fetched from.
+    pub first_bundle: BundleHash,
+    pub peers: Vec<HostId>,
     runner: Runner<Wasm>,
     governor: Governor,
 }
 
 impl Instance {
-    pub fn new(supplies: Arc<Supplies>, session: SessionId, copy: CopyId) -> Self {
+    pub fn new(supplies: Arc<Supplies>, blueprint: &Blueprint) -> Self {
+        let &Blueprint { session, copy, ref charter, ref peers, .. } = blueprint;
+        let (first_bundle, peers) = (charter.bundle, peers.clone());
         let (signs, governor) = Default::default();
-        Self { supplies, session, signs, runner: Runner::new(session, copy), governor }
+        Self { supplies, session, signs, first_bundle, peers, runner: Runner::new(session, copy), governor }
     }
 
     pub fn perform(&mut self, work: Work) -> Option<JobReport> {

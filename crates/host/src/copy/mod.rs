@@ -23,7 +23,7 @@ use statite_protocol::{Batch, Blueprint, HostId, Input, Job, Order, SessionId};
 use statite_store::{Bases, Bundles};
 use statite_sys::Slices;
 
-pub(crate) use self::build::{Seed, restore};
+pub(crate) use self::build::{Seed, bundle_of, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
@@ -59,8 +59,7 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub fn new(supplies: Supplies, donors: Arc<Donors>, spawner: &Spawner) -> Self {
-        let supplies = Arc::new(supplies);
+    pub fn new(supplies: Arc<Supplies>, donors: Arc<Donors>, spawner: &Spawner) -> Self {
         let trials = Trials::new(supplies.clone(), spawner);
         Self { live: HashMap::new(), supplies, pools: Pools::new(spawner), donors, trials }
     }
@@ -71,7 +70,7 @@ impl Copies {
 
     pub fn build(&mut self, blueprint: Blueprint, seed: Seed) {
         let session = blueprint.session;
-        let instance = Instance::new(self.supplies.clone(), session, blueprint.copy);
+        let instance = Instance::new(self.supplies.clone(), &blueprint);
         let copy = Arc::new(Shared {
             pools: self.pools.clone(),
             mailbox: self.supplies.mailbox.clone(),

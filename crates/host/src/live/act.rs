@@ -41,13 +41,14 @@ impl Live {
                 self.transfers.save(session, transfer, self.copies.cutter(session))
             }
             Action::DropBase { session, base } => self.transfers.delete(session, base),
+            Action::PrepareBundle { session, bundle, peers } => self.bundles.prepare(session, bundle, peers),
             Action::Forget { session } => {
                 self.callers.forget(session);
                 self.planner.forget(session);
             }
             Action::Call { session, term, call, not_after } => {
                 let not_after = self.clock.instant(not_after).unwrap_or_else(Instant::now);
-                self.callers.call(session, term, call, not_after)
+                self.callers.call(session, self.driver.bundle_of(session), term, call, not_after)
             }
             Action::Plan { session, situation } => {
                 self.planner.plan(session, situation);

@@ -22,6 +22,7 @@ use statite_store::{Log, Submitter};
 use statite_sys::{Slices, prefer};
 
 use self::cadence::Cadence;
+use crate::bundles::BundleKeeper;
 use crate::clock::Clock;
 use crate::config::Tuning;
 use crate::configuration::{Configurator, Gossip};
@@ -45,6 +46,7 @@ pub(crate) struct Live {
     pub clients: HashMap<(SessionId, ClientId), Grant>,
     pub inbox: Receiver<Mail>,
     pub log: Arc<Log>,
+    pub bundles: BundleKeeper,
     pub copies: Copies,
     pub transfers: Transfers,
     pub callers: Callers,
@@ -67,7 +69,12 @@ impl Live {
         while !self.has_left() {
             let (log_due, log_ready) =
                 submitter.as_ref().map(|it| it.wakes(Instant::now())).unwrap_or_default();
-            let until = [clock.instant(self.driver.deadline()), log_due, self.gossip.deadline()];
+            let until = [
+                clock.instant(self.driver.deadline()),
+                log_due,
+                self.gossip.deadline(),
+                Some(self.bundles.sweep_at),
+            ];
             self.endpoint.wait_beside(log_ready, None, until.into_iter().flatten().min());
             let began = Instant::now();
 
@@ -93,6 +100,7 @@ impl Live {
             self.driver.poll(clock.now(), &mut actions);
             actions.drain(..).try_for_each(|action| self.act(action))?;
             self.copies.rouse();
+            self.bundles.sweep_if_due(began, || self.driver.bundles());
             submitter.iter_mut().for_each(|submitter| submitter.start(Instant::now()));
             self.endpoint.flush();
 

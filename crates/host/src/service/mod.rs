@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use statite_protocol::{Call, Charter, Input, ServiceAnswer, SessionId, Term};
+use statite_protocol::{BundleHash, Call, Charter, Input, ServiceAnswer, SessionId, Term};
 use statite_store::Bundles;
 
 use self::http::Service;
@@ -53,15 +53,22 @@ impl Callers {
     }
 
     /// The protocol makes one call at a time in each term, which bounds the queue.
-    pub fn call(&mut self, session: SessionId, term: Term, call: Call, not_after: Instant) {
+    pub fn call(
+        &mut self,
+        session: SessionId,
+        bundle: Option<BundleHash>,
+        term: Term,
+        call: Call,
+        not_after: Instant,
+    ) {
         let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         let report = move |answer| mailbox.input(Input::Service { session, term, answer });
-        let Some((line, worker)) = self.sessions.get_mut(&session) else {
+        let Some(((line, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
             return report(ServiceAnswer::Failed);
         };
         let line = line.clone();
         worker.run(move || {
-            let outcome = line.call(term, &call, not_after);
+            let outcome = line.call(&bundle, term, &call, not_after);
             let was_failing = line.failing.swap(outcome.is_err(), Ordering::Relaxed);
             let answer = outcome.unwrap_or_else(|why| {
                 if !was_failing {
@@ -77,20 +84,26 @@ impl Callers {
 }
 
 impl Line {
-    fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, String> {
-        match (self.service()?, call) {
+    fn call(
+        &self,
+        bundle: &BundleHash,
+        term: Term,
+        call: &Call,
+        not_after: Instant,
+    ) -> Result<ServiceAnswer, String> {
+        match (self.service(bundle)?, call) {
             (Some(service), _) => service.call(term, call, not_after).map_err(|why| why.to_string()),
             (None, Call::Position) => Ok(ServiceAnswer::Position(None)),
             (None, Call::Effect { .. }) => Err("the manifest grants no service".into()),
         }
     }
 
-    fn service(&self) -> Result<Option<&Service>, String> {
+    /// No upgrade changes the service, so whichever version is current will do.
+    fn service(&self, bundle: &BundleHash) -> Result<Option<&Service>, String> {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
-        let bundle = bundles::read(&self.bundles, &self.charter.bundle)
-            .ok_or("the app's bundle is not on this host")?;
+        let bundle = bundles::read(&self.bundles, bundle).ok_or("the app's bundle is not on this host")?;
         let address = bundle.manifest().capabilities.service.as_deref();
         let connect =
             |address| Service::new(self.charter.id(), address).restored_from(&self.charter.ancestors);

@@ -29,7 +29,8 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "timer_cancel", timer_cancel)?
         .func_wrap(MODULE, "log", log)?
         .func_wrap(MODULE, "asset_read", asset_read)?
-        .func_wrap(MODULE, "effect", effect)?;
+        .func_wrap(MODULE, "effect", effect)?
+        .func_wrap(MODULE, "export_data", export_data)?;
     Ok(())
 }
 
@@ -103,4 +104,9 @@ fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32
     let (guest, membrane) = reading(&mut caller);
     let number = membrane.effect(guest.read(path, path_len)?, guest.read(body, body_len)?);
     Ok(number.map_or_else(|declined| declined as i64, |number| number as i64))
+}
+
+fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
+    let (guest, membrane) = reading(&mut caller);
+    Ok(status(membrane.export(guest.read(at, len)?)))
 }

@@ -90,7 +90,14 @@ mod tests {
 
     fn blueprint(number: u8, from: Origin) -> Blueprint {
         let (session, copy) = (SessionId([number; 16]), CopyId(number.into()));
-        Blueprint { session, copy, charter: fixtures::charter().into(), from, peers: Vec::new() }
+        Blueprint {
+            session,
+            copy,
+            charter: fixtures::charter().into(),
+            from,
+            bundle: [0; 32],
+            peers: Vec::new(),
+        }
     }
 
     fn report(number: u8, job: u64) -> JobReport {

@@ -20,7 +20,7 @@ use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
 use crate::wire::{HostStatus, Request, Response, Role};
-use crate::{Action, Charter, HostId, Input, Notice, Settings, Stored, Time};
+use crate::{Action, BundleHash, Charter, HostId, Input, Notice, SessionId, Settings, Stored, Time};
 
 /// Also how soon a connection to a host that has restarted is made again.
 const GREET_EVERY: Duration = Duration::from_secs(1);
@@ -158,6 +158,16 @@ impl Driver {
     /// What to send to this host's other cells now and then, for them to handle as [`Input::OtherCell`].
     pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
         self.node.bookings_for_other_cells(now)
+    }
+
+    /// The version of its app that a session here runs.
+    pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
+        self.node.bundle_of(session)
+    }
+
+    /// The bundles that some base or log on this host may name, whatever state its session is in.
+    pub fn bundles(&self) -> BTreeSet<BundleHash> {
+        self.node.bundles().collect()
     }
 
     pub fn status(&mut self, now: Time) -> HostStatus {

@@ -70,7 +70,10 @@ impl<A: App> Runner<A> {
             }
             Err(divergence) => {
                 self.machine = None;
-                CopyReport::Diverged(divergence)
+                match divergence.is_hosts_fault {
+                    true => CopyReport::Failed(divergence.why),
+                    false => CopyReport::Diverged(divergence),
+                }
             }
         };
         Some(self.report(job, report))

@@ -10,6 +10,7 @@ mod outbox;
 mod step;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use self::account::{Account, FailedInput, Holder};
 pub use self::clients::{Clients, Departed, Removal};
 pub use self::outbox::Outputs;
 pub use self::step::{Dispute, Failure, Note, Objection, Outcome, Step};
+pub use self::upgrades::{Upgrade, Upgrades};
 use crate::{Backlog, Effect, Event, Ownership, Position, Seq, Tenure, Term};
 
 /// Failed inputs count towards a suspension for this long.
@@ -49,6 +51,7 @@ pub struct Ledger {
     /// It is closing, and is known to hold every turn that the session ever committed.
     pub is_final: bool,
     pub ownership: Ownership,
+    pub upgrades: Upgrades,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +119,7 @@ impl Ledger {
                 self.effect_paths.push_back(effect.path.clone());
             }
             Step::Answered => self.answered(),
+            Step::Upgraded(bundle) => self.upgrades.succeeded(**bundle, position.index),
             Step::Note(note) => self.note(position, note),
         }
     }
@@ -148,6 +152,7 @@ impl Ledger {
             Note::LossAccepted(term) => self.loss_accepted = *term,
             Note::Answered(_) => self.answered(),
             Note::Closure(closure) => self.closure = self.closure.max(*closure),
+            Note::UpgradeFailed { bundle, why } => self.upgrades.failed(**bundle, why),
             Note::Final => self.is_final = true,
             Note::Owner { owner, is_own } => self.ownership.record(*owner, *is_own),
         }

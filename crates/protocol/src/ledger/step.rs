@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Closure, Holder};
-use crate::{ClientId, Effect, Event, HostId, Owner, Position, Seq, Term};
+use crate::{BundleHash, ClientId, Effect, Event, HostId, Owner, Position, Seq, Term};
 
 /// What one entry did to the ledger.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -27,6 +27,19 @@ impl Outcome {
             let length = if let Step::Output { length, .. } = step { *length } else { 0 };
             Some((step, rest.split_off(..length as usize)?))
         })
+    }
+
+    /// The version that it upgraded the app to, if it did.
+    pub(crate) fn upgrade(&self) -> Option<BundleHash> {
+        if let Step::Upgraded(bundle) = self.steps.first()? { Some(**bundle) } else { None }
+    }
+
+    /// Whether it began by building a whole state, or trying to. How long that took says nothing about other turns.
+    pub(crate) fn builds_state(&self) -> bool {
+        matches!(
+            self.steps.first(),
+            Some(Step::Started | Step::Upgraded(_) | Step::Note(Note::UpgradeFailed { .. }))
+        )
     }
 
     /// The note of a turn that did not finish, which ends its entry.
@@ -51,6 +64,7 @@ pub enum Step {
     },
     Effect(Box<Effect>),
     Answered,
+    Upgraded(Box<BundleHash>),
     Note(Note),
 }
 
@@ -99,6 +113,11 @@ pub enum Note {
     Owner {
         owner: Owner,
         is_own: bool,
+    },
+    /// The app could not hand its data to this version, and is as it was before.
+    UpgradeFailed {
+        bundle: Box<BundleHash>,
+        why: Box<str>,
     },
 }
 

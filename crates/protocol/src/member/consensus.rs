@@ -12,6 +12,7 @@ use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 use serde::{Deserialize, Serialize};
 
+use super::bundles::Versions;
 use super::gather::Gathering;
 use super::lease::Lease;
 use super::log::Log;
@@ -20,8 +21,8 @@ use super::translate;
 use crate::context::Context;
 use crate::wire::{self, Duty, MemberMessage, RaftMessage, Relay, Tombstone};
 use crate::{
-    Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
-    Position, SessionId, StoredLog, Term, Ticket, Time, Write,
+    BundleHash, Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId,
+    Notice, Position, SessionId, StoredLog, Term, Ticket, Time, Write,
 };
 
 /// Beyond this much unsynced log, a follower drops entries and a source stops running turns.
@@ -44,6 +45,7 @@ pub(crate) struct Papers {
     pub committed_crew: Position,
     /// The session is closed, so nothing is left to recover.
     pub tombstone: Option<Tombstone>,
+    pub versions: Versions,
 }
 
 impl Papers {
@@ -80,10 +82,18 @@ pub(crate) struct Consensus {
     /// The newest and the committed crew, as the papers on disk have them.
     on_paper: Option<(Position, Position)>,
     tombstone: Option<Tombstone>,
+    versions: Versions,
 }
 
 impl Consensus {
-    pub fn new(ctx: &mut Context, charter: Arc<Charter>, me: MemberId, crew: Crew, log: StoredLog) -> Self {
+    pub fn new(
+        ctx: &mut Context,
+        charter: Arc<Charter>,
+        me: MemberId,
+        crew: Crew,
+        log: StoredLog,
+        versions: Versions,
+    ) -> Self {
         let config = raft::Config {
             id: me.0,
             election_tick: ELECTION_TICKS,
@@ -104,6 +114,7 @@ impl Consensus {
         let (lease, unsynced, held, gathering) = Default::default();
         let mut consensus = Self {
             me,
+            versions,
             charter,
             raft,
             lease,
@@ -411,6 +422,22 @@ impl Consensus {
             newest_crew,
             committed_crew,
             tombstone: self.tombstone.clone(),
+            versions: self.versions.clone(),
+        }
+    }
+
+    pub fn versions(&self) -> &Versions {
+        &self.versions
+    }
+
+    pub fn keep_version(&mut self, ctx: &mut Context, bundle: BundleHash) {
+        self.record_versions(ctx, self.versions.with(self.versions.current, Some(bundle)));
+    }
+
+    pub fn record_versions(&mut self, ctx: &mut Context, versions: Versions) {
+        if versions != self.versions {
+            (self.versions, self.on_paper) = (versions, None);
+            self.write_papers(ctx);
         }
     }
 

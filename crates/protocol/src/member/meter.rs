@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Index, Outcome, Step, Time, Usage};
+use crate::{Index, Outcome, Time, Usage};
 
 /// Rates are taken over at least this long.
 const WINDOW: Duration = Duration::from_millis(150);
@@ -61,8 +61,7 @@ impl Meter {
     }
 
     pub fn worked(&mut self, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
-        // The first turn builds the whole state, and says nothing about the others.
-        if !outcomes.iter().any(|outcome| outcome.steps.first() == Some(&Step::Started)) {
+        if !outcomes.iter().any(Outcome::builds_state) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             if turns > 0 {

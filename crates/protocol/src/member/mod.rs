@@ -2,6 +2,7 @@
 //! bases on disk, and a live copy.
 
 mod bases;
+mod bundles;
 mod consensus;
 mod damage;
 mod fence;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
+pub(crate) use bundles::{Preparation, Versions};
 pub(crate) use consensus::{Consensus, Papers, Sending};
 pub(crate) use damage::Damage;
 pub(crate) use meter::Work;
@@ -29,8 +31,8 @@ use crate::context::{Context, Need};
 use crate::node::Activity;
 use crate::wire::{Ending, Hello, Tombstone};
 use crate::{
-    Batch, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs, Notice, Origin,
-    Position, Progress, Ran, Term, Time, Usage,
+    Batch, BundleHash, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs,
+    Notice, Origin, Outcome, Position, Progress, Ran, Term, Time, Usage,
 };
 
 /// A client that has not said hello for this long is taken to be away.
@@ -40,6 +42,7 @@ const REBUILD_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Member {
     pub consensus: Consensus,
+    pub preparation: Preparation,
     bases: Bases,
     copy: Option<Projection>,
     visitors: Visitors,
@@ -70,6 +73,7 @@ pub(crate) struct Upkeep<'a> {
     pub trim_through: Index,
     pub turn_rate: f32,
     pub catching_up: bool,
+    pub bundle: Option<BundleHash>,
 }
 
 impl Member {
@@ -77,6 +81,7 @@ impl Member {
     pub fn new(consensus: Consensus, bases: Bases, copy: Option<Projection>, needs: Needs) -> Self {
         Self {
             consensus,
+            preparation: Preparation::default(),
             bases,
             copy,
             visitors: BTreeMap::new(),
@@ -199,6 +204,12 @@ impl Member {
         Some(self.copy.as_ref()?.committed_ledger(&self.consensus)?.0)
     }
 
+    /// The version of the app that is committed, as far as this member knows.
+    pub fn bundle(&self) -> BundleHash {
+        let logged = |ledger: &Ledger| ledger.upgrades.bundle().unwrap_or(self.consensus.charter.bundle);
+        self.ledger().map_or(self.consensus.versions().current, logged)
+    }
+
     /// What this member will leave behind, once the session's close is committed.
     pub fn tombstone(&self) -> Option<Tombstone> {
         let ledger = self.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
@@ -230,8 +241,14 @@ impl Member {
     pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
         let Some(copy) = &mut self.copy else { return };
         match report {
-            CopyReport::Ready { position, ledger } => copy.on_ready(ctx.now, position, *ledger),
+            // A member that was away has not been told of every version that its base and log name.
+            CopyReport::Ready { position, ledger } => {
+                ledger.upgrades.bundle().into_iter().for_each(|it| self.consensus.keep_version(ctx, it));
+                copy.on_ready(ctx.now, position, *ledger)
+            }
             CopyReport::Replayed { outcomes, usage } if copy.expects(&outcomes) => {
+                let upgrades = outcomes.iter().filter_map(Outcome::upgrade);
+                upgrades.for_each(|bundle| self.consensus.keep_version(ctx, bundle));
                 copy.on_done(ctx.now, outcomes, usage)
             }
             CopyReport::Replayed { .. } => {
@@ -298,6 +315,8 @@ impl Member {
     /// Makes sure that there is a base and a copy, and lets old log go.
     pub fn keep_up(&mut self, ctx: &mut Context, upkeep: &Upkeep) {
         self.bases.tidy(ctx, &self.consensus);
+        self.preparation.want(ctx, &self.consensus, upkeep.bundle);
+        self.review_versions(ctx);
         if self.copy.as_ref().is_some_and(|copy| copy.is_behind_damage(&self.consensus)) {
             self.drop_copy(ctx);
         }
@@ -316,7 +335,7 @@ impl Member {
         {
             self.drop_copy(ctx);
             self.bases.fetch(ctx, donor, upkeep.urgency);
-            self.copy = Some(Projection::build(ctx, &self.consensus, Origin::Fetch));
+            self.start_copy(ctx, Origin::Fetch);
         }
         match &mut self.copy {
             Some(_) if is_held => {}
@@ -333,8 +352,11 @@ impl Member {
         if held.is_none() {
             self.bases.hurry(ctx, upkeep.urgency);
         }
+        // A base from before an upgrade would keep the old bundle, and have every rebuild run the upgrade again.
+        let is_outdated = !self.bases.is_ripening(&self.consensus)
+            && held.zip(self.upgraded_at()).is_some_and(|(base, index)| base.index < index);
         if self.bases.can_start(ctx)
-            && (lacking || is_outgrown)
+            && (lacking || is_outdated || is_outgrown)
             && self.copy.as_ref().is_some_and(|copy| copy.is_hot(ctx.now))
         {
             self.bases.save(ctx);
@@ -358,6 +380,28 @@ impl Member {
             }
             (None, _) => return,
         };
-        self.copy = Some(Projection::build(ctx, &self.consensus, origin));
+        self.start_copy(ctx, origin);
+    }
+
+    fn start_copy(&mut self, ctx: &mut Context, origin: Origin) {
+        let bundle = self.preparation.wanted().unwrap_or(self.consensus.versions().current);
+        self.copy = Some(Projection::build(ctx, &self.consensus, origin, bundle));
+    }
+
+    /// The first entry of the version that is committed, unless that is the session's first version.
+    pub fn upgraded_at(&self) -> Option<Index> {
+        self.ledger()?.upgrades.current.map(|(_, index)| index)
+    }
+
+    /// Other versions can be forgotten once the log starts after the last upgrade, since no base from before its start
+    /// is ever used, and while the copy is close enough to the log's end to show that no further one is there.
+    fn review_versions(&mut self, ctx: &mut Context) {
+        let (known, log) = (self.consensus.versions(), &self.consensus.log().outline);
+        let (current, wanted) = (self.bundle(), self.preparation.wanted());
+        let has_seen_all = self.ledger().is_some()
+            && self.copy().is_some_and(|copy| copy.is_hot(ctx.now) && copy.newest_upgrade().is_none());
+        let may_forget = has_seen_all && self.upgraded_at().is_none_or(|index| log.start.index >= index);
+        let kept = if may_forget { Versions::only(current) } else { known.clone() };
+        self.consensus.record_versions(ctx, kept.with(current, wanted));
     }
 }

@@ -12,8 +12,8 @@ use super::meter::{Forecast, Meter};
 use crate::context::{Context, Need};
 use crate::node::Activity;
 use crate::{
-    Batch, Blueprint, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome, Position,
-    Time, Usage,
+    Batch, Blueprint, BundleHash, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin,
+    Outcome, Position, Time, Usage,
 };
 
 const ORDER_BYTES: usize = 64 << 10;
@@ -84,11 +84,18 @@ pub(crate) struct Projection {
 }
 
 impl Projection {
-    pub fn build(ctx: &mut Context, consensus: &Consensus, origin: Origin) -> Self {
+    pub fn build(ctx: &mut Context, consensus: &Consensus, origin: Origin, bundle: BundleHash) -> Self {
         let id = ctx.new_copy();
         let peers = consensus.crew().hosts().into_iter().filter(|&host| host != ctx.host.id).collect();
         let charter = consensus.charter.clone();
-        ctx.need(Need::Build(Blueprint { session: ctx.session, copy: id, charter, from: origin, peers }));
+        ctx.need(Need::Build(Blueprint {
+            session: ctx.session,
+            copy: id,
+            charter,
+            from: origin,
+            bundle,
+            peers,
+        }));
         Self {
             id,
             origin,
@@ -177,6 +184,11 @@ impl Projection {
             .filter(|outcome| !outcome.steps.is_empty())
             .for_each(|outcome| ledger.to_mut().apply(outcome));
         ledger
+    }
+
+    /// The last upgrade that the copy has run and that awaits commit.
+    pub fn newest_upgrade(&self) -> Option<BundleHash> {
+        self.unreleased.iter().rev().find_map(Outcome::upgrade)
     }
 
     /// What the outputs and effects that await commit will weigh in the ledger.

@@ -6,7 +6,7 @@ use super::Node;
 use super::offers::Purpose;
 use super::remnant::Remnant;
 use super::seat::Seat;
-use crate::member::{Bases, Consensus, Member};
+use crate::member::{Bases, Consensus, Member, Versions};
 use crate::wire::{MemberMessage, PeerBody, Welcome};
 use crate::{
     Charter, Crew, HostId, Limits, MemberId, Needs, Notice, Position, SessionId, StoredLog, Time, Write,
@@ -166,10 +166,12 @@ impl Node {
             remnant.log.last >= if remnant.base().is_some() { continues_from } else { start.index }
         });
         let log = reusable.map(|remnant| remnant.log.clone());
+        let versions =
+            remnant.as_ref().map_or(Versions::only(charter.bundle), |it| it.papers.versions.clone());
 
         let ctx = &mut self.host.at(now, session);
         let mut consensus =
-            Consensus::new(ctx, charter, member, crew, log.unwrap_or(StoredLog::after(start)));
+            Consensus::new(ctx, charter, member, crew, log.unwrap_or(StoredLog::after(start)), versions);
         match reusable {
             Some(remnant) => consensus.log_mut().damage = remnant.damage,
             None => consensus.write(ctx, Write::Restart(start), 0),

@@ -28,7 +28,7 @@ use self::trials::Trials;
 pub(crate) use self::waiting::Activity;
 use crate::bookings::Origin;
 use crate::context::{Host, Need};
-use crate::member::{Papers, forward};
+use crate::member::{Papers, Versions, forward};
 use crate::source::Source;
 use crate::wire::{
     self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
@@ -36,8 +36,8 @@ use crate::wire::{
 };
 use crate::wire::{Forwarded, MemberMessage};
 use crate::{
-    Action, ClientId, Crew, HostId, Input, JobReport, MemberId, Needs, Notice, Position, SessionId, Settings,
-    Stored, Ticket, Time, Write,
+    Action, BundleHash, ClientId, Crew, HostId, Input, JobReport, MemberId, Needs, Notice, Position,
+    SessionId, Settings, Stored, Ticket, Time, Write,
 };
 
 pub(crate) struct Node {
@@ -115,6 +115,7 @@ impl Node {
             | Input::Copy(JobReport { session, .. })
             | Input::FetchProgress { session, .. }
             | Input::BaseStored { session, .. }
+            | Input::BundlePrepared { session, .. }
             | Input::Service { session, .. }
             | Input::Advice { session, .. } => session,
         };
@@ -130,6 +131,9 @@ impl Node {
             }
             (Input::FetchProgress { bytes_left, .. }, _) => seat.member.on_fetch_progress(bytes_left),
             (Input::BaseStored { base, .. }, _) => seat.member.on_base_stored(ctx, base),
+            (Input::BundlePrepared { bundle, outcome, .. }, _) => {
+                seat.member.preparation.on_outcome(now, bundle, outcome)
+            }
             (Input::Service { term, answer, .. }, Some(source)) if source.term == term => {
                 source.on_answer(now, answer)
             }
@@ -189,6 +193,15 @@ impl Node {
 
     pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
         self.host.bookings.within(now, Origin::Peer)
+    }
+
+    pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
+        self.seats.get(&session).map(|seat| seat.member.bundle())
+    }
+
+    pub fn bundles(&self) -> impl Iterator<Item = BundleHash> {
+        let seated = self.seats.values().map(|seat| seat.member.consensus.versions());
+        seated.chain(self.remnants.values().map(|it| &it.papers.versions)).flat_map(Versions::iter)
     }
 
     /// Whether this host holds the session's data or its tombstone.

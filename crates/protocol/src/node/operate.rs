@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use super::Node;
 use super::offers::Purpose;
+use super::seat::Seat;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{Charter, ClientId, Ending, Progress, SessionId, Time};
+use crate::{Charter, ClientId, Ending, Progress, SessionId, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -49,6 +50,7 @@ impl Node {
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::Bar { session, client } => return self.bar(now, session, client),
+            Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }
@@ -76,6 +78,19 @@ impl Node {
             source.bar(client);
         }
         Response::Pending
+    }
+
+    /// Any member with a copy can give the outcome. Until then the operator must find the source, if this is not it.
+    fn upgrade(&mut self, now: Time, session: SessionId, upgrade: Upgrade) -> Response {
+        let Some(Seat { member, source, wake, .. }) = self.seats.get_mut(&session) else {
+            return Response::Pending;
+        };
+        if let Some(outcome) = member.ledger().and_then(|ledger| ledger.upgrades.outcome(upgrade)) {
+            return outcome.map_or_else(Response::Refused, |()| Response::Done);
+        }
+        *wake = now;
+        let taken = source.as_mut().map_or(Ok(()), |source| source.request_upgrade(now, member, upgrade));
+        taken.map_or_else(Response::Refused, |()| Response::Pending)
     }
 
     fn trace(&self, session: SessionId) -> Trace {

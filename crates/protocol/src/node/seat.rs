@@ -146,6 +146,7 @@ impl Seat {
             trim_through: brief.trim_through,
             turn_rate: brief.turn_rate,
             catching_up: brief.catching_up,
+            bundle: brief.bundle,
         };
         member.source_is_stopped = brief.is_stopped;
         member.keep_up(ctx, &upkeep);
@@ -166,6 +167,7 @@ impl Seat {
             unserved: member.hears_complaint(),
             draining: ctx.host.draining,
             is_paused: member.is_paused,
+            bundle: member.preparation.ready(),
             slow_disk_for: ctx.host.sync_times.slow_for(ctx.now),
         };
         ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
@@ -340,7 +342,8 @@ impl Seat {
             session: ctx.session,
             name: consensus.charter.name.clone(),
             site: consensus.charter.site,
-            bundle: consensus.charter.bundle,
+            bundle: member.bundle(),
+            upgrades: member.ledger().map(|ledger| ledger.upgrades.attempts),
             restored_from: consensus.charter.ancestors.iter().map(|ancestor| ancestor.session).collect(),
             role: self.source.as_ref().map_or(Role::Follower(self.duty), |source| source.role(ctx.now)),
             term: self.term(),

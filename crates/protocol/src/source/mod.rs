@@ -22,6 +22,7 @@ mod strain;
 mod testimony;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,12 +40,13 @@ use self::reshape::Reshaper;
 use self::roster::Roster;
 use self::service::Service;
 use self::strain::{Load, Strain};
+use self::upgrade::Upgrader;
 use crate::context::Context;
 use crate::member::{Member, Sending, Upkeep, Urgency, Work};
 use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
 use crate::{
     ClientId, Closure, Ending, Event, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer,
-    SessionId, Shunned, Speed, Term, Time, Usage,
+    SessionId, Shunned, Speed, Term, Time, Upgrade, Usage,
 };
 
 const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
@@ -80,6 +82,7 @@ pub(crate) struct Source {
     pacer: Pacer,
     demand: Demand,
     overload: Overload,
+    upgrader: Upgrader,
     /// Opens once the copy has reached the end of the log.
     service: Option<Service>,
     /// What an operator has asked for, which is logged once the service is open.
@@ -127,6 +130,7 @@ impl Source {
             pacer: Pacer::default(),
             demand: Demand::default(),
             overload: Overload::default(),
+            upgrader: Upgrader::default(),
             service: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
@@ -161,6 +165,7 @@ impl Source {
             return member.drop_copy(ctx);
         };
         service.on_ran(ctx.now, &mut ran);
+        upgrade::notice(&ran.outcome).into_iter().for_each(|notice| ctx.notice(notice));
         let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
         member.log_turns(ctx, ran, usage);
         // The projections are not half changed, so the session moves to one that is hot and in range, or carries on
@@ -223,7 +228,7 @@ impl Source {
     /// Takes what the copy did in the last `span`, throughout which the host had this speed.
     pub fn on_work(&mut self, member: &mut Member, work: Work, span: Duration, speed: Speed) {
         let mut needs = member.needs();
-        needs.workload.app.copy_from_slice(&member.consensus.charter.bundle[..8]);
+        needs.workload.app.copy_from_slice(&member.bundle()[..8]);
         self.demand.measure(&mut needs, work, span, speed);
         member.set_needs(needs);
     }
@@ -254,6 +259,7 @@ impl Source {
         } else if crew.since >= enquiry.committed
             && (member.may_overwrite() || !crew.was_recovered_without(enquiry.kept, enquiry.recovery))
             && self.roster.is_self_sufficient(member)
+            && self.upgrader.is_replicated(ctx.now, member, &self.roster)
             && !self.placement.may_invite(enquiry.member.host())
         {
             let tombstone =
@@ -288,6 +294,18 @@ impl Source {
             self.lingers = false;
         }
         self.service.as_mut().map_or(Ok(()), |service| service.log_owner(owner, owner.session == session))
+    }
+
+    /// Does nothing while the service is not open, since the operator asks until the outcome is committed.
+    pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
+        let Some(service) = &self.service else { return Ok(()) };
+        // One that has been run is only waiting for its commit, and must not be reported as refused.
+        if upgrade.number <= service.upgrades() {
+            return Ok(());
+        }
+        // One that cannot be run yet is not held, since that keeps former members from leaving.
+        let may_run = service.may_upgrade()? && upgrade.number == service.upgrades() + 1;
+        if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
     }
 
     pub fn awaits_service(&self) -> bool {
@@ -383,7 +401,11 @@ impl Source {
             service.bar(&self.barred, member);
             service.close(self.closure);
             let may_run_turns = in_range && !member.is_paused && ctx.now >= self.turns_wait_until;
-            service.run(ctx, member, &mut self.pacer, may_run_turns);
+            let upgrade = self.upgrader.poll(ctx.now, member, &self.roster, service.upgrades());
+            match upgrade.filter(|_| service.may_upgrade() == Ok(true)) {
+                Some(bundle) => service.upgrade(ctx, member, bundle),
+                None => service.run(ctx, member, &mut self.pacer, may_run_turns),
+            }
         }
         None
     }
@@ -470,6 +492,7 @@ impl Source {
         if self.service.is_some() {
             member.measure_needs();
         }
+        let bundle = self.upgrader.wanted(member);
         let trim_through = self.roster.trim_point(member);
         let hot_followers = self.roster.hot_hosts(ctx.now);
         let crew = member.consensus.crew();
@@ -532,6 +555,7 @@ impl Source {
                 catching_up,
                 is_stopped: self.is_stopped(ctx, member),
                 via_site: self.crossing.is_via_site(follower.host()),
+                bundle,
             };
             ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
         }
@@ -539,7 +563,10 @@ impl Source {
         let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
         let urgency = Urgency { within: Duration::ZERO, vital: true };
         let waits_to_load = waiting.contains(&member.consensus.me);
-        member.keep_up(ctx, &Upkeep { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up });
+        member.keep_up(
+            ctx,
+            &Upkeep { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up, bundle },
+        );
     }
 
     /// Nothing else deletes a whole session, and only an operator's request leads here.

@@ -14,8 +14,8 @@ use crate::context::Context;
 use crate::member::{Consensus, Member, Projection, Visitors};
 use crate::wire::{HostMessage, Inputs, Reason, Refusal, Resume};
 use crate::{
-    Batch, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Owner, Ownership, Position,
-    Ran, ServiceAnswer, Step, Tenure, Term, Time,
+    Batch, BundleHash, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Owner,
+    Ownership, Position, Ran, ServiceAnswer, Tenure, Term, Time,
 };
 
 const BATCH_EVENTS: usize = 256;
@@ -39,12 +39,13 @@ pub(super) struct Service {
     pub copy: CopyId,
     connections: Connections,
     effects: Effects,
-    /// These five are as they will be once `notes` and every earlier entry are committed.
+    /// These six are as they will be once `notes` and every earlier entry are committed.
     confirmation: Option<Confirmation>,
     suspended: bool,
     closure: Closure,
     is_final: bool,
     ownership: Ownership,
+    upgrades: u64,
     /// The clients that this service has barred, whether or not that is committed yet.
     barred: BTreeSet<ClientId>,
     /// For the next entry, which they do not wait for.
@@ -77,6 +78,7 @@ impl Service {
             closure: ledger.closure,
             is_final: ledger.is_final,
             ownership: ledger.ownership,
+            upgrades: ledger.upgrades.attempts,
             barred: BTreeSet::new(),
             notes: Vec::new(),
             running: 0,
@@ -179,6 +181,46 @@ impl Service {
         Ok(())
     }
 
+    /// How many upgrades have been tried.
+    pub fn upgrades(&self) -> u64 {
+        self.upgrades
+    }
+
+    /// A suspended session may be upgraded, since that is how its app is mended. False while a recovered log
+    /// waits to be confirmed, which may need no operator.
+    pub fn may_upgrade(&self) -> Result<bool, &'static str> {
+        match () {
+            () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
+            () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
+            () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
+                Err("the session's recovered log has been contradicted; resume it first")
+            }
+            () => Ok(self.confirmation.is_none()),
+        }
+    }
+
+    /// Gives the upgrade an entry of its own, as soon as the copy has finished its batches.
+    pub fn upgrade(&mut self, ctx: &mut Context, member: &mut Member, bundle: BundleHash) {
+        if self.is_running() || !member.copy().is_some_and(|copy| copy.is_at(member.consensus.end())) {
+            return;
+        }
+        // A note that waits may be what allows it, such as the confirmation of a recovery, and must come first.
+        let upgrade = self.notes.is_empty().then_some(bundle);
+        let batch = Batch {
+            position: member.consensus.next_position(),
+            host: ctx.host.id,
+            upgrade,
+            events: Vec::new(),
+            notes: std::mem::take(&mut self.notes),
+            most_bytes: 0,
+            sent_ahead: false,
+            is_backlog: false,
+        };
+        member.run(ctx, batch);
+        (self.running, self.last_batch) = (1, ctx.now);
+        self.upgrades += u64::from(upgrade.is_some());
+    }
+
     /// Hands the copy its next batch, if there is anything to run or to note.
     pub fn run(&mut self, ctx: &mut Context, member: &mut Member, pacer: &mut Pacer, may_run_turns: bool) {
         let consensus = &member.consensus;
@@ -221,6 +263,7 @@ impl Service {
         let batch = Batch {
             position: Position { term: consensus.term(), index: last.next() },
             host: ctx.host.id,
+            upgrade: None,
             events,
             notes,
             most_bytes: if runs_turns { ctx.host.settings.entry_bytes } else { 0 },
@@ -292,8 +335,8 @@ impl Service {
 
     pub fn on_ran(&mut self, now: Time, ran: &mut Ran) {
         self.running -= 1;
-        // Clients complain while the first turn builds the state, and no host would have served them.
-        if ran.outcome.steps.first() == Some(&Step::Started) {
+        // Clients complain while a turn builds the state, and no host would have served them.
+        if ran.outcome.builds_state() {
             self.serving_since = self.serving_since.and(Some(now));
         }
         self.suspended |= matches!(ran.outcome.unfinished_turn(), Some(Note::Failed { suspends: true, .. }));

@@ -8,7 +8,7 @@ use statite_sky::{HostId, SiteName};
 use super::{Duty, Tombstone};
 use crate::{
     Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
-    SpeedReport, Term,
+    SpeedReport, Term, Upgrade,
 };
 
 /// Every request may be repeated safely.
@@ -64,6 +64,12 @@ pub enum Request {
         session: SessionId,
         client: ClientId,
     },
+    /// To the source, which must be able to get the bundle from its own disk or a member's. Answered with `Pending`
+    /// until the outcome is committed. It lapses unless it is repeated.
+    Upgrade {
+        session: SessionId,
+        upgrade: Upgrade,
+    },
 }
 
 /// What an operator accepts, to have a recovered session carry on. A failure of the app needs none of it.
@@ -117,7 +123,10 @@ pub struct SessionStatus {
     pub session: SessionId,
     pub name: String,
     pub site: SiteName,
+    /// The version that runs, as far as this host knows.
     pub bundle: [u8; 32],
+    /// How many upgrades have been tried; `None` while the host has no copy to read that from.
+    pub upgrades: Option<u64>,
     /// The charter's ancestors.
     pub restored_from: Vec<SessionId>,
     pub role: Role,

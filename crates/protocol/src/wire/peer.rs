@@ -8,8 +8,8 @@ use statite_sky::{Booking, HostId};
 
 use super::Inputs;
 use crate::{
-    Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
-    SpeedReport, Term, Time,
+    BundleHash, Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress,
+    SessionId, SpeedReport, Term, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,6 +145,8 @@ pub struct Brief {
     pub is_stopped: bool,
     /// It should answer through the site's forwarder, as well as over the mesh.
     pub via_site: bool,
+    /// The version of the app to have ready: one that an operator has asked for, or else the last upgrade's.
+    pub bundle: Option<BundleHash>,
 }
 
 impl Brief {
@@ -192,6 +194,8 @@ pub struct Report {
     pub is_paused: bool,
     /// For how long its host's syncs have been too slow for any follower there to be hot.
     pub slow_disk_for: Duration,
+    /// The bundle that it was asked to have ready, once that is on its disk.
+    pub bundle: Option<BundleHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        upgrade: None,
     }
 }
 

@@ -27,3 +27,4 @@ mod stage;
 mod stalls;
 mod tokens;
 mod undo;
+mod upgrades;

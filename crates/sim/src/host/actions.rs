@@ -70,6 +70,9 @@ impl World {
             }
             Action::SaveBase { session, transfer } => self.save(id, session, transfer),
             Action::DropBase { session, base } => self.host(id).disk.drop_base(session, base),
+            Action::PrepareBundle { session, bundle, peers } => {
+                self.prepare_bundle(id, session, bundle, &peers)
+            }
             // Calls and plans keep nothing here, and every two hosts are connected.
             Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
@@ -182,6 +185,7 @@ impl World {
                 && let Some(before) = self.host(id).disk.written_at(session, first.position.index - 1)
             {
                 self.session(session)?.oracle.written(before, entries)?;
+                entries.iter().try_for_each(|entry| self.check_upgrade(id, session, entry))?;
             }
             if let Write::Retire(tombstone) = &write {
                 self.check_retirement(id, session, tombstone)?;

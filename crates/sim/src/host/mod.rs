@@ -5,10 +5,10 @@ mod copy;
 mod courier;
 mod disk;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{Driver, HostId, Index, Input, SessionId, Ticket, Time, Write};
+use statite_protocol::{BundleHash, Driver, HostId, Index, Input, SessionId, Ticket, Time, Write};
 
 pub use self::actions::Request;
 use self::copy::LiveCopy;
@@ -28,6 +28,8 @@ pub struct Host {
     /// Counts starts, so that what an earlier process was waiting for is dropped.
     pub life: u32,
     pub disk: Disk,
+    /// The versions that upgrades have ever brought here.
+    pub bundles: BTreeSet<BundleHash>,
     pub speed: f64,
     pub slow_disk_until: Duration,
     pub full_disk_until: Duration,
@@ -91,6 +93,7 @@ impl Host {
             process: None,
             life: 0,
             disk: Disk::default(),
+            bundles: BTreeSet::new(),
             speed,
             slow_disk_until: Duration::ZERO,
             full_disk_until: Duration::ZERO,
@@ -197,7 +200,12 @@ impl World {
                 return Ok(());
             }
             HostEvent::Errand(session, errand) => return self.run_errand(id, session, errand),
-            HostEvent::Input(input) => input,
+            HostEvent::Input(input) => {
+                if let Input::BundlePrepared { bundle, outcome: Ok(()), .. } = input {
+                    self.host(id).bundles.insert(bundle);
+                }
+                input
+            }
             HostEvent::Sync(ticket) => {
                 self.sync(id, ticket)?;
                 Input::Synced(ticket)

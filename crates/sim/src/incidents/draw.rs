@@ -82,6 +82,10 @@ pub enum What {
     },
     /// Once the session has left its founders, their first disks are put back, and they recover it a second time.
     Revival,
+    /// An operator asks for a new version of the app.
+    Upgrade {
+        broken: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -104,6 +108,7 @@ impl What {
             Self::Burst { .. } => "incidents: burst of output",
             Self::Close { .. } => "incidents: close",
             Self::Revival => "incidents: revival of an old crew",
+            Self::Upgrade { .. } => "incidents: upgrade",
         }
     }
 
@@ -154,7 +159,7 @@ impl Incidents {
         if plan.sink_keeps_position && plan.weather >= Weather::Storm && sessions == 1 && dice.percent(10) {
             whats.push(What::Revival);
         }
-        let incident = |what| {
+        let incident = |what, dice: &mut Dice| {
             let lasts = ms(dice.pick(&[50, 400, 1_500, 4_000, 9_000]));
             let when = if dice.percent(30) {
                 When::During(dice.pick(&[Fence, TakingOver, Sealing, Refounding, Refounding]))
@@ -163,8 +168,13 @@ impl Incidents {
             };
             Incident { session: dice.below(sessions), what, when, lasts: dice.span(lasts / 3, lasts) }
         };
+        let mut list: Vec<_> = whats.into_iter().map(|what| incident(what, dice)).collect();
+        let own = &mut Dice::new(Digest(seed).chain(b"upgrades").0);
+        for _ in 0..own.pick(&[0, 0, 0, 1, 2, 5]) {
+            list.push(incident(What::Upgrade { broken: own.percent(30) }, own));
+        }
         Self {
-            list: whats.into_iter().map(incident).collect(),
+            list,
             policy: Policy {
                 suspend_after_failures: dice.pick(&[1, 3, 3, 20]),
                 client_expiry: dice.pick(&[ms(2_000), ms(4_000), Policy::default().client_expiry]),

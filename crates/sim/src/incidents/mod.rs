@@ -19,6 +19,7 @@ use crate::plan::Finale;
 use crate::report::Checked;
 use crate::terminal::{Conduct, Terminal, TerminalEvent};
 use crate::trace::tell;
+use crate::upgrades::Wish;
 use crate::world::{Event, World};
 
 /// The network tells no more than 31 apart, and each session needs one for its last check.
@@ -123,6 +124,11 @@ impl World {
             }
             What::Burst { broadcast } => return self.burst(victim, broadcast, until.min(now + ms(300))),
             What::Revival => return self.revive(session, REVIVAL_TRIES),
+            What::Upgrade { broken } => {
+                let bundle = app::bundle(self.dice.bits(), broken);
+                self.sessions[session].upgrades.push(Wish { bundle, number: None });
+                return self.press_upgrades(session);
+            }
             What::Close { force, sink_is_down } => {
                 if sink_is_down {
                     let (from, to) = (Ends::HOSTS, Ends::SINK);

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index, Note, Policy,
-    Position, Recording, Seq, Trap, wire,
+    App, BundleHash, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index,
+    Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
 use super::stream::Stream;
-use crate::app::{Mixer, input_number};
+use crate::app::{Mixer, input_number, is_broken};
 use crate::report::{Checked, Promise, ensure};
 use crate::sink::Sink;
 
@@ -21,6 +21,7 @@ pub struct Orders {
     pub forced: bool,
     pub resumes: u64,
     pub barred: BTreeSet<ClientId>,
+    pub upgrades: BTreeSet<Upgrade>,
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +49,7 @@ pub struct History {
     /// Since the last suspension was lifted.
     failures: u32,
     resumes: u64,
+    upgrades: u64,
     pub is_suspended: bool,
     pub closure: Closure,
 }
@@ -89,8 +91,19 @@ impl History {
         let Ok(recording) = wire::decode::<Recording>(&entry.data) else {
             return Promise::NoDivergence.broken(format!("{} is not a recording", self.end));
         };
+        if let [(Event::Upgrade { bundle }, _)] = recording.turns[..] {
+            self.try_upgrade(bundle, orders)?;
+        }
+        let is_upgrade = entry.upgrade().is_some();
         ensure!(
-            recording.turns.is_empty() || (!self.is_suspended && self.closure == Closure::Open),
+            !is_upgrade || recording.turns.len() == 1,
+            Contract,
+            "{} holds more than an upgrade",
+            self.end
+        );
+        ensure!(
+            recording.turns.is_empty()
+                || ((is_upgrade || !self.is_suspended) && self.closure == Closure::Open),
             OnlyAnOperatorDiscards,
             "{} runs a turn of a session that is suspended or closing",
             self.end
@@ -120,6 +133,18 @@ impl History {
         Ok(())
     }
 
+    fn try_upgrade(&mut self, bundle: BundleHash, orders: &Orders) -> Checked {
+        self.upgrades += 1;
+        let is_ordered = orders.upgrades.contains(&Upgrade { number: self.upgrades, bundle });
+        ensure!(
+            is_ordered,
+            OnlyAnOperatorDiscards,
+            "no operator asked for the upgrade in {}, or it is a repeat",
+            self.end
+        );
+        Ok(())
+    }
+
     fn note(&mut self, note: &Note, orders: &Orders) -> Checked {
         let is_ordered = match note {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
@@ -146,6 +171,10 @@ impl History {
             Note::Closure(closure) => {
                 self.closure = self.closure.max(*closure);
                 orders.closed
+            }
+            Note::UpgradeFailed { bundle, .. } => {
+                ensure!(is_broken(**bundle), NoDivergence, "{} fails an upgrade that works", self.end);
+                return self.try_upgrade(**bundle, orders);
             }
             Note::Barred(client) => orders.barred.contains(client),
             _ => true,
@@ -214,7 +243,7 @@ impl History {
                     self.answered
                 );
             }
-            Event::Timer { .. } => {}
+            Event::Timer { .. } | Event::Upgrade { .. } => {}
         }
         Ok(())
     }

@@ -63,6 +63,7 @@ impl World {
         }
         for number in 0..self.sessions.len() {
             self.attend(number)?;
+            self.press_upgrades(number)?;
             self.check_nothing_is_discarded(number)?;
         }
         self.stage = match std::mem::replace(&mut self.stage, Stage::Done) {
@@ -265,6 +266,8 @@ impl World {
         let untidy = (!goal.tidy).then(|| format!("{stragglers:?} still keep the session"));
         let silent = (applied < goal.effect && !may_lose && !goal.is_stopped)
             .then(|| format!("the sink is still at effect {applied}"));
-        defect.filter(|_| !goal.repaired).or(untidy).or(silent)
+        let wish = self.sessions[number].upgrades.first().filter(|_| !goal.is_stopped && !may_lose);
+        let undecided = wish.map(|wish| format!("the operator has no outcome of {wish:?}"));
+        defect.filter(|_| !goal.repaired).or(untidy).or(silent).or(undecided)
     }
 }

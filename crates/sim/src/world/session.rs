@@ -11,6 +11,7 @@ use crate::oracle::Oracle;
 use crate::plan::{Finale, Plan};
 use crate::sink::Sink;
 use crate::terminal::RESUMPTION;
+use crate::upgrades::Wish;
 
 /// Uptime is logged in steps of up to a second, by a clock that may be fast.
 const EXPIRY_SLACK: Duration = ms(1_200);
@@ -28,6 +29,7 @@ pub(crate) struct Session {
     /// Since when the operator has seen it wait for a recovery to be confirmed.
     pub unconfirmed_since: Option<Duration>,
     pub armed: Option<Armed>,
+    pub upgrades: Vec<Wish>,
     pub shared_tokens: BTreeSet<ClientId>,
     /// When it last had a failed turn or a burst. Each counts as a fault: a failed turn costs the source
     /// its copy, and a burst comes while the source is cut off from its followers.
@@ -55,6 +57,7 @@ impl Session {
             closes: None,
             unconfirmed_since: None,
             armed: None,
+            upgrades: Vec::new(),
             shared_tokens: BTreeSet::new(),
             own_fault_at: None,
             awaits_second_host_until: Duration::ZERO,

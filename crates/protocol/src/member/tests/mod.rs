@@ -46,7 +46,14 @@ impl Group {
         let replica = |&id: &u32| {
             let mut host = Host::new(HostId(id), Settings::default(), 0);
             let (ctx, log) = (&mut host.at(Time::ZERO, SessionId::default()), StoredLog::default());
-            let consensus = Consensus::new(ctx, Arc::new(charter()), member(id), crew.clone(), log);
+            let consensus = Consensus::new(
+                ctx,
+                Arc::new(charter()),
+                member(id),
+                crew.clone(),
+                log,
+                super::Versions::only(charter().bundle),
+            );
             Replica { host, consensus, ticket: Ticket(0), writes: Vec::new(), reads: Vec::new() }
         };
         let replicas = EVERYONE.iter().map(replica).collect();

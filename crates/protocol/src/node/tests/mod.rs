@@ -16,6 +16,7 @@ use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Setti
 
 fn papers(newest_crew: Crew) -> Papers {
     Papers {
+        versions: crate::member::Versions::only(charter().bundle),
         charter: Arc::new(charter()),
         member: member(0),
         committed_crew: newest_crew.since,

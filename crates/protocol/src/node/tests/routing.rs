@@ -149,6 +149,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     alone.node.operate(ms(0), Request::Found(charter));
     let brief = Brief {
         via_site: false,
+        bundle: None,
         term: Term(0),
         stamp: ms(0),
         duty: Duty::Standby,

@@ -7,6 +7,8 @@ use statite_protocol::*;
 
 /// What one `flood` or `shout` emits.
 pub const MIB: usize = 1 << 20;
+/// A version that fails to take the data.
+pub const BROKEN: BundleHash = [0xbb; 32];
 pub const EXPIRY: Duration = Duration::from_secs(10);
 
 /// Events on which the app fails.
@@ -33,6 +35,9 @@ pub struct Tally {
 
 impl App for Tally {
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if *event == (Event::Upgrade { bundle: BROKEN }) {
+            return Err(Trap::new("it cannot read the data"));
+        }
         // A turn that fails has already changed the state and emitted.
         self.replay(event, &[], emitted)?;
         let defect = self.defect.filter(|defect| (defect.on)(event));

@@ -19,6 +19,8 @@ pub struct Disk {
     /// An entry that cannot be read.
     pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
+    /// The versions of the app that upgrades have brought.
+    pub bundles: Vec<BundleHash>,
 }
 
 impl Disk {

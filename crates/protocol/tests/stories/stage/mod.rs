@@ -20,7 +20,7 @@ use statite_protocol::wire::*;
 use statite_protocol::*;
 use statite_sky::{Advice, Crossing, LogPath, Move, Situation};
 
-pub use self::app::{Defect, EXPIRY, MIB, Tally};
+pub use self::app::{BROKEN, Defect, EXPIRY, MIB, Tally};
 pub use self::clients::{Pid, Process};
 pub use self::host::Disk;
 use self::host::Host;
@@ -436,6 +436,16 @@ impl Stage {
             Action::EndFetch { .. } => (host.fetch, host.in_transit) = Default::default(),
             Action::SaveBase { transfer, .. } => host.save = Some(transfer),
             Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
+            Action::PrepareBundle { session, bundle, peers } => {
+                let may_fetch = !host.courier_stalled;
+                let has_it = |host: &Host| host.node.is_some() && host.disk.bundles.contains(&bundle);
+                let is_found = has_it(&self.hosts[from])
+                    || (may_fetch && peers.iter().any(|it| has_it(&self.hosts[it.0 as usize])));
+                let (host, outcome) =
+                    (&mut self.hosts[from], is_found.then_some(()).ok_or("no peer has it".into()));
+                host.disk.bundles.extend(is_found.then_some(bundle));
+                host.inbox.push_back(Input::BundlePrepared { session, bundle, outcome });
+            }
             Action::HurryFetch(_) | Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => {
                 self.sink_term = self.sink_term.max(term);

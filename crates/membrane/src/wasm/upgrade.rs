@@ -1,0 +1,131 @@
+//! An upgrade is one turn, with one tape, in two instances: the old version exports its data, and the new one
+//! imports it. The clock, the timers and the count of effects pass from one to the other.
+
+use std::{mem, sync::Arc};
+
+use statite_protocol::{BundleHash, Emission, Event, Trap};
+
+use super::Wasm;
+use crate::{
+    Capability, ImageError, Program, SystemBindings, abi,
+    failure::{Failure, explain},
+    membrane::{Membrane, Turn},
+    time_limit::TimeLimit,
+};
+
+impl Wasm {
+    /// While recording, a failure leaves this instance as it was. In replay it is known to succeed.
+    pub(super) fn upgrade(&mut self, bundle: BundleHash, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+        if self.broken {
+            return Err(explain(&Failure::Broken.into(), None));
+        }
+        let hosts_fault = |why: String| Trap { why, depends_on_host: true };
+        let found = self.membrane().find_bundle(bundle).map_err(hosts_fault)?;
+        let program =
+            Program::load(&found, self.program.engine()).map_err(|it| hosts_fault(it.to_string()))?;
+        self.check_successor(&program).map_err(Trap::new)?;
+
+        let (unbound, no_memory) =
+            (|| Box::new(SystemBindings::default()), |error: ImageError| hosts_fault(error.to_string()));
+        let mut new = Self::new(&program, unbound()).map_err(no_memory)?;
+        let mut own_emissions = Vec::new();
+        if !self.membrane().state.started {
+            // Its start has failed, so there is no data, and the new version will be given the start.
+            trade_bindings_and_tape(self, &mut new);
+        } else if self.membrane().tape.is_replaying() {
+            // From here on a failure is a divergence, as in any other turn that is replayed.
+            self.hand_over(&mut new, bundle, &mut own_emissions).map_err(|trap| Trap::new(trap.why))?;
+        } else {
+            // Projections never run an upgrade that fails, so not even the export may change this instance.
+            let image = self.image().map_err(no_memory)?;
+            let mut old = Self::restore(&self.program, image, unbound()).map_err(no_memory)?;
+            trade_bindings_and_tape(self, &mut old);
+            let outcome = old.hand_over(&mut new, bundle, &mut own_emissions);
+            outcome.inspect_err(|_| trade_bindings_and_tape(self, &mut old))?;
+        }
+        emitted.append(&mut own_emissions);
+        *self = new;
+        Ok(())
+    }
+
+    fn check_successor(&mut self, new: &Arc<Program>) -> Result<(), String> {
+        let service = |program: &Program| program.bundle().manifest().capabilities.service.clone();
+        if service(&self.program) != service(new) {
+            return Err(
+                "the new version must be granted the same service, which has the effects so far".into()
+            );
+        }
+        let has_data = self.membrane().state.started;
+        for (program, version, handler) in
+            [(&self.program, "running", abi::EXPORT), (new, "new", abi::IMPORT)]
+        {
+            if has_data && !program.outline.summary.handlers.contains(&handler.name) {
+                return Err(format!("the {version} version does not export `{}`", handler.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// The bindings and the tape end up with `new` if this succeeds, and stay here if not.
+    fn hand_over(
+        &mut self,
+        new: &mut Self,
+        bundle: BundleHash,
+        emitted: &mut Vec<Emission>,
+    ) -> Result<(), Trap> {
+        let room = new.program.outline.summary.max_memory as usize;
+        let turn = Turn { exported: Some((Vec::new(), room)), ..Turn::default() };
+        let mut turn = self.run_half(bundle, turn).map_err(during("exporting"))?;
+        let Some((data, _)) = turn.exported.take().filter(|&(_, limit)| limit == room) else {
+            return Err(Trap::new(format!("the data is more than the new version's {room} bytes of memory")));
+        };
+
+        let mut state = self.membrane().state.clone();
+        state.files.clear();
+        if !new.membrane().grants(Capability::Timers) {
+            state.timers = Default::default();
+        }
+        new.membrane().state = state;
+        trade_bindings_and_tape(self, new);
+        let imported = new.run_half(bundle, Turn { payload: data.into(), ..turn }).and_then(|turn| {
+            new.membrane().tape.finish().map(|()| turn).map_err(|failure| explain(&failure.into(), None))
+        });
+        *emitted = imported
+            .inspect_err(|_| trade_bindings_and_tape(self, new))
+            .map_err(during("importing"))?
+            .emitted;
+        Ok(())
+    }
+
+    /// Each half has the time that its version's start has.
+    fn run_half(&mut self, bundle: BundleHash, turn: Turn) -> Result<Turn, Trap> {
+        let start_time = self.program.bundle().manifest().limits.start_time;
+        let store = self.store.get_mut();
+        let is_limited = !store.data().tape.is_replaying();
+        let time_limit = if is_limited { TimeLimit::of(start_time) } else { TimeLimit::default() };
+        store.data_mut().turn = Turn { time_limit, refused_growth: None, ..turn };
+        store.set_epoch_deadline(1);
+        let instance = &self.instances[self.running as usize];
+        let outcome = self.stack.run(|| instance.handle(store, &Event::Upgrade { bundle }));
+
+        // Whatever the outcome, an instance that has exported is in no state that the log knows.
+        self.broken = outcome.is_err() || store.data().turn.exported.is_some();
+        store.data_mut().end_line();
+        let turn = mem::take(&mut store.data_mut().turn);
+        outcome.map_err(|error| explain(&error, turn.refused_growth)).map(|()| turn)
+    }
+
+    fn membrane(&mut self) -> &mut Membrane {
+        self.store.get_mut().data_mut()
+    }
+}
+
+fn trade_bindings_and_tape(a: &mut Wasm, b: &mut Wasm) {
+    let (a, b) = (a.membrane(), b.membrane());
+    a.trade_host_side(b);
+    mem::swap(&mut a.tape, &mut b.tape);
+}
+
+fn during(half: &str) -> impl FnOnce(Trap) -> Trap {
+    move |trap| Trap { why: format!("while {half} the data, {}", trap.why), ..trap }
+}

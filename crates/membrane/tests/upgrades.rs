@@ -1,0 +1,120 @@
+//! Handing an app's data to its next version.
+
+mod common;
+
+use common::*;
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, Wasm};
+use statite_protocol::{App, BundleHash, Emission, Event};
+
+/// Gives the total that is kept at 64, and spoils it.
+const EXPORT: &str = r#"(func (export "statite_export")
+    (call $say (call $clock))
+    (drop (call $export_data (i32.const 64) (i32.const 8)))
+    (i64.store (i32.const 64) (i64.const -1)))"#;
+const TAKE: &str =
+    "(call $random (i32.const 256) (i32.const 8)) (drop (call $payload (i32.const 64) (i32.const 8)))";
+
+/// Adds each input to a total and says it, then sets timer 5 and says the number of an effect.
+fn version(limits: &str, handlers: &str) -> Bundle {
+    let fields = format!(
+        r#"(import "statite_v1" "export_data" (func $export_data (param i32 i32) (result i32)))
+        (memory (export "memory") 1) (data (i32.const 32) "/") {handlers}"#
+    );
+    let on_input = "(i64.store (i32.const 64) (i64.add (i64.load (i32.const 64)) (call $argument)))
+        (call $say (i64.load (i32.const 64)))
+        (drop (call $timer_set (i64.const 5) (i64.const 0)))
+        (call $say (call $effect (i32.const 32) (i32.const 1) (i32.const 0) (i32.const 0)))";
+    app(limits, &fields, on_input)
+}
+
+fn importing(body: &str) -> String {
+    format!(r#"(func (export "statite_import") (param i32) {body})"#)
+}
+
+struct Offering(Bundle);
+
+impl Bindings for Offering {
+    fn probe(&mut self) -> u64 {
+        0
+    }
+
+    fn log(&mut self, _: LogLevel, _: &str) {}
+
+    fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        (hash == self.0.hash()).then(|| self.0.clone()).ok_or("it is not here".into())
+    }
+}
+
+fn unstarted(old: &Bundle, new: &Bundle, engine: Engine) -> (Wasm, Event) {
+    let wasm = Wasm::new(&Program::load(old, engine).unwrap(), Box::new(Offering(new.clone()))).unwrap();
+    (wasm, Event::Upgrade { bundle: new.hash() })
+}
+
+/// The old version with a total of 40, and the event that would upgrade it.
+fn running(old: &Bundle, new: &Bundle, engine: Engine) -> (Wasm, Event) {
+    let (mut wasm, upgrade) = unstarted(old, new, engine);
+    record(&mut wasm, &start()).unwrap();
+    assert_eq!(said(&mut wasm, 40), [40, 1]);
+    (wasm, upgrade)
+}
+
+#[test]
+fn the_data_the_timers_and_the_count_of_effects_pass_to_the_new_version_on_every_engine() {
+    let (old, new) = (version("", EXPORT), version("", &importing(TAKE)));
+    let (mut source, upgrade) = running(&old, &new, Engine::Cranelift);
+    let turn = record(&mut source, &upgrade).unwrap();
+    assert!(matches!(turn.emitted[..], [Emission::Output { .. }]));
+    for engine in Engine::ALL {
+        let (mut follower, _) = running(&old, &new, engine);
+        assert_eq!(replay(&mut follower, &upgrade, &turn.tape).unwrap(), turn.emitted);
+        assert_eq!(state_hash(&follower), state_hash(&source));
+    }
+    assert_eq!(source.next_timer().unwrap().0, 5);
+    assert_eq!(said(&mut restored(&new, Engine::Cranelift, &source.image().unwrap()), 2), [42, 2]);
+}
+
+#[test]
+fn an_upgrade_that_fails_in_any_way_changes_nothing() {
+    let exporting = |body: &str| version("", &format!(r#"(func (export "statite_export") {body})"#));
+    let twice = "(drop (call $export_data (i32.const 0) (i32.const 40000)))".repeat(2);
+    let (old, new) = (version("", EXPORT), version("", &importing(TAKE)));
+    let small = bundle(EVERYTHING, &format!(r#"(module (memory (export "memory") 1 1) {})"#, importing("")));
+    let serviceless = bundle("", &format!(r#"(module (memory (export "memory") 1) {})"#, importing("")));
+    let cases = [
+        (version("", ""), new.clone(), "running version does not export `statite_export`"),
+        (old.clone(), version("", ""), "new version does not export `statite_import`"),
+        (exporting("(i64.store (i32.const 64) (i64.const 0)) unreachable"), new.clone(), "while exporting"),
+        (old.clone(), version("", &importing("(call $say (i64.const 1)) unreachable")), "while importing"),
+        (old.clone(), version("start_time = '20ms'", &importing("(loop (br 0))")), "while importing"),
+        (exporting(&twice), small, "more than the new version's 65536 bytes"),
+        (old.clone(), serviceless, "the same service"),
+    ];
+    for (old, new, why) in cases {
+        let (mut wasm, upgrade) = running(&old, &new, Engine::Cranelift);
+        let (before, mut emitted) = (state_hash(&wasm), Vec::new());
+        let trap = wasm.record(&upgrade, &mut Vec::new(), &mut emitted).unwrap_err();
+        assert!(trap.why.contains(why), "{}", trap.why);
+        assert_eq!((state_hash(&wasm), emitted), (before, Vec::new()), "{why}");
+        assert_eq!(said(&mut wasm, 2), [42, 2]);
+        assert_eq!(record(&mut wasm, &upgrade).unwrap_err().why, trap.why, "it still has its bindings");
+    }
+}
+
+#[test]
+fn a_missing_bundle_is_the_hosts_fault_and_a_tape_that_differs_is_not() {
+    let (old, new) = (version("", EXPORT), version("", &importing(TAKE)));
+    let (mut source, upgrade) = running(&old, &new, Engine::Cranelift);
+    let tape = record(&mut source, &upgrade).unwrap().tape;
+    let (mut lacking, _) = running(&old, &old, Engine::Cranelift);
+    assert!(replay(&mut lacking, &upgrade, &tape).unwrap_err().depends_on_host);
+    let (mut follower, _) = running(&old, &new, Engine::Cranelift);
+    assert!(!replay(&mut follower, &upgrade, &tape.repeat(2)).unwrap_err().depends_on_host);
+}
+
+#[test]
+fn an_app_that_never_started_needs_neither_handler_and_the_new_version_gets_the_start() {
+    let new = version("", r#"(func (export "statite_start") (param i32) (call $say (i64.const 7)))"#);
+    let (mut wasm, upgrade) = unstarted(&version("", ""), &new, Engine::Cranelift);
+    record(&mut wasm, &upgrade).unwrap();
+    assert_eq!(record(&mut wasm, &start()).unwrap().said(), [7]);
+}

@@ -1,0 +1,100 @@
+//! An upgrade, from an operator's request until it is logged.
+//!
+//! No copy can get past that entry without the new bundle. So the source asks every member to fetch it, and runs the
+//! upgrade only once a majority of the voters have it on disk. Nothing is logged before that, and a request that
+//! dies with its source is simply repeated to the next.
+
+use std::time::Duration;
+
+use super::roster::Roster;
+use crate::member::Member;
+use crate::{BundleHash, MemberId, Note, Notice, Outcome, Step, Time, Upgrade};
+
+/// An operator who has not asked again for this long has given up, and would not expect the upgrade later.
+const REQUEST_LIFE: Duration = Duration::from_secs(3);
+/// An earlier failure to load the bundle may be from before the operator gave it to this host.
+const LOAD_WITHIN: Duration = Duration::from_secs(2);
+/// A member that is not ready goes cold while it compiles, so it is waited for this long beyond the majority.
+const STRAGGLERS: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Upgrader {
+    pending: Option<Pending>,
+}
+
+struct Pending {
+    upgrade: Upgrade,
+    since: Time,
+    lapses_at: Time,
+    on_majority_since: Option<Time>,
+}
+
+impl Upgrader {
+    pub fn request(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
+        self.pending.take_if(|pending| now >= pending.lapses_at);
+        let pending = self.pending.get_or_insert(Pending {
+            upgrade,
+            since: now,
+            lapses_at: now,
+            on_majority_since: None,
+        });
+        if pending.upgrade != upgrade {
+            return Err("another upgrade is under way; try again when it is over".into());
+        }
+        pending.lapses_at = now + REQUEST_LIFE;
+        let failure = member.preparation.failure(upgrade.bundle);
+        let Some(why) = failure.filter(|_| now.since(pending.since) > LOAD_WITHIN) else { return Ok(()) };
+        self.pending = None;
+        Err(format!("the source cannot load the new version: {why}"))
+    }
+
+    /// The bundle that every member should have ready.
+    pub fn wanted(&self, member: &Member) -> Option<BundleHash> {
+        let uncommitted = member.copy().and_then(|copy| copy.newest_upgrade());
+        let is_upgraded =
+            member.upgraded_at().is_some() || member.bundle() != member.consensus.charter.bundle;
+        let committed = is_upgraded.then(|| member.bundle());
+        uncommitted.or(self.pending.as_ref().map(|pending| pending.upgrade.bundle)).or(committed)
+    }
+
+    /// The upgrade, if it may be run now. `attempts` includes those that are not committed yet.
+    pub fn poll(&mut self, now: Time, member: &Member, roster: &Roster, attempts: u64) -> Option<BundleHash> {
+        let committed = member.ledger().map_or(0, |ledger| ledger.upgrades.attempts);
+        self.pending.take_if(|pending| now >= pending.lapses_at || pending.upgrade.number <= committed);
+        let pending = self.pending.as_mut().filter(|pending| pending.upgrade.number == attempts + 1)?;
+        let (bundle, since) = (pending.upgrade.bundle, &mut pending.on_majority_since);
+        let is_safe =
+            member.preparation.ready() == Some(bundle) && is_on_majority(now, member, roster, bundle);
+        *since = is_safe.then(|| since.unwrap_or(now));
+        let mut present = roster.iter().filter(|(_, follower)| !follower.is_lost(now));
+        let all_are_ready = present.all(|(other, _)| holds(now, member, roster, other, bundle));
+        (all_are_ready || now.since((*since)?) >= STRAGGLERS).then_some(bundle).filter(|_| is_safe)
+    }
+
+    /// Whether a former member's bundles are no longer needed. While a request is pending, members report its
+    /// bundle, which says nothing about the one that runs.
+    pub fn is_replicated(&self, now: Time, member: &Member, roster: &Roster) -> bool {
+        self.pending.as_ref().is_none_or(|pending| now >= pending.lapses_at)
+            && self.wanted(member).is_none_or(|bundle| is_on_majority(now, member, roster, bundle))
+    }
+}
+
+/// A crew that has been proposed counts too, since the upgrade may commit under it.
+fn is_on_majority(now: Time, member: &Member, roster: &Roster, bundle: BundleHash) -> bool {
+    let crews = [member.consensus.crew(), member.consensus.log().newest_crew()];
+    crews.iter().all(|crew| crew.majority(|voter| holds(now, member, roster, voter, bundle)))
+}
+
+fn holds(now: Time, member: &Member, roster: &Roster, holder: MemberId, bundle: BundleHash) -> bool {
+    let reported = || roster.get(holder)?.current(now)?.bundle;
+    Some(bundle) == if holder == member.consensus.me { member.preparation.ready() } else { reported() }
+}
+
+pub(super) fn notice(outcome: &Outcome) -> Option<Notice> {
+    let (bundle, failure) = match outcome.steps.first()? {
+        Step::Upgraded(bundle) => (bundle, None),
+        Step::Note(Note::UpgradeFailed { bundle, why }) => (bundle, Some(why.to_string())),
+        _ => return None,
+    };
+    Some(Notice::Upgraded { bundle: blake3::Hash::from(**bundle).to_string(), failure })
+}

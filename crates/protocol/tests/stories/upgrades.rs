@@ -1,0 +1,176 @@
+//! Moving a session to a new version of its app, while its client offers 500 inputs a second.
+
+use statite_protocol::wire::{Request, Response, Resume, State};
+use statite_protocol::{BundleHash, Event, Upgrade};
+
+use crate::stage::{BROKEN, Stage};
+
+const FIRST: BundleHash = [0; 32];
+const SECOND: BundleHash = [2; 32];
+const THIRD: BundleHash = [3; 32];
+
+/// Gives the source the bundle, and asks it once.
+fn ask(stage: &mut Stage, number: u64, bundle: BundleHash) -> Response {
+    let Some(source) = stage.source() else { return Response::Pending };
+    stage.hosts[source].disk.bundles.push(bundle);
+    stage.operate(
+        source,
+        Request::Upgrade { session: stage.charter.id(), upgrade: Upgrade { number, bundle } },
+    )
+}
+
+/// Asks again and again for this long, or until there is an outcome.
+fn ask_for(stage: &mut Stage, milliseconds: u64, number: u64, bundle: BundleHash) -> Response {
+    let until = stage.now + milliseconds;
+    loop {
+        match ask(stage, number, bundle) {
+            Response::Pending if stage.now < until => stage.run(1),
+            response => return response,
+        }
+    }
+}
+
+#[track_caller]
+fn upgrade(stage: &mut Stage, number: u64, bundle: BundleHash) {
+    assert_eq!(ask_for(stage, 10_000, number, bundle), Response::Done);
+}
+
+#[track_caller]
+fn refusal(stage: &mut Stage, number: u64, bundle: BundleHash) -> String {
+    match ask_for(stage, 10_000, number, bundle) {
+        Response::Refused(why) => why,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn upgrades(stage: &mut Stage) -> Vec<BundleHash> {
+    let bundle = |(event, _)| if let Event::Upgrade { bundle } = event { Some(bundle) } else { None };
+    stage.history().into_iter().filter_map(bundle).collect()
+}
+
+fn kept_by(stage: &Stage, host: usize) -> Vec<BundleHash> {
+    stage.hosts[host].node.as_ref().unwrap().bundles().into_iter().collect()
+}
+
+#[test]
+fn an_upgrade_is_run_once_whenever_a_fault_or_a_handover_meets_it() {
+    let faults: [fn(&mut Stage); 4] = [
+        |stage| stage.kill(0),
+        |stage| stage.kill(1),
+        Stage::cut_power,
+        |stage| stage.wanted_source = Some(1),
+    ];
+    for (fault, delay) in faults.into_iter().flat_map(|fault| (0..180).step_by(7).map(move |it| (fault, it)))
+    {
+        let mut stage = Stage::serving();
+        ask_for(&mut stage, delay, 1, SECOND);
+        fault(&mut stage);
+        upgrade(&mut stage, 1, SECOND);
+        stage.expect_service();
+        assert_eq!(upgrades(&mut stage), [SECOND]);
+    }
+}
+
+#[test]
+fn nothing_is_logged_until_a_majority_has_the_bundle() {
+    let mut stage = Stage::serving();
+    stage.hosts[1..].iter_mut().for_each(|host| host.courier_stalled = true);
+    assert_eq!(ask_for(&mut stage, 5000, 1, SECOND), Response::Pending);
+    stage.hosts[2].courier_stalled = false;
+    assert_eq!(ask_for(&mut stage, 1500, 1, SECOND), Response::Pending, "the standby is waited for a while");
+    upgrade(&mut stage, 1, SECOND);
+    assert!(stage.worst_wait < 50, "{} ms", stage.worst_wait);
+}
+
+#[test]
+fn a_request_that_is_not_repeated_lapses() {
+    let mut stage = Stage::serving();
+    stage.hosts[1..].iter_mut().for_each(|host| host.courier_stalled = true);
+    ask(&mut stage, 1, SECOND);
+    assert!(refusal(&mut stage, 1, THIRD).contains("under way"));
+    stage.run(4000);
+    stage.hosts.iter_mut().for_each(|host| host.courier_stalled = false);
+    stage.run(4000);
+    assert!(upgrades(&mut stage).is_empty());
+    assert_eq!(kept_by(&stage, 1), [FIRST]);
+}
+
+#[test]
+fn an_upgrade_that_fails_costs_no_copy_and_does_not_count_towards_a_suspension() {
+    let mut stage = Stage::serving();
+    let copy = stage.hosts[0].copy_id;
+    for number in 1..=4 {
+        assert!(refusal(&mut stage, number, BROKEN).contains("it cannot read the data"));
+    }
+    stage.expect_service();
+    assert_eq!((stage.hosts[0].copy_id, stage.status(0).unwrap().bundle), (copy, FIRST));
+    upgrade(&mut stage, 5, SECOND);
+}
+
+#[test]
+fn a_request_that_comes_late_does_not_undo_a_later_upgrade() {
+    let mut stage = Stage::serving();
+    upgrade(&mut stage, 1, SECOND);
+    upgrade(&mut stage, 2, THIRD);
+    assert!(refusal(&mut stage, 1, SECOND).contains("another upgrade"));
+    assert!(refusal(&mut stage, 2, SECOND).contains("another upgrade"));
+    assert_eq!(upgrades(&mut stage), [SECOND, THIRD]);
+}
+
+#[test]
+fn a_suspended_session_can_be_upgraded_and_a_closing_one_cannot() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.sink_away = true;
+    stage.send(pid, "effect");
+    stage.send_many(pid, "trap", 3);
+    let suspended = stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    upgrade(&mut stage, 1, SECOND);
+    assert_eq!(stage.state(), Some(suspended));
+    stage.resume(Resume::default());
+    stage.close(false);
+    stage.await_state(|state| matches!(state, State::Closing { .. }));
+    assert!(refusal(&mut stage, 2, THIRD).contains("closing"));
+}
+
+#[test]
+fn a_host_keeps_the_old_bundle_for_as_long_as_its_base_is_of_that_version_even_across_a_restart() {
+    let mut stage = Stage::serving();
+    stage.hosts[2].disk.bundles.push(SECOND);
+    stage.hosts[2].courier_stalled = true;
+    upgrade(&mut stage, 1, SECOND);
+    stage.run_until("host 1 has no use for the old version", |stage| kept_by(stage, 1) == [SECOND]);
+    stage.run(1000);
+    assert_eq!(kept_by(&stage, 2), [FIRST, SECOND]);
+    stage.restart_with(2, stage.hosts[2].disk.clone());
+    assert_eq!(kept_by(&stage, 2), [FIRST, SECOND]);
+    stage.run_until("nor has host 2", |stage| kept_by(stage, 2) == [SECOND]);
+    assert!(stage.hosts[2].disk.start.index.0 > 0);
+}
+
+#[test]
+fn a_follower_that_was_away_keeps_the_bundle_of_every_upgrade_that_it_replays() {
+    let mut stage = Stage::serving();
+    stage.hosts[2].courier_stalled = true;
+    stage.isolate(2);
+    upgrade(&mut stage, 1, SECOND);
+    upgrade(&mut stage, 2, THIRD);
+    stage.heal();
+    stage.run_until("it has replayed both", |stage| stage.status(2).is_some_and(|it| it.upgrades == Some(2)));
+    assert_eq!(kept_by(&stage, 2), [FIRST, SECOND, THIRD]);
+}
+
+#[test]
+fn a_former_member_is_kept_until_a_majority_of_the_voters_has_the_bundle() {
+    let mut stage = Stage::serving();
+    upgrade(&mut stage, 1, SECOND);
+    stage.hosts[..3].iter_mut().for_each(|host| host.disk.bundles.clear());
+    stage.wanted = vec![0, 3, 4];
+    stage.run_until("the crew has moved", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
+    stage.run(3000);
+    let retired =
+        |stage: &mut Stage| [1, 2].iter().filter(|&&host| stage.hosts[host].disk.is_retired()).count();
+    assert!(retired(&mut stage) < 2);
+    stage.hosts[0].disk.bundles.push(SECOND);
+    stage.run_until("both have retired", |stage| retired(stage) == 2);
+}
