@@ -39,6 +39,11 @@ STATITE_HANDLER(statite_timer)(uint64_t id);
 /* The service answered an effect. Answers arrive in order, and the payload is the body. */
 STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
 
+/* Only for `statite session upgrade`. The running version gives its data with statite_export_data, and the new one
+ * gets it as its payload, of any length, in place of statite_start. If either fails, the old version carries on. */
+STATITE_HANDLER(statite_export)(void);
+STATITE_HANDLER(statite_import)(size_t len);
+
 /* Host calls. */
 
 /* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
@@ -74,6 +79,9 @@ int32_t statite_asset_read(const char *name, size_t name_len, size_t offset, voi
 /* service: posts `body` to `path` once this turn is safe. Returns the effect's number, or why not. */
 STATITE_CALL(effect)
 int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
+
+/* During statite_export: appends to the data that the new version gets. Returns 0, or why not. */
+STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t len);
 
 #ifdef __cplusplus
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, process::Command};
 
-use statite_membrane::{Bundle, Engine, Program, SystemBindings, Wasm};
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
 use statite_protocol::{App, ClientId, Emission, Event};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -80,4 +80,60 @@ fn wasm_toolchain_builds_a_new_rust_project() {
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_builds_a_new_c_project() {
     a_new_project_builds_and_remembers_across_a_move("c");
+}
+
+/// A counter that hands its count on, and starts ten higher in each later version.
+const UPGRADABLE: &str = r#"
+use statite_sdk::{App, Client, Export, Import};
+struct Counter(u64);
+impl App for Counter {
+    fn start(_: &[u8]) -> Self { Counter(0) }
+    fn input(&mut self, from: Client, _: &[u8]) { self.0 += 1; from.send(self.0.to_string()).unwrap() }
+}
+impl Export for Counter {
+    fn export(&self, data: &mut dyn std::io::Write) -> std::io::Result<()> { write!(data, "{}", self.0) }
+}
+impl Import for Counter {
+    fn import(data: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let count: u64 = std::str::from_utf8(data)?.parse()?;
+        if count > 10 { Err("the count is too high".into()) } else { Ok(Counter(count + 10)) }
+    }
+}
+statite_sdk::app!(Counter, export, import);
+"#;
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded() {
+    struct Offering(Bundle);
+    impl Bindings for Offering {
+        fn probe(&mut self) -> u64 {
+            0
+        }
+        fn log(&mut self, _: LogLevel, _: &str) {}
+        fn bundle(&mut self, _: [u8; 32]) -> Result<Bundle, String> {
+            Ok(self.0.clone())
+        }
+    }
+
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    assert_eq!(statite(root, &["new", "counter"]).0, 0);
+    fs::write(root.join("counter/src/lib.rs"), UPGRADABLE).unwrap();
+    let (status, said) = statite(root, &["check", "--build", "counter"]);
+    assert_eq!(status, 0, "{said}");
+
+    let bundle = Bundle::read_project(&root.join("counter")).unwrap();
+    let (program, upgrade) =
+        (Program::load(&bundle, Engine::Cranelift).unwrap(), Event::Upgrade { bundle: bundle.hash() });
+    let (mut app, mut emitted) = (Wasm::new(&program, Box::new(Offering(bundle))).unwrap(), Vec::new());
+    let mut run = |event: &Event| app.record(event, &mut Vec::new(), &mut emitted);
+    let input = Event::Input { client: ClientId(3), payload: Default::default() };
+    [&Event::Start { args: Default::default() }, &input, &upgrade]
+        .into_iter()
+        .try_for_each(&mut run)
+        .unwrap();
+    assert!(run(&upgrade).unwrap_err().why.contains("the count is too high"));
+    run(&input).unwrap();
+    assert_eq!(emitted[1], Emission::Output { to: Some(ClientId(3)), payload: "12".into() });
 }

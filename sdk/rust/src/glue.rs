@@ -2,7 +2,8 @@
 
 use std::cell::RefCell;
 
-use crate::{App, sys};
+use crate::upgrade::Exporter;
+use crate::{App, Export, Import, sys};
 
 /// The app, and a buffer for each turn's payload.
 pub struct Slot<A>(RefCell<(Option<A>, Vec<u8>)>);
@@ -14,12 +15,7 @@ impl<A: App> Slot<A> {
     }
 
     pub fn start(&self, len: usize) {
-        // A panic ends the session, and this makes its message the reason that clients are given.
-        std::panic::set_hook(Box::new(|panic| {
-            let message = panic.to_string();
-            // SAFETY: the host only reads the string.
-            unsafe { sys::abort(message.as_ptr(), message.len()) }
-        }));
+        explain_panics();
         let (app, buffer) = &mut *self.0.borrow_mut();
         *app = Some(A::start(payload(buffer, len)));
     }
@@ -28,6 +24,31 @@ impl<A: App> Slot<A> {
         let (app, buffer) = &mut *self.0.borrow_mut();
         handle(app.as_mut().expect("start is the first turn"), payload(buffer, len));
     }
+}
+
+impl<A: Export> Slot<A> {
+    pub fn export(&self) {
+        self.turn(0, |app, _| app.export(&mut Exporter).unwrap_or_else(|error| abort(&error.to_string())))
+    }
+}
+
+impl<A: Import> Slot<A> {
+    /// The data gets a buffer of its own, which is freed afterwards.
+    pub fn import(&self, len: usize) {
+        explain_panics();
+        let app = A::import(payload(&mut Vec::new(), len)).unwrap_or_else(|error| abort(&error.to_string()));
+        self.0.borrow_mut().0 = Some(app);
+    }
+}
+
+/// A panic fails the turn, and this makes its message the reason that is given.
+fn explain_panics() {
+    std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
+}
+
+fn abort(message: &str) -> ! {
+    // SAFETY: the host only reads the string.
+    unsafe { sys::abort(message.as_ptr(), message.len()) }
 }
 
 fn payload(buffer: &mut Vec<u8>, len: usize) -> &[u8] {

@@ -28,11 +28,14 @@
 #[doc(hidden)]
 pub mod glue;
 mod sys;
+mod upgrade;
 
 use std::{
     fmt,
     time::{Duration, SystemTime},
 };
+
+pub use upgrade::{Export, Import};
 
 /// Each method is one turn. Nothing that a turn emits is seen until the turn is on two hosts' disks.
 pub trait App: Sized + 'static {
@@ -170,14 +173,29 @@ pub fn effect(path: &str, body: impl AsRef<[u8]>) -> Result<u64, Error> {
     checked(unsafe { sys::effect(path.as_ptr(), path.len(), body.as_ptr(), body.len()) })
 }
 
-/// Exports an [`App`]'s handlers from the module. Use it once.
+/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or both for an app that
+/// implements [`Export`] or [`Import`].
 #[macro_export]
 macro_rules! app {
-    ($app:ty) => {
+    (@export $slot:ident) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_export() {
+            $slot.with(|slot| slot.export())
+        }
+    };
+    (@import $slot:ident) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_import(len: usize) {
+            $slot.with(|slot| slot.import(len))
+        }
+    };
+    ($app:ty $(, $upgrade:ident)*) => {
         const _: () = {
             use $crate::{App, Client, glue::Slot};
 
     ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
+
+            $($crate::app!(@$upgrade SLOT);)*
 
             #[unsafe(no_mangle)]
             extern "C" fn statite_start(len: usize) {

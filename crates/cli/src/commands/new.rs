@@ -45,6 +45,7 @@ impl Language {
                 ("sdk/src/lib.rs", sdk!("rust/src/lib.rs")),
                 ("sdk/src/glue.rs", sdk!("rust/src/glue.rs")),
                 ("sdk/src/sys.rs", sdk!("rust/src/sys.rs")),
+                ("sdk/src/upgrade.rs", sdk!("rust/src/upgrade.rs")),
             ],
             Self::C => &[
                 (Manifest::FILE_NAME, sdk!("templates/c/statite.toml")),
