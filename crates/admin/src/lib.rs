@@ -11,6 +11,7 @@ mod owner;
 mod restore;
 mod stranding;
 mod survey;
+mod upgrade;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
@@ -29,6 +30,7 @@ pub use self::owner::{OwnerError, Search};
 pub use self::restore::{Fate, WriteBase};
 pub use self::stranding::stranded;
 pub use self::survey::{NameError, Sighting, Survey};
+pub use self::upgrade::Upgraded;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OperatorError {

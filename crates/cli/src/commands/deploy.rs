@@ -16,7 +16,8 @@ use crate::output::list;
 /// Check an app and give it to every host that answers
 ///
 /// An app is named by the hash of its module, manifest and assets. Sessions keep the version that
-/// they were created with, and a host that lacks one fetches it from the session's crew.
+/// they were created with until they are upgraded, and a host that lacks one fetches it from the session's crew.
+/// A host deletes an app that none of its sessions has used for a day.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite deploy my-app

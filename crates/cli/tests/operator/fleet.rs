@@ -39,6 +39,11 @@ impl Fleet {
     /// Each process has an address to itself, as if on a machine of its own. Methods that take a host's
     /// number take [`ProcessId::index`] for the other cells.
     pub fn with_cells(cells: u16) -> Self {
+        Self::configured(cells, "")
+    }
+
+    /// `keys` are added to the top of every host's configuration.
+    pub fn configured(cells: u16, keys: &str) -> Self {
         let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
         let passes: String =
             (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
@@ -60,7 +65,7 @@ impl Fleet {
                 if process.cell.is_first() { String::new() } else { format!("\ncell = {}", process.cell) };
             let config = example_config()
                 .replace("cluster.toml", "installed.toml")
-                .replace("id = 0", &format!("id = {}{cell}", process.host.0))
+                .replace("id = 0", &format!("{keys}\nid = {}{cell}", process.host.0))
                 .replace("host-0", &format!("host-{}", process.number()))
                 .replace("/var/lib/statite", &format!("data-{host}"))
                 .replace("0.0.0.0", &ip(host))

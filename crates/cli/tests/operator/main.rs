@@ -12,6 +12,7 @@ mod probe;
 mod recovery;
 mod restore;
 mod service;
+mod upgrades;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

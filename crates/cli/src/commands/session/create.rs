@@ -51,10 +51,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         bail!("the cluster has {cells} cells, numbered from 0");
     }
     ensure_name_is_free(&survey, &args.name)?;
-    let bundle = match blake3::Hash::from_hex(&args.app) {
-        Ok(hash) => deployed(operator, survey.answering().map(|(process, _)| process), hash)?,
-        Err(_) => movable_bundle(Path::new(&args.app))?.bytes().clone(),
-    };
+    let bundle = find_bundle(operator, &survey, &args.app)?;
 
     let new = NewSession {
         args: args.args.into(),
@@ -79,6 +76,14 @@ pub fn ensure_name_is_free(survey: &Survey, name: &str) -> Result<()> {
             bail!("session {} is called `{name}` already; close it, or choose another name", taken.id())
         }
         None => Ok(()),
+    }
+}
+
+/// `app` is a project's directory, or the hash of a bundle that some host has.
+pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bytes> {
+    match blake3::Hash::from_hex(app) {
+        Ok(hash) => deployed(operator, survey.answering().map(|(process, _)| process), hash),
+        Err(_) => Ok(movable_bundle(Path::new(app))?.bytes().clone()),
     }
 }
 

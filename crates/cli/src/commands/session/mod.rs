@@ -1,4 +1,4 @@
-//! `statite session`: start, inspect, move, save, restore and end sessions.
+//! `statite session`: start, inspect, move, upgrade, save, restore and end sessions.
 
 mod close;
 pub mod condition;
@@ -7,6 +7,7 @@ pub mod describe;
 mod restore;
 mod resume;
 mod save;
+mod upgrade;
 
 use std::process::ExitCode;
 use std::thread;
@@ -24,7 +25,7 @@ use crate::story;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// Create, inspect, move, save, restore, resume and close sessions
+/// Create, inspect, move, upgrade, save, restore, resume and close sessions
 #[derive(clap::Args)]
 #[command(after_help = "A session is given by its name or by the start of its id.
 
@@ -76,6 +77,7 @@ Examples:
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
         wait: Duration,
     },
+    Upgrade(upgrade::Args),
     Save(save::Args),
     Restore(restore::Args),
     Resume(resume::Args),
@@ -89,6 +91,7 @@ pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
         Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
+        Action::Upgrade(args) => upgrade::run(args, operator, &out),
         Action::Save(args) => save::run(args, operator, &out),
         Action::Restore(args) => restore::run(args, operator, &out),
         Action::Resume(args) => resume::run(args, operator, &out),

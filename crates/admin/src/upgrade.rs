@@ -1,0 +1,87 @@
+//! Moving a session to a new version of its app.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_protocol::wire::{Request, Response};
+use statite_protocol::{HostId, SessionId, Upgrade};
+
+use super::{Call, Operator, OperatorError, Reply};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How an upgrade ended.
+#[derive(Debug, PartialEq)]
+pub enum Upgraded {
+    /// The new version runs, and that is committed.
+    Done,
+    /// It ran that version already.
+    Unchanged,
+    /// It was refused or has failed, or another has come after it.
+    Refused(String),
+    /// No outcome was committed in time. It may yet be.
+    Unknown,
+}
+
+/// What is known of one upgrade, between two looks at the session's source.
+#[derive(Default)]
+struct Progress {
+    /// Fixed once it has been sent, or a repeat could count as a second upgrade.
+    request: Option<Upgrade>,
+    uploaded_to: Option<HostId>,
+}
+
+impl Operator {
+    /// Asks whichever host is the source, again and again, until the outcome is committed or `wait` is over.
+    pub fn upgrade(
+        &mut self,
+        session: SessionId,
+        bundle: &Bytes,
+        wait: Duration,
+    ) -> Result<Upgraded, OperatorError> {
+        let (give_up, mut progress) = (Instant::now() + wait, Progress::default());
+        loop {
+            match self.ask_for_upgrade(session, bundle, &mut progress) {
+                Ok(Some(outcome)) => return Ok(outcome),
+                // Sources die and change, and the next one is asked.
+                Ok(None) | Err(OperatorError::NoSource(_) | OperatorError::Unreachable(_)) => {}
+                Err(error) => return Err(error),
+            }
+            if Instant::now() >= give_up {
+                return Ok(Upgraded::Unknown);
+            }
+            thread::sleep(ASK_INTERVAL);
+        }
+    }
+
+    fn ask_for_upgrade(
+        &mut self,
+        session: SessionId,
+        bundle: &Bytes,
+        progress: &mut Progress,
+    ) -> Result<Option<Upgraded>, OperatorError> {
+        let (source, status) = self.source_of(session)?;
+        let upgrade = match (progress.request, status.upgrades) {
+            (Some(request), _) => request,
+            (None, None) => return Ok(None),
+            (None, Some(attempts)) => Upgrade { number: attempts + 1, bundle: blake3::hash(bundle).into() },
+        };
+        if progress.request.is_none() && status.bundle == upgrade.bundle {
+            return Ok(Some(Upgraded::Unchanged));
+        }
+        // The members fetch it from there.
+        if progress.uploaded_to != Some(source) {
+            self.upload(&[source], bundle).pop().expect("one answer for each host")?;
+            progress.uploaded_to = Some(source);
+        }
+        progress.request = Some(upgrade);
+        match self.call(source, &Call::Node(Request::Upgrade { session, upgrade })) {
+            Ok(Reply::Node(Response::Done)) => Ok(Some(Upgraded::Done)),
+            Ok(Reply::Node(Response::Pending)) => Ok(None),
+            Ok(_) => Err(OperatorError::Garbled(source)),
+            Err(OperatorError::Refused { reason, .. }) => Ok(Some(Upgraded::Refused(reason))),
+            Err(error) => Err(error),
+        }
+    }
+}
