@@ -69,6 +69,14 @@ impl Consensus {
         Some(Fence { at, tail, echo, wait: self.lease.wait_until().since(ctx.now) })
     }
 
+    /// Appends the entries that came with a fence. Raft ignores an append that begins before the commit, as this one
+    /// does if the source had yet to hear how far this member had got.
+    pub fn append_tail(&mut self, ctx: &mut Context, source: MemberId, mut tail: RaftMessage) {
+        let committed = tail.entries.partition_point(|entry| entry.position.index <= self.committed());
+        tail.log = tail.entries.drain(..committed).next_back().map_or(tail.log, |entry| entry.position);
+        self.step(ctx, source, tail);
+    }
+
     /// Whether a fence from `source` can still be taken, now or after a sync. A vote for the next
     /// term is worth nothing once this member has gone on to that term or a later one.
     pub fn fence_is_current(&self, source: MemberId, fence: &Fence) -> bool {

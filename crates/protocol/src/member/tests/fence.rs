@@ -60,6 +60,27 @@ fn a_fence_can_end_a_swap_of_the_third_voter_and_of_no_other() {
     assert!(group.of(1).has_committed_own_term());
 }
 
+#[test]
+fn a_tail_fills_the_log_of_a_successor_that_has_committed_more_than_the_source_has_heard() {
+    let mut group = Group::led();
+    group.propose(0, 1);
+    [0, 2].into_iter().for_each(|host| group.sync(host));
+    group.deliver(0, 2);
+    group.sync(2);
+    group.deliver(2, 0);
+    group.propose(0, 1);
+    group.deliver(0, 1);
+    assert_eq!((group.of(1).committed(), group.of(0).progress(member(1)).0), (Index(2), Index(1)));
+    group.propose(0, 1);
+    group.settle(&[0]);
+
+    let fence = cast(&mut group).unwrap();
+    group.tell(0, 1, fence.tail.clone());
+    assert!(!group.of(1).fence_is_current(member(0), &fence), "Raft has changed, and takes it whole");
+    group.on(1, |it, ctx| it.append_tail(ctx, member(0), fence.tail.clone()));
+    assert!(group.of(1).fence_is_current(member(0), &fence));
+}
+
 /// The successor releases the tail once it has synced it, so its disk must be the second.
 #[test]
 fn a_fence_needs_every_entry_on_the_sources_disk_or_committed() {

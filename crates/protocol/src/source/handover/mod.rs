@@ -159,7 +159,7 @@ impl Handover {
         mut fence: Fence,
     ) {
         if fence.at.term >= consensus.term() && fence.tail.term == fence.at.term {
-            consensus.step(ctx, from, std::mem::take(&mut fence.tail));
+            consensus.append_tail(ctx, from, std::mem::take(&mut fence.tail));
             if !consensus.is_leader() {
                 self.phase = Phase::Arrived { from, fence };
                 ctx.sync_within(Duration::ZERO);
