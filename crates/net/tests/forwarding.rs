@@ -89,6 +89,21 @@ fn copies_arrive_before_the_mesh_brings_the_messages_and_each_is_delivered_once(
 }
 
 #[test]
+fn a_copy_does_not_overtake_a_message_that_was_sent_while_there_was_no_forwarder() {
+    let (mut site, sent) = (Site::new(), messages());
+    site.send(B, &sent[..1]);
+    let absent = Forwarding { site: "elsewhere".parse().unwrap(), via: B, flow: 7 };
+    let sender = &mut site.parties[0].endpoint;
+    assert_eq!(sender.send_forwarded(B, LANE, sent[1].clone(), absent), Ok(false));
+    sender.send_forwarded(B, LANE, sent[2].clone(), Forwarding { site: grant().site, ..absent }).unwrap();
+    run(site.parties.each_mut(), |[.., forwarder]| !forwarder.messages(LANE).is_empty());
+    let envelope = site.parties[3].messages(LANE).remove(0);
+    assert!(site.parties[3].endpoint.forward(A, envelope));
+    run(site.parties.each_mut(), |[.., forwarder]| forwarder.endpoint.is_settled(B));
+    assert_eq!(site.mend(B, 1), sent[..3]);
+}
+
+#[test]
 fn a_forwarder_can_neither_read_nor_change_nor_repeat_nor_reorder_nor_withhold_a_message() {
     let (mut site, sent) = (Site::new(), messages());
     let envelopes = site.send(B, &sent);

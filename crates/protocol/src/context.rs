@@ -9,7 +9,7 @@ use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
     Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
-    Settings, SiteName, SpeedReport, Ticket, Time, Write,
+    Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last asked for, so it outlasts a fence by enough for the
@@ -47,8 +47,8 @@ pub(crate) struct Host {
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
     pub bookings: KnownBookings,
-    /// By session and receiver: the site and the host that copies of messages go through, and until when.
-    forwarding: BTreeMap<(SessionId, HostId), (SiteName, HostId, Time)>,
+    /// By session and receiver, with when each closes.
+    forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
     /// Until when the sending of old log to followers is booked.
     old_log_booked: Time,
     random: u64,
@@ -151,22 +151,24 @@ impl Context<'_> {
     pub fn send(&mut self, to: HostId, body: PeerBody) {
         let message = PeerMessage { session: self.session, body };
         self.act(match self.site_route_to(to) {
-            Some((site, via)) => Action::SendViaSite { to, message, site, via },
+            Some(route) => Action::SendViaSite { to, message, route },
             None => Action::Send { to, message },
         });
     }
 
     /// For a while, copies of this session's messages to `to` go through `site` and then `via`.
     pub fn route_via_site(&mut self, site: SiteName, to: HostId, via: HostId) {
-        let forwarding = &mut self.host.forwarding;
-        if forwarding.insert((self.session, to), (site, via, self.now + FORWARDING_LIFE)).is_none() {
-            forwarding.retain(|_, &mut (.., until)| self.now < until);
+        let open = self.site_route_to(to);
+        let route = SiteRoute { site, via, opened: open.map_or(self.now, |route| route.opened) };
+        if open.is_none() {
+            self.host.forwarding.retain(|_, &mut (_, until)| self.now < until);
         }
+        self.host.forwarding.insert((self.session, to), (route, self.now + FORWARDING_LIFE));
     }
 
-    pub fn site_route_to(&self, to: HostId) -> Option<(SiteName, HostId)> {
-        let &(site, via, until) = self.host.forwarding.get(&(self.session, to))?;
-        (self.now < until).then_some((site, via))
+    pub fn site_route_to(&self, to: HostId) -> Option<SiteRoute> {
+        let &(route, until) = self.host.forwarding.get(&(self.session, to))?;
+        (self.now < until).then_some(route)
     }
 
     pub fn tell(&mut self, from: MemberId, to: MemberId, message: MemberMessage) {

@@ -82,13 +82,11 @@ pub enum Action {
         to: HostId,
         message: PeerMessage,
     },
-    /// As `Send`, with a copy through the forwarder at `site` to `via`, which is `to` or passes it on. The
-    /// message is delivered by whichever comes first.
+    /// As `Send`, with a copy by `route`. The message is delivered by whichever comes first.
     SendViaSite {
         to: HostId,
         message: PeerMessage,
-        site: SiteName,
-        via: HostId,
+        route: SiteRoute,
     },
     /// Must not leave after `not_after`, when the lease that covers it ends, nor ever be retransmitted.
     Reply {
@@ -378,4 +376,14 @@ pub enum Shunned {
     /// Its log has stopped growing.
     Stalled,
     TooSlow,
+}
+
+/// The way that copies of one session's messages take to one host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SiteRoute {
+    pub site: SiteName,
+    /// The host to which the site's forwarder sends them. It is the receiver, or passes them on.
+    pub via: HostId,
+    /// Every message since then has had a copy. None may overtake a message from before.
+    pub opened: Time,
 }

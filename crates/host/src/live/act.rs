@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use statite_net::{Forwarding, Lane, Peer};
 use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMessage};
-use statite_protocol::{Action, Blueprint, ClientId, HostId, Notice, Origin, SessionId, Time};
+use statite_protocol::{Action, Blueprint, ClientId, HostId, Notice, Origin, SessionId, SiteRoute, Time};
 
 use super::Live;
 use crate::copy::Seed;
@@ -17,8 +17,9 @@ impl Live {
     pub(super) fn act(&mut self, action: Action) -> Result<(), statite_store::Refused> {
         match action {
             Action::Send { to, message } => self.send(to, &message, None),
-            Action::SendViaSite { to, message, site, via } => {
-                let flow = u128::from_le_bytes(message.session.0);
+            Action::SendViaSite { to, message, route: SiteRoute { site, via, opened } } => {
+                // A route that opens again begins a new flow, since messages in between had no copies.
+                let flow = u128::from_le_bytes(message.session.0) ^ opened.since(Time::ZERO).as_micros();
                 self.send(to, &message, Some(Forwarding { site, via, flow }))
             }
             Action::Reply { session, client, message, not_after } => {

@@ -16,7 +16,7 @@ use crate::envelope::Header;
 use crate::identity::Identity;
 use crate::lanes::Lane;
 
-/// After this long without a copy, a flow may have had messages that took only the lane.
+/// A flow is forgotten after this long without a message.
 const FLOW_LIFE: Duration = Duration::from_secs(1);
 
 /// How a message's copy travels.
@@ -25,7 +25,8 @@ pub struct Forwarding {
     pub site: SiteName,
     /// The receiver, or a host near it that passes the copy on. It must be in range of the site.
     pub via: HostId,
-    /// Messages of one flow stay in order, and may overtake others in their lane. A flow keeps to one lane.
+    /// Messages of one flow stay in order, and may overtake others in their lane. A flow keeps to one lane, and
+    /// must have no messages that were sent by [`Endpoint::send`].
     pub flow: u128,
 }
 
@@ -57,7 +58,8 @@ impl Endpoint {
     ) -> Result<bool, SendError> {
         self.send(to, lane, bytes.clone())?;
         let forwarder = Peer::Forwarder(way.site);
-        let envelope = self.is_connected(forwarder).then(|| self.seal_last(to, lane, &bytes, way)).flatten();
+        // The flow advances without a forwarder too, or the first copy after its return would overtake these messages.
+        let envelope = self.seal_last(to, lane, &bytes, way);
         Ok(envelope.is_some_and(|envelope| self.send(forwarder, lane, envelope).is_ok()))
     }
 

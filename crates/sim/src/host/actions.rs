@@ -44,7 +44,7 @@ impl World {
         }
         match action {
             Action::Send { to, message } => self.send(id, to, message)?,
-            Action::SendViaSite { to, message, via, .. } => self.send_forwarded([id, via, to], message),
+            Action::SendViaSite { to, message, route } => self.send_forwarded([id, route.via, to], message),
             Action::Reply { session, client, message, .. } => self.reply(id, session, client, message)?,
             Action::Write { ticket, writes, patience } => {
                 self.write(id, ticket, writes)?;

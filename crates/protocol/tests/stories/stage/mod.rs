@@ -392,8 +392,8 @@ impl Stage {
         let host = &mut self.hosts[from];
         match action {
             Action::Send { to, message } => self.carry(from, to.0 as usize, None, message),
-            Action::SendViaSite { to, message, via, .. } => {
-                self.carry(from, to.0 as usize, Some(via.0 as usize), message)
+            Action::SendViaSite { to, message, route } => {
+                self.carry(from, to.0 as usize, Some(route.via.0 as usize), message)
             }
             Action::Reply { client, message, not_after, .. } => {
                 if let HostMessage::Emit(Emit { term, .. }) = message {
