@@ -6,23 +6,30 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use self::machines::{MACHINES, await_line, report, start};
+use self::machines::{MACHINES, await_line, report, start, start_among};
 
 #[test]
 fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
+    // The ground, and a machine for each host. On fewer, some machine holds two members of a crew at times, and a
+    // session that loses two of its three disks for good is rightly refused.
+    const MACHINES: usize = 10;
     let out = tempfile::tempdir().unwrap();
+    let sets = ["--record", "--set=fleet.outages=[{what='power cut'}]"];
     let mut machines: Vec<_> =
-        (0..MACHINES).map(|machine| start(7420, machine, out.path(), &["--record"])).collect();
+        (0..MACHINES).map(|machine| start_among(MACHINES, 7420, machine, out.path(), &sets)).collect();
     await_line(&mut machines[0], "offering load");
     std::thread::sleep(Duration::from_secs(16));
-    drop(machines.remove(4));
+    // Host 2 takes over at about this time.
+    let holds_source = |machine: &usize| out.path().join(format!("{machine}/hosts/2.log")).exists();
+    let victim = (0..MACHINES).find(holds_source).unwrap();
+    drop(machines.remove(victim));
     for machine in &mut machines {
         assert_eq!(machine.0.wait().unwrap().code(), Some(0));
     }
 
     let (code, whole) = report(out.path(), 0..MACHINES);
     assert_eq!((code, &whole["violations"]), (Some(0), &Value::Array(vec![])));
-    assert_eq!((whole["machines"].as_u64(), whole["faults"]["injected"].as_u64()), (Some(6), Some(3)));
+    assert_eq!((whole["machines"].as_u64(), whole["faults"]["injected"].as_u64()), (Some(10), Some(3)));
     assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
     assert!(whole["saturation"]["datagrams_per_s"]["p50"].as_f64() > Some(20.0));
 
@@ -36,7 +43,7 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     };
     assert!(arrivals.iter().filter(is_dated).count() > arrivals.len() * 9 / 10);
 
-    for missing in [1, 3] {
+    for missing in [1, if victim == 3 { 4 } else { 3 }] {
         assert_eq!(report(out.path(), (0..MACHINES).filter(|&machine| machine != missing)).0, Some(1));
     }
 }

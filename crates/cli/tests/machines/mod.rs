@@ -22,10 +22,14 @@ fn statite() -> Command {
     Command::new(env!("CARGO_BIN_EXE_statite"))
 }
 
-/// The addresses differ between tests, and between runs of the suite.
 pub fn start(port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
+    start_among(MACHINES, port, machine, out, more)
+}
+
+/// The addresses differ between tests, and between runs of the suite.
+pub fn start_among(machines: usize, port: u16, machine: usize, out: &Path, more: &[&str]) -> Machine {
     let [.., high, low] = std::process::id().to_be_bytes();
-    let list: Vec<_> = (1..=MACHINES).map(|n| format!("127.{}.{low}.{n}:{port}", 248 + high % 7)).collect();
+    let list: Vec<_> = (1..=machines).map(|n| format!("127.{}.{low}.{n}:{port}", 248 + high % 7)).collect();
     let mut command = statite();
     command.args([
         "run",
