@@ -41,6 +41,40 @@ function faultRows(faults) {
   return rows(["", "at", "healed", "hosts", "sessions hit"], faults.map(cells));
 }
 
+const SATURATION = {
+  busy_cores: ["cores full", "%"],
+  stolen_cores: ["cores lost to neighbours", "%"],
+  datagrams: ["too many datagrams", " a second"],
+  pair_full: ["pair full, so bases waited", " Mbit/s"],
+  pair_slow: ["pair held up live packets", " ms"],
+};
+const LONGEST_SATURATED = 100;
+
+const machineFigures = (saturation) => spreads([
+  ["cores busy, %", saturation.busy_percent],
+  ["cores lost to neighbours, %", saturation.stolen_percent],
+  ["datagrams a second", saturation.datagrams_per_s],
+  ["sent, Mbit/s", saturation.mbit_sent],
+  ["worst network delay, ms", saturation.worst_delay_ms],
+  ["pause where saturated, ms", saturation.pause_ms_touched],
+  ["pause elsewhere, ms", saturation.pause_ms_untouched],
+]);
+
+function saturatedCard({ plans, report }) {
+  const { list } = report.saturation;
+  const cells = ({ cause, machines, seconds, spans_s, worst, sessions }) => {
+    const [what, unit] = SATURATION[cause];
+    const times = spans_s.map(([from, until]) => `${from} to ${until} s`).join(", ");
+    return [
+      what, machines.join(" → "), html("td", { title: times }, `${seconds} s`), `${spans_s[0][0]} s`, fixed(worst, 0) + unit,
+      html("td", { title: sessions.map((session) => plans[session][0]).join(", ") }, fixed(sessions.length, 0)),
+    ];
+  };
+  const shown = list.slice(0, LONGEST_SATURATED);
+  const note = `the longest ${shown.length} of ${fixed(list.length, 0)}; this excuses nothing`;
+  return list.length > 0 && card("saturated", "Saturation", note, rows(["", "machine", "for", "first at", "at worst", "sessions"], shown.map(cells)));
+}
+
 function totals({ cost_us_per_input, usage, stalls_per_session_hour, handovers }) {
   return [
     ["planned and unplanned handovers", `${handovers.planned} and ${handovers.unplanned}`],
@@ -64,7 +98,9 @@ function showReport(view) {
   const faults = report.faults.list.toSorted((a, b) => a.at_s - b.at_s);
   replace("overview",
     card("pauses", "The pause in context", "ms of worst latency above the median", pauseFigures(report)),
-    faults.length > 0 && card("faults", "Faults", "", faultRows(faults)));
+    faults.length > 0 && card("faults", "Faults", "", faultRows(faults)),
+    report.saturation && card("machines", "The machines", "over every second of each", machineFigures(report.saturation)),
+    report.saturation && saturatedCard(view));
   showBreakdown(view);
   const pauses = view.handovers.map((it) => ({ ...it, session: view.plans[it.session][0] })).sort((a, b) => a.at_s - b.at_s);
   showPlots({ ...view, pauses, faults: faults.filter(({ at_s }) => at_s != null) });
