@@ -10,7 +10,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::report::Report;
-use statite_lab::{Handle, Lab};
+use statite_lab::{Handle, Lab, Usage};
 
 use crate::console;
 use crate::exit::{self, COULD_NOT_RUN};
@@ -132,7 +132,15 @@ impl<'a> Screen<'a> {
             (Some(median), Some(worst)) => format!("latency {median:.1} ms, at worst {worst:.1}"),
             _ => "nothing served in the last second".into(),
         };
-        let figures = format!("{} inputs served, {} handovers, {latency}", second.served, self.handovers);
+        let figures = if self.lab.has_clients() {
+            format!("{} inputs served, {} handovers, {latency}", second.served, self.handovers)
+        } else {
+            let Usage { cpu_s, memory_bytes, .. } = second.usage;
+            format!(
+                "the hosts here have used {cpu_s:.0} s of processor time, and hold {} MiB",
+                memory_bytes >> 20
+            )
+        };
         let plain = self.bar.is_hidden() && self.seconds > 0 && self.seconds.is_multiple_of(PLAIN_EVERY_S);
         self.bar.set_position(self.seconds);
         self.bar.set_message(figures.clone());

@@ -248,6 +248,11 @@ impl Handle {
         self.feed.subscribe()
     }
 
+    /// False on those machines of a fleet that hold only hosts.
+    pub fn has_clients(&self) -> bool {
+        self.fleet.is_ground()
+    }
+
     /// Fires a fault once, now or at its phase. It is checked and reported like a scheduled one.
     pub fn inject(&self, fault: Fault) -> Result<(), Error> {
         let doing = "inject the fault";
