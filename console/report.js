@@ -9,8 +9,8 @@ const card = (id, title, note, ...tables) =>
     html("h2", {}, title, html("span", {}, note)),
     html("div", { class: "scroll" }, tables.map((body) => html("table", { class: "numbers" }, body))));
 
-function spreads(named) {
-  const cells = ([name, it]) => [name, fixed(it.count, 0), ...["p50", "p95", "p99", "p999", "max"].map((key) => fixed(it[key], 2))];
+function spreads(named, digits = 2) {
+  const cells = ([name, it]) => [name, fixed(it.count, 0), ...["p50", "p95", "p99", "p999", "max"].map((key) => fixed(it[key], digits))];
   return rows(["", "count", "p50", "p95", "p99", "p99.9", "max"], named.filter(([, it]) => it).map(cells));
 }
 
@@ -43,7 +43,7 @@ function faultRows(faults) {
 
 const SATURATION = {
   busy_cores: ["cores full", "%"],
-  stolen_cores: ["cores lost to neighbours", "%"],
+  stolen_cores: ["cores stolen by neighbours", "%"],
   datagrams: ["too many datagrams", " a second"],
   pair_full: ["pair full, so bases waited", " Mbit/s"],
   pair_slow: ["pair held up live packets", " ms"],
@@ -52,13 +52,13 @@ const LONGEST_SATURATED = 100;
 
 const machineFigures = (saturation) => spreads([
   ["cores busy, %", saturation.busy_percent],
-  ["cores lost to neighbours, %", saturation.stolen_percent],
+  ["cores stolen, %", saturation.stolen_percent],
   ["datagrams a second", saturation.datagrams_per_s],
   ["sent, Mbit/s", saturation.mbit_sent],
-  ["worst network delay, ms", saturation.worst_delay_ms],
-  ["pause where saturated, ms", saturation.pause_ms_touched],
-  ["pause elsewhere, ms", saturation.pause_ms_untouched],
-]);
+  ["network delay, ms", saturation.worst_delay_ms],
+  ["pause, saturated, ms", saturation.pause_ms_touched],
+  ["pause, otherwise, ms", saturation.pause_ms_untouched],
+], 0);
 
 function saturatedCard({ plans, report }) {
   const { list } = report.saturation;
