@@ -58,3 +58,12 @@ fn smaller_machines_take_more_cells_and_more_machines() {
     }
     assert_eq!(on("cores=128,memory_gib=0.2"), (None, None));
 }
+
+#[test]
+fn it_names_a_machine_with_hosts_for_each_minute_and_follows_the_sessions_as_they_move() {
+    let run = &sizing("scenarios/fleet-24.toml --set fleet.ground_machines=2 --machines 12")["run"];
+    let fullest: Vec<u64> = serde_json::from_value(run["fullest_by_minute"].clone()).unwrap();
+    assert_eq!(fullest.len(), 6);
+    assert!(fullest.iter().all(|machine| (2..12).contains(machine)), "{fullest:?}");
+    assert!(fullest.iter().any(|&machine| machine != fullest[0]), "{fullest:?}");
+}

@@ -56,6 +56,9 @@ pub struct Run {
     /// For 95% of its time, a copy is on a machine with no more cores busy than this.
     pub busy_cores_p95: f64,
     pub busiest_pair_mbit: Traffic,
+    /// For each minute of the load, from 0, the machine with the most copies and sources about then. An outage
+    /// that is meant to hit many sessions should name it.
+    pub fullest_by_minute: Vec<usize>,
     /// On one large machine the lab's threads poll, on cores that `busiest_machine` leaves out.
     pub polling_cores: usize,
     /// These are named as in a report's `usage`, and mean the same.

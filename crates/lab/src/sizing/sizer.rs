@@ -99,17 +99,35 @@ impl Sizer<'_> {
             run.peak_memory_mib += Use::peak(hosts.iter().copied()).memory_mib;
             run.peak_disk_mib += hosts.iter().map(|used| used.log_mib + used.base_mib).fold(0.0, f64::max);
             if machines == 1 || machine >= layout.ground {
-                with_hosts.extend(hosts.into_iter().map(|used| used.plus(lab)));
+                with_hosts.push((machine, hosts.into_iter().map(|used| used.plus(lab)).collect::<Vec<_>>()));
             }
         }
+        let fullest_by_minute = self.fullest_by_minute(&with_hosts);
+        let with_hosts: Vec<Use> = with_hosts.into_iter().flat_map(|(_, steps)| steps).collect();
         let programs_mib = layout.processes.len() as f64 * costs::PROGRAM_MIB;
         Run {
             mean_memory_mib: run.mean_memory_mib + programs_mib,
             peak_memory_mib: run.peak_memory_mib + programs_mib,
             busiest_machine: Use::peak(with_hosts.iter().copied()),
             busy_cores_p95: p95_by_copies(with_hosts),
+            fullest_by_minute,
             ..run
         }
+    }
+
+    /// A run never keeps exactly to its forecast, so a machine counts for the least that it holds near that time.
+    fn fullest_by_minute(&self, machines: &[(usize, Vec<Use>)]) -> Vec<usize> {
+        const NEAR_S: f64 = 15.0;
+        let step_s = self.scenario.duration.as_secs_f64() / self.timeline.steps() as f64;
+        let fullest = |minute: u64| {
+            let [first, last] = [-NEAR_S, NEAR_S].map(|off| ((60.0 * minute as f64 + off) / step_s) as usize);
+            let least = |steps: &[Use]| {
+                let near = steps.iter().take(last + 1).skip(first);
+                near.map(|used| (used.copies + used.sources) as u32).min()
+            };
+            machines.iter().max_by_key(|(_, steps)| least(steps)).map(|&(machine, _)| machine)
+        };
+        (0..self.scenario.duration.as_secs().div_ceil(60)).filter_map(fullest).collect()
     }
 
     /// By step, of all a machine's processes, idle ones too.

@@ -78,7 +78,10 @@ impl Run {
         let (tightest, strain) = self.strain(machine);
         writeln!(f, "  Tightest       {tightest}, at {:.0}% of what is safe to use", 100.0 * strain)?;
         if self.busiest_pair_mbit.with_bases > machine.pair_mbit {
-            writeln!(f, "  Bases will at times fill a pair's network, and delay its live traffic.")?;
+            writeln!(
+                f,
+                "  Bases will at times fill a pair's network, and arrive later than the forecast has them."
+            )?;
         }
         Ok(())
     }
