@@ -3,8 +3,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::thread;
 
 use miette::{IntoDiagnostic, Result};
+use signal_hook::consts::SIGHUP;
+use signal_hook::iterator::Signals;
+use statite_cluster::{Cluster, Configuration};
 use statite_terminal::{Origin, Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
@@ -16,7 +20,8 @@ use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
   statite terminal --site north --listen 192.168.4.1:7300
   statite terminal --allow-origin https://headsets.example
 
-The terminal holds no credential and stores nothing. Each headset brings its own token.")]
+The terminal holds no credential and stores nothing. Each headset brings its own token.
+SIGHUP makes it read the cluster file again.")]
 pub struct Args {
     /// The cluster file
     #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
@@ -45,9 +50,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
         bind: args.bind.map(|ip| (ip, 0).into()),
         origins: args.allow_origin,
     };
-    let terminal = Terminal::bind(cluster, settings).into_diagnostic()?;
+    let terminal = Terminal::bind(cluster.clone(), settings).into_diagnostic()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    reload_on_sighup(cluster, args.cluster)?;
     let address = terminal.address();
     println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
     terminal.serve()
+}
+
+/// A terminal learns from hosts only through its headsets' connections, so one that has none must be told.
+fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
+    let mut signals = Signals::new([SIGHUP]).into_diagnostic()?;
+    let reload = move || -> Result<u64> {
+        cluster.learn(&Configuration::load(&path).into_diagnostic()?.offer()).into_diagnostic()?;
+        Ok(cluster.newest().file.version)
+    };
+    thread::spawn(move || {
+        for _ in signals.forever() {
+            match reload() {
+                Ok(version) => tracing::info!(version, "reloaded the cluster file"),
+                Err(problem) => tracing::error!(%problem, "cannot reload, and carries on as before"),
+            }
+        }
+    });
+    Ok(())
 }

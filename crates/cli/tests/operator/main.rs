@@ -12,6 +12,7 @@ mod probe;
 mod recovery;
 mod restore;
 mod service;
+mod terminal;
 mod upgrades;
 
 use std::fs;

@@ -1,0 +1,61 @@
+//! A headset's token through a terminal, while the cluster's credentials change.
+
+#[allow(dead_code, reason = "the terminal's own tests use the rest")]
+#[path = "../headset/headset.rs"]
+mod headset;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+
+use self::headset::Connection;
+use crate::fleet::{Fleet, Process, eventually};
+use crate::service::Service;
+
+#[test]
+fn an_idle_terminal_takes_a_new_key_on_sighup_and_its_headsets_renew_expire_and_are_revoked() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let log = fs::File::create(fleet.path("terminal.log")).unwrap();
+    let command = &mut fleet.command("terminal --listen 127.0.0.1:0");
+    let mut terminal = Process(command.stdout(Stdio::piped()).stderr(log).spawn().unwrap());
+    let greeting = BufReader::new(terminal.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let address = greeting.split('/').nth(2).unwrap().parse().unwrap();
+    let token = |arguments| fleet.text(&format!("token job --key new.key {arguments}")).trim().to_owned();
+    let open = |arguments| Connection::open(address, &token(arguments), Value::Null);
+
+    fleet.json("cluster authority add new.key");
+    assert_eq!(open("--client 0").expect("error")["code"], "bad_token");
+    kill(Pid::from_raw(terminal.0.id() as i32), Signal::SIGHUP).unwrap();
+    eventually("it has reloaded", || {
+        fs::read_to_string(fleet.path("terminal.log")).unwrap().contains("reloaded")
+    });
+
+    let mut renewed = open("--client 0 --expires 7s");
+    renewed.expect("moved");
+    renewed.control(json!({ "type": "renew", "token": token("--client 0") }));
+    // This one expires later than the first token did. Reading answers the terminal's pings.
+    let lapse = std::thread::spawn({
+        let mut lapsing = open("--client 1 --expires 8s");
+        move || lapsing.expect("error")
+    });
+    let mut sent = 0;
+    let mut ask = || {
+        sent += 1;
+        renewed.input(sent, b".");
+        assert_eq!(renewed.output()[..8], sent.to_le_bytes());
+    };
+    eventually("the other token has expired", || {
+        ask();
+        lapse.is_finished()
+    });
+    assert!(lapse.join().unwrap()["message"].to_string().contains("expired at"));
+    ask();
+
+    fleet.json("cluster revoke client job 0");
+    eventually("it is barred", || renewed.expect("refused")["reason"] == "barred");
+}
