@@ -44,10 +44,15 @@ impl Fleet {
 
     /// `keys` are added to the top of every host's configuration.
     pub fn configured(cells: u16, keys: &str) -> Self {
-        let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
         let passes: String =
             (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
-        fs::write(fleet.path("sky.toml"), format!("[sky]\nsites = ['farm']\npasses = [{passes}]")).unwrap();
+        Self::under(&format!("sites = ['farm']\npasses = [{passes}]"), cells, keys)
+    }
+
+    /// `sky` is the body of a `[sky]` table.
+    pub fn under(sky: &str, cells: u16, keys: &str) -> Self {
+        let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
+        fs::write(fleet.path("sky.toml"), format!("[sky]\n{sky}")).unwrap();
         let ([low, high, ..], count) = (process::id().to_le_bytes(), HOSTS * u32::from(cells));
         static STARTED: AtomicU32 = AtomicU32::new(0);
         let first = STARTED.fetch_add(count, Ordering::Relaxed) + 1;

@@ -7,6 +7,7 @@ mod endings;
 mod fleet;
 mod load;
 mod metrics;
+mod orbits;
 mod owners;
 mod probe;
 mod recovery;
