@@ -152,9 +152,14 @@ impl Ground {
 
     pub fn flush(&mut self, client: &mut Client) {
         let now = Instant::now();
-        if now >= self.sky_changes_at {
-            self.follow_configuration(now);
+        let is_due = now >= self.sky_changes_at;
+        let is_corrected =
+            (is_due || self.in_range.is_empty()) && self.cluster.check_clock(&self.renewer.net);
+        if is_due || is_corrected {
+            self.follow_configuration();
             self.look_up(now);
+            self.updates.poll(now, &self.cluster, &mut self.endpoint);
+            self.updates.search(now, self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
             client.set_hosts_in_range(&self.in_range);
         }
         client.poll(Time::at(now - self.origin), &mut self.outgoing);
@@ -177,13 +182,12 @@ impl Ground {
         self.origin + client.deadline().since(Time::ZERO).min(sky)
     }
 
-    fn follow_configuration(&mut self, now: Instant) {
+    fn follow_configuration(&mut self) {
         let newest = self.cluster.newest();
         if newest.configuration.stamp != self.cluster.configuration.stamp {
             self.renewer.net.set_cluster(newest.file.book.clone(), newest.file.trust());
             self.cluster = newest;
         }
-        self.updates.poll(now, &self.cluster, &mut self.endpoint);
     }
 
     fn look_up(&mut self, now: Instant) {

@@ -9,7 +9,7 @@ use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Signed, Stamp};
 use statite_net::{Credential, Endpoint, Event, HostId, Peer};
 
-/// A client that has reached no host for this long may be looking for them by old orbits or addresses.
+/// A client that has reached no host for this long may be looking for them by old orbits, old addresses or a wrong clock.
 const SEARCH_AFTER: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
 const CATCH_UP_HOSTS: usize = 16;
@@ -50,10 +50,14 @@ impl Updates {
         if let Some((host, _)) = self.ahead.filter(|_| cluster.take_turn_to_ask(now)) {
             let _ = endpoint.send_datagram(host, &Message::Want.encode());
         }
+    }
+
+    /// Dials any host if none has been reached for a while, or if none seems to be in range.
+    pub fn search(&mut self, now: Instant, is_sky_empty: bool, cluster: &Cluster, endpoint: &mut Endpoint) {
         if endpoint.peers().next().is_some() {
             self.connected_at = now;
-        } else if own.is_versioned()
-            && now >= self.connected_at + SEARCH_AFTER
+        } else if cluster.configuration.stamp.is_versioned()
+            && (is_sky_empty || now >= self.connected_at + SEARCH_AFTER)
             && cluster.take_turn_to_ask(now)
             && let Some(&host) = cluster.file.book.host_ids().choose(&mut rand::rng())
         {

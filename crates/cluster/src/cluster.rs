@@ -12,6 +12,7 @@ use statite_sky::{ConfigError, Sky, SkyTime};
 use crate::configuration::Configuration;
 use crate::file::{self, ClusterFile, FileError};
 use crate::signed::{Signed, Unusable};
+use crate::wall_clock::WallClock;
 
 const LEAST_ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,8 +32,7 @@ struct Shared {
     /// Held while a sky is built, which `newest` must not wait for.
     learning: Mutex<()>,
     asked_at: Mutex<Option<Instant>>,
-    /// The wall clock is read once, so a later jump does not move the sky.
-    read_at: (Instant, SystemTime),
+    clock: WallClock,
 }
 
 impl Cluster {
@@ -42,20 +42,25 @@ impl Cluster {
 
     pub fn build(configuration: Configuration) -> Result<Self, ConfigError> {
         let sky = configuration.file.sky.build()?;
-        Ok(Self::assemble(configuration.into(), sky.into()))
+        Ok(Self::assemble(configuration.into(), sky.into(), SystemTime::now()))
     }
 
     /// For a caller that has already built `file.sky`.
     pub fn new(file: ClusterFile, sky: impl Into<Arc<Sky>>) -> Self {
-        Self::assemble(Configuration::unsigned(file).into(), sky.into())
+        Self::assemble(Configuration::unsigned(file).into(), sky.into(), SystemTime::now())
     }
 
-    fn assemble(configuration: Arc<Configuration>, sky: Arc<Sky>) -> Self {
+    /// The same on a machine whose wall clock now says `time`. It shares nothing with earlier clones.
+    pub fn with_wall_clock(self, time: SystemTime) -> Self {
+        Self::assemble(self.configuration, self.sky, time)
+    }
+
+    fn assemble(configuration: Arc<Configuration>, sky: Arc<Sky>, time: SystemTime) -> Self {
         let shared = Shared {
             newest: Mutex::new((configuration.clone(), sky.clone())),
             learning: Mutex::default(),
             asked_at: Mutex::default(),
-            read_at: (Instant::now(), SystemTime::now()),
+            clock: WallClock::starting_at(time),
         };
         Self { file: configuration.file.clone(), sky, configuration, shared: shared.into() }
     }
@@ -89,8 +94,13 @@ impl Cluster {
 
     /// Zero until the epoch.
     pub fn sky_time(&self, at: Instant) -> SkyTime {
-        let (instant, wall) = self.shared.read_at;
-        (wall + at.saturating_duration_since(instant)).duration_since(self.file.epoch).unwrap_or_default()
+        self.shared.clock.time(at).duration_since(self.file.epoch).unwrap_or_default()
+    }
+
+    /// Corrects [`sky_time`](Self::sky_time) if the first time that clocks agree on shows this machine's to be wrong.
+    /// Returns whether this call did so.
+    pub fn check_clock(&self, net: &statite_net::Shared) -> bool {
+        self.shared.clock.check(net)
     }
 
     /// The settings of a client's or an operator's endpoint. `bind` overrides the file's.

@@ -10,6 +10,7 @@ pub mod gossip;
 mod revoked;
 mod secret;
 mod signed;
+mod wall_clock;
 
 pub use cluster::Cluster;
 pub use configuration::{Configuration, Stamp};

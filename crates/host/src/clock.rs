@@ -3,19 +3,17 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use statite_protocol::Time;
-use statite_sky::SkyTime;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     origin: Instant,
     wall_at_origin: SystemTime,
-    epoch: SystemTime,
 }
 
 impl Clock {
-    /// Starts now, which is `wall`, in a sky whose schedule begins at `epoch`.
-    pub fn start(wall: SystemTime, epoch: SystemTime) -> Self {
-        Self { origin: Instant::now(), wall_at_origin: wall, epoch }
+    /// Starts now, which is `wall`.
+    pub fn start(wall: SystemTime) -> Self {
+        Self { origin: Instant::now(), wall_at_origin: wall }
     }
 
     pub fn now(&self) -> Time {
@@ -34,10 +32,5 @@ impl Clock {
     /// What the wall clock would say had nobody stepped it since the start.
     pub fn steady_wall(&self) -> SystemTime {
         self.wall_at_origin + self.uptime()
-    }
-
-    /// The sky stands still until its epoch.
-    pub fn sky_time(&self) -> SkyTime {
-        self.steady_wall().duration_since(self.epoch).unwrap_or_default()
     }
 }

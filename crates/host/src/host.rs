@@ -106,7 +106,7 @@ impl Host {
         config.release_mib_s.map(statite_membrane::pace_release).transpose()?;
         let ([log_directory, base_directory], locks) = directories::claim(config)?;
         let remembered = Stored::new(&base_directory);
-        let cluster = Cluster::build(remembered.recall(file))?;
+        let cluster = Cluster::build(remembered.recall(file))?.with_wall_clock(environment.wall_clock());
         check_place(&cluster, process)?;
 
         let machine = environment.clone();
@@ -137,10 +137,10 @@ impl Host {
         }
         tracing::info!(host = %process, live = %config.bind.live, engine = %config.engine, sessions = stored.len(), "started");
 
-        let clock = Clock::start(environment.wall_clock(), cluster.file.epoch);
+        let clock = Clock::start(environment.wall_clock());
         let cells = cluster.file.book.cells();
         let configurator = Configurator::new(cluster, net, credential, config, remembered, mailbox.clone());
-        let donors = Arc::new(Donors::new(id, configurator.cluster(), clock));
+        let donors = Arc::new(Donors::new(id, configurator.cluster()));
         let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
         let (log, bases, bundles) = (Arc::new(store.log), store.bases, store.bundles);
         let courier = Courier::start(id, bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
@@ -170,7 +170,6 @@ impl Host {
             planner: Planner::new(
                 &configurator.cluster(),
                 process.cell,
-                clock,
                 telemetry.clone(),
                 mailbox.clone(),
                 &spawner,

@@ -2,23 +2,22 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use statite_admin::{Candidate, Happening};
 use statite_cluster::Cluster;
 use statite_protocol::{Input, SessionId};
 use statite_sky::{CellId, HostId, SiteName, Situation, Sky, SkyTime};
 
-use crate::clock::Clock;
 use crate::mail::Mailbox;
 use crate::telemetry::{Telemetry, unknown_site};
 use crate::threads::{Spawner, Worker};
 
 pub(crate) struct Planner {
-    sky: Arc<Sky>,
+    cluster: Cluster,
     cell: CellId,
     /// The hosts of the sky that have been revoked, or have no address in this cell.
     absent: Vec<HostId>,
-    clock: Clock,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
     worker: Worker,
@@ -30,16 +29,14 @@ impl Planner {
     pub fn new(
         cluster: &Cluster,
         cell: CellId,
-        clock: Clock,
         telemetry: Arc<Telemetry>,
         mailbox: Mailbox,
         spawner: &Spawner,
     ) -> Self {
         Self {
-            sky: cluster.sky.clone(),
+            cluster: cluster.clone(),
             cell,
             absent: absent(cluster, cell),
-            clock,
             telemetry,
             mailbox,
             wishes: HashMap::new(),
@@ -48,7 +45,7 @@ impl Planner {
     }
 
     pub fn reconfigure(&mut self, cluster: &Cluster) {
-        (self.sky, self.absent) = (cluster.sky.clone(), absent(cluster, self.cell));
+        (self.cluster, self.absent) = (cluster.clone(), absent(cluster, self.cell));
     }
 
     pub fn plan(&mut self, session: SessionId, mut situation: Situation) {
@@ -58,15 +55,15 @@ impl Planner {
         situation.avoid.extend(&self.absent);
         let wishes = (situation.avoid.clone(), situation.pinned);
         let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
-        let (sky, clock) = (self.sky.clone(), self.clock);
+        let cluster = self.cluster.clone();
         let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         self.worker.run(move || {
-            let now = clock.sky_time();
+            let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
             let advice = sky.advise(&situation, now);
             if let Some(next) =
                 advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
             {
-                let candidates = candidates(&sky, &situation, now + next.after);
+                let candidates = candidates(sky, &situation, now + next.after);
                 telemetry.explain(session, Happening::Weighed { chosen: next.to, candidates });
             }
             mailbox.input(Input::Advice { session, advice: Box::new(advice) });
@@ -74,7 +71,7 @@ impl Planner {
     }
 
     pub fn knows(&self, site: SiteName) -> bool {
-        self.sky.site_named(&site).is_some()
+        self.cluster.sky.site_named(&site).is_some()
     }
 
     pub fn forget(&mut self, session: SessionId) {

@@ -88,7 +88,8 @@ fn consensus(clocks: impl DoubleEndedIterator<Item = SystemTime> + Clone) -> Opt
     clocks.clone().rev().max_by_key(|&time| support(time)).filter(|&time| support(time) >= 2)
 }
 
-pub(crate) fn agree(a: SystemTime, b: SystemTime) -> bool {
+/// Whether two clocks are close enough to count as the same.
+pub fn agree(a: SystemTime, b: SystemTime) -> bool {
     a.duration_since(b).unwrap_or_else(|behind| behind.duration()) <= TOLERANCE
 }
 

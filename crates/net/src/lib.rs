@@ -42,6 +42,7 @@ mod trust;
 mod version;
 mod waker;
 
+pub use crate::clocks::agree as clocks_agree;
 pub use address::{AddressBook, AddressRule, HostAddress, Plane};
 pub use certificate::{Certificate, Fingerprint};
 pub use config::Config;

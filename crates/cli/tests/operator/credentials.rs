@@ -207,3 +207,23 @@ fn a_source_with_a_wrong_clock_refuses_no_good_credential_and_accepts_no_expired
     }
     assert_eq!(load.finish().refusals, 0);
 }
+
+#[test]
+fn a_source_or_a_client_whose_clock_shows_an_empty_sky_follows_the_real_one() {
+    let late = || SystemTime::now() + Duration::from_secs(2 * 86_400);
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let cluster = Cluster::load(&fleet.path("installed.toml")).unwrap().with_wall_clock(late());
+    let load = Load::start(Client(Session::open(&cluster, fleet.token("job"), Options::default()).unwrap()));
+
+    fleet.json("host drain 3");
+    fleet.wipe(3);
+    let config = HostConfig::load(&fleet.path("host-3.toml")).unwrap();
+    let _host = Host::start(&config, Arc::new(WrongClock(late))).unwrap();
+    eventually("every host is up", || fleet.output("status").1.contains("4 of 4"));
+    fleet.json("session move job --to 3");
+    load.await_progress();
+    // It can choose a successor only if it knows who is in range.
+    fleet.json("host drain 3");
+    assert_eq!(load.finish().refusals, 0);
+}

@@ -165,6 +165,7 @@ impl Gossip {
     }
 
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        self.configurator.check_clock();
         self.fetch.take_if(|fetch| matches!(*fetch, Fetch::Asked { until, .. } if until <= now));
         while self.fetch.is_none()
             && let Some((peer, stamp)) = self.ahead.pop_first()

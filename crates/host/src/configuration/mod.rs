@@ -91,6 +91,14 @@ impl Configurator {
         Ok(())
     }
 
+    pub fn check_clock(&self) {
+        if self.cluster.check_clock(&self.net) {
+            tracing::warn!(
+                "this machine's wall clock is wrong, so the host goes by the time that others agree on"
+            );
+        }
+    }
+
     /// Does nothing until clocks agree.
     pub fn store_time(&self) {
         if let Some(Err(error)) = self.net.agreed_time().map(|time| self.stored.lock().save_time(time)) {

@@ -1,6 +1,7 @@
 //! What the courier sees of this host: copies to cut bases from, and the routes to other hosts.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use statite_cluster::Cluster;
@@ -10,18 +11,16 @@ use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 
 use super::Cutter;
-use crate::clock::Clock;
 
 pub(crate) struct Donors {
     pub(super) cutters: Mutex<HashMap<SessionId, Cutter>>,
     id: HostId,
     cluster: Cluster,
-    clock: Clock,
 }
 
 impl Donors {
-    pub fn new(id: HostId, cluster: Cluster, clock: Clock) -> Self {
-        Self { cutters: Mutex::default(), id, cluster, clock }
+    pub fn new(id: HostId, cluster: Cluster) -> Self {
+        Self { cutters: Mutex::default(), id, cluster }
     }
 }
 
@@ -37,10 +36,10 @@ impl Donor for Donors {
     }
 
     fn route(&self, to: HostId) -> Option<Route> {
-        self.cluster.newest().sky.route(self.id, to, self.clock.sky_time())
+        self.cluster.newest().sky.route(self.id, to, self.cluster.sky_time(Instant::now()))
     }
 
     fn parallel_links(&self, to: HostId) -> Vec<Link> {
-        self.cluster.newest().sky.parallel_links(self.id, to, self.clock.sky_time())
+        self.cluster.newest().sky.parallel_links(self.id, to, self.cluster.sky_time(Instant::now()))
     }
 }
