@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use statite_http::{Request, Server, Stopper};
+use statite_http::{Request, Response, Server, StatusCode, Stopper};
 use statite_sky::ProcessId;
 use statite_store::Log;
 
@@ -18,7 +18,6 @@ use crate::threads::Spawner;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Few, since they take descriptors that the log needs.
 const MAX_CONNECTIONS: usize = 32;
-const TEXT: &str = "text/plain";
 const METRICS: &str = "text/plain; version=0.0.4";
 
 /// Where the answers come from.
@@ -53,28 +52,31 @@ impl Drop for Monitor {
 }
 
 fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
-    let (status, kind, body) = match sources.try_lock_for(PATIENCE) {
+    let response = match sources.try_lock_for(PATIENCE) {
         Some(sources) => page(&request, &sources),
-        None => (
-            "503 Service Unavailable",
-            TEXT,
-            "earlier requests are still waiting for the live thread\n".into(),
+        None => Response::text(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "earlier requests are still waiting for the live thread\n",
         ),
     };
-    request.respond(status, kind, &[], &body)
+    request.respond(response)
 }
 
-fn page(request: &Request, sources: &Sources) -> (&'static str, &'static str, String) {
-    match [&*request.method, &*request.path] {
+fn page(request: &Request, sources: &Sources) -> Response {
+    match [request.method(), request.path()] {
         ["GET", "/metrics"] => {
             let (vitals, log_bytes) = (examine(sources), sources.log.disk_bytes());
-            ("200 OK", METRICS, sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes))
+            Response::new(
+                StatusCode::OK,
+                METRICS,
+                sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes),
+            )
         }
         ["GET", "/health"] => match complaint(examine(sources).as_ref()) {
-            None => ("200 OK", TEXT, "ok\n".into()),
-            Some(complaint) => ("503 Service Unavailable", TEXT, format!("{complaint}\n")),
+            None => Response::text(StatusCode::OK, "ok\n"),
+            Some(complaint) => Response::text(StatusCode::SERVICE_UNAVAILABLE, format!("{complaint}\n")),
         },
-        _ => ("404 Not Found", TEXT, "try GET /metrics or GET /health\n".into()),
+        _ => Response::text(StatusCode::NOT_FOUND, "try GET /metrics or GET /health\n"),
     }
 }
 

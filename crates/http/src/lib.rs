@@ -1,10 +1,11 @@
-//! The HTTP server behind the terminal, the console and hosts' metrics: one request on each
-//! connection, and a thread for each.
+//! The HTTP server behind the terminal, the console, hosts' metrics and the lab's sink. The protocol is
+//! `ureq_proto`'s. This crate adds a thread for each connection, and decides which to keep.
 //!
 //! Anybody can open a connection and say nothing, so a limit that turned newcomers away would let
 //! anybody lock the server. Here a newcomer always gets in, and an earlier connection is closed to
 //! make room, unless it has been [protected](Slot::protect).
 
+mod connection;
 mod request;
 mod slots;
 
@@ -15,7 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-pub use self::request::{Request, Upgraded, is_address_or_localhost};
+pub use ureq_proto::http::StatusCode;
+
+use self::connection::Connection;
+pub use self::request::{Request, Response, Upgraded, is_address_or_localhost};
 use self::slots::Slots;
 pub use self::slots::{Protection, Slot};
 
@@ -56,9 +60,11 @@ impl Server {
     pub fn serve(self, handler: impl Fn(Request) -> io::Result<()> + Send + Sync + 'static) {
         let handler = Arc::new(handler);
         let start = |(stream, peer): (TcpStream, SocketAddr)| {
-            let (slot, handler) = (self.slots.admit(&stream, peer.ip())?, handler.clone());
+            let stream = Arc::new(stream);
+            let (slot, handler) = (self.slots.admit(stream.clone(), peer.ip()), handler.clone());
             let serve = move || {
-                if let Err(error) = Request::read(stream, slot).and_then(&*handler) {
+                if let Err(error) = Connection::new(stream, slot).and_then(Request::read).and_then(&*handler)
+                {
                     tracing::debug!(%error, %peer, "a request failed");
                 }
             };

@@ -1,23 +1,28 @@
-//! Reading a request's head, and answering it. Bodies are never read.
+//! One request and its answer. `ureq_proto` speaks HTTP, and this moves its bytes.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use ureq_proto::http::{self, StatusCode};
+use ureq_proto::server::state::{ProvideResponse, RecvBody};
+use ureq_proto::server::{RecvRequestResult as Stage, Reply, SendResponseResult};
 
 use crate::Slot;
+use crate::connection::{Connection, TIMEOUT};
 
-const MAX_HEAD: usize = 16 << 10;
-const MAX_HEADERS: usize = 64;
-/// For the whole head, however it trickles in, and for each write.
-const TIMEOUT: Duration = Duration::from_secs(5);
+/// The library answers only requests that it could parse.
+const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
 
 pub struct Request {
-    pub method: String,
-    pub path: String,
-    /// What follows the `?`, or nothing.
-    pub query: String,
-    headers: Vec<(String, String)>,
-    connection: Upgraded,
+    head: http::Request<()>,
+    stage: Stage,
+    connection: Connection,
+}
+
+pub struct Response {
+    head: http::response::Builder,
+    body: String,
 }
 
 /// A connection that has left HTTP behind.
@@ -28,51 +33,125 @@ pub struct Upgraded {
     pub slot: Slot,
 }
 
+impl Response {
+    /// `kind` is the body's media type.
+    pub fn new(status: StatusCode, kind: &str, body: impl Into<String>) -> Self {
+        let (head, body) = (http::Response::builder().status(status), body.into());
+        let head = head.header("Content-Type", format!("{kind}; charset=utf-8"));
+        Self { head: head.header("Content-Length", body.len()), body }
+    }
+
+    pub fn text(status: StatusCode, body: impl Into<String>) -> Self {
+        Self::new(status, "text/plain", body)
+    }
+
+    pub fn with_headers(self, headers: &[(&str, &str)]) -> Self {
+        Self { head: headers.iter().fold(self.head, |head, &(name, value)| head.header(name, value)), ..self }
+    }
+}
+
 impl Request {
-    pub(crate) fn read(mut stream: TcpStream, slot: Slot) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        stream.set_write_timeout(Some(TIMEOUT))?;
-        let head = read_head(&mut stream)?;
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-        let mut parsed = httparse::Request::new(&mut headers);
-        let Ok(httparse::Status::Complete(length)) = parsed.parse(&head) else {
-            stream
-                .write_all(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")?;
-            return Err(ErrorKind::InvalidData.into());
-        };
-        let target = parsed.path.unwrap_or_default();
-        let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let header = |it: &httparse::Header| (it.name.into(), String::from_utf8_lossy(it.value).into());
-        Ok(Self {
-            method: parsed.method.unwrap_or_default().into(),
-            path: path.into(),
-            query: query.into(),
-            headers: parsed.headers.iter().map(header).collect(),
-            connection: Upgraded { stream, early: head[length..].into(), slot },
-        })
+    pub(crate) fn read(mut connection: Connection) -> io::Result<Self> {
+        let (mut reply, deadline) = (Reply::new().map_err(invalid)?, Instant::now() + TIMEOUT);
+        loop {
+            match reply.try_request(&connection.unparsed) {
+                Ok((_, None)) => connection.read_more(Some(deadline))?,
+                Ok((used, Some(head))) => {
+                    connection.unparsed.drain(..used);
+                    return Ok(Self {
+                        head,
+                        stage: reply.proceed().ok_or(ErrorKind::InvalidData)?,
+                        connection,
+                    });
+                }
+                Err(error) => return connection.write(BAD_REQUEST).and(Err(invalid(error))),
+            }
+        }
     }
 
+    pub fn method(&self) -> &str {
+        self.head.method().as_str()
+    }
+
+    pub fn path(&self) -> &str {
+        self.head.uri().path()
+    }
+
+    /// What follows the `?`, or nothing.
+    pub fn query(&self) -> &str {
+        self.head.uri().query().unwrap_or_default()
+    }
+
+    /// A value that is not ASCII is replaced and not dropped, since a missing `Origin` is trusted.
     pub fn header(&self, name: &str) -> Option<&str> {
-        self.headers.iter().find(|(it, _)| it.eq_ignore_ascii_case(name)).map(|(_, value)| value.as_str())
+        Some(self.head.headers().get(name)?.to_str().unwrap_or("\u{fffd}"))
     }
 
-    /// Answers with a `status` such as `200 OK` and a body of this media type, and closes the connection.
-    pub fn respond(
-        mut self,
-        status: &str,
-        kind: &str,
-        headers: &[(&str, &str)],
-        body: &str,
-    ) -> io::Result<()> {
-        let (kind, length) = (format!("{kind}; charset=utf-8"), body.len().to_string());
-        let usual = [("Content-Type", &*kind), ("Content-Length", &*length), ("Connection", "close")];
-        self.connection.stream.write_all((head(status, &[&usual, headers].concat()) + body).as_bytes())
+    /// Reads a body of at most `limit` bytes. A request can be answered without this.
+    pub fn read_body(mut self, limit: usize) -> io::Result<(Self, Vec<u8>)> {
+        let reply = match self.stage {
+            Stage::ProvideResponse(_) => return Ok((self, Vec::new())),
+            Stage::RecvBody(reply) => reply,
+            Stage::Send100(reply) => {
+                let mut line = [0; 64];
+                let (length, reply) = reply.accept(&mut line).map_err(invalid)?;
+                self.connection.write(&line[..length]).map(|()| reply)?
+            }
+        };
+        let (reply, body) = receive_body(reply, &mut self.connection, limit)?;
+        Ok((Self { stage: Stage::ProvideResponse(reply), ..self }, body))
     }
 
-    pub fn upgrade(mut self, protocol: &str, headers: &[(&str, &str)]) -> io::Result<Upgraded> {
-        let headers = [&[("Connection", "Upgrade"), ("Upgrade", protocol)], headers].concat();
-        self.connection.stream.write_all(head("101 Switching Protocols", &headers).as_bytes())?;
-        Ok(self.connection)
+    /// Answers, and closes the connection.
+    pub fn respond(self, response: Response) -> io::Result<()> {
+        self.send(response.with_headers(&[("Connection", "close")])).map(drop)
+    }
+
+    /// Answers, and waits for the connection's next request for as long as the server has room for it.
+    pub fn respond_and_read_next(self, response: Response) -> io::Result<Option<Self>> {
+        let (mut connection, must_close) = self.send(response)?;
+        if must_close || (connection.unparsed.is_empty() && connection.read_more(None).is_err()) {
+            return Ok(None);
+        }
+        Self::read(connection).map(Some)
+    }
+
+    /// Never answers, and returns when the caller hangs up.
+    pub fn ignore(mut self) {
+        while self.connection.read_more(None).is_ok() {}
+    }
+
+    pub fn upgrade(self, protocol: &str, headers: &[(&str, &str)]) -> io::Result<Upgraded> {
+        let head = http::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
+        let response = Response { head, body: String::new() }.with_headers(headers);
+        let response = response.with_headers(&[("Connection", "Upgrade"), ("Upgrade", protocol)]);
+        let (Connection { stream, unparsed, slot }, _) = self.send(response)?;
+        Ok(Upgraded { stream: stream.try_clone()?, early: unparsed, slot })
+    }
+
+    /// Also returns whether the connection must be closed.
+    fn send(self, Response { head, body }: Response) -> io::Result<(Connection, bool)> {
+        let (reply, is_body_unread) = match self.stage {
+            Stage::ProvideResponse(reply) => (reply, false),
+            Stage::RecvBody(reply) => (reply.abandon(), true),
+            Stage::Send100(reply) => (reply.reject(), true),
+        };
+        let mut reply = reply.provide(head.body(()).map_err(invalid)?).map_err(invalid)?;
+        let (mut bytes, mut piece) = (Vec::new(), [0; 2048]);
+        while !reply.is_finished() {
+            let length = reply.write(&mut piece).map_err(invalid)?;
+            bytes.extend_from_slice(&piece[..length]);
+        }
+        let reply = match reply.proceed() {
+            SendResponseResult::Cleanup(reply) => reply,
+            SendResponseResult::SendBody(mut reply) => {
+                bytes.extend_from_slice(body.as_bytes());
+                reply.consume_direct_write(body.len()).map_err(invalid)?;
+                reply.is_finished().then(|| reply.proceed()).ok_or(ErrorKind::InvalidData)?
+            }
+        };
+        self.connection.write(&bytes)?;
+        Ok((self.connection, is_body_unread || reply.must_close_connection()))
     }
 }
 
@@ -83,22 +162,26 @@ pub fn is_address_or_localhost(host: &str) -> bool {
     name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
 }
 
-fn head(status: &str, headers: &[(&str, &str)]) -> String {
-    let lines: String = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
-    format!("HTTP/1.1 {status}\r\n{lines}\r\n")
-}
-
-fn read_head(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let (mut head, mut piece, deadline) = (Vec::new(), [0; 2048], Instant::now() + TIMEOUT);
-    // Someone at a keyboard may end lines without a carriage return.
-    while !head.windows(3).any(|end| end == b"\n\r\n" || end.ends_with(b"\n\n")) {
-        // A timeout of zero is an error, which is right for a request that is past its deadline.
-        stream.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
-        match stream.read(&mut piece)? {
-            0 => return Err(ErrorKind::UnexpectedEof.into()),
-            _ if head.len() > MAX_HEAD => return Err(ErrorKind::InvalidData.into()),
-            count => head.extend_from_slice(&piece[..count]),
+fn receive_body(
+    mut reply: Reply<RecvBody>,
+    connection: &mut Connection,
+    limit: usize,
+) -> io::Result<(Reply<ProvideResponse>, Vec<u8>)> {
+    let (mut body, mut piece, deadline) = (Vec::new(), [0; 2048], Instant::now() + TIMEOUT);
+    while !reply.is_ended() {
+        let (used, length) = reply.read(&connection.unparsed, &mut piece).map_err(invalid)?;
+        connection.unparsed.drain(..used);
+        body.extend_from_slice(&piece[..length]);
+        if body.len() > limit {
+            return Err(invalid(format!("the body has more than {limit} bytes")));
+        }
+        if used == 0 && !reply.is_ended() {
+            connection.read_more(Some(deadline))?;
         }
     }
-    Ok(head)
+    Ok((reply.proceed().map_err(invalid)?, body))
+}
+
+fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, error)
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io;
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::Arc;
 
@@ -21,7 +20,7 @@ struct Table {
 }
 
 struct Connection {
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     peer: IpAddr,
     protected: bool,
 }
@@ -40,14 +39,14 @@ impl Slots {
         Self { limit, table: Mutex::default() }
     }
 
-    pub fn admit(self: &Arc<Self>, stream: &TcpStream, peer: IpAddr) -> io::Result<Slot> {
-        let connection = Connection { stream: stream.try_clone()?, peer, protected: false };
+    pub fn admit(self: &Arc<Self>, stream: Arc<TcpStream>, peer: IpAddr) -> Slot {
+        let connection = Connection { stream, peer, protected: false };
         let mut table = self.table.lock();
         table.shed_to(self.limit.saturating_sub(1));
         table.arrivals += 1;
         let number = table.arrivals;
         table.open.insert(number, connection);
-        Ok(Slot { slots: self.clone(), number })
+        Slot { slots: self.clone(), number }
     }
 
     pub fn shed_half(&self) {
@@ -120,7 +119,7 @@ mod tests {
         let (listener, slots) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Slots::new(3)));
         let admit = |peer: u8| {
             let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            slots.admit(&stream, [10, 0, 0, peer].into()).unwrap()
+            slots.admit(stream.into(), [10, 0, 0, peer].into())
         };
         let open = || slots.table.lock().open.keys().copied().collect::<Vec<_>>();
 

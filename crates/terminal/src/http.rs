@@ -2,7 +2,7 @@
 
 use std::io;
 
-use statite_http::{Request, Upgraded};
+use statite_http::{Request, Response, StatusCode, Upgraded};
 use statite_protocol::MAX_PAYLOAD;
 use tungstenite::WebSocket;
 use tungstenite::handshake::derive_accept_key;
@@ -36,7 +36,7 @@ const FILES: &[(&str, &str)] = &page_files![
 
 pub(crate) fn answer(request: Request, shared: &Shared) -> io::Result<()> {
     let (page, host) = (request.header("origin"), request.header("host"));
-    let (status, problem) = match (&*request.method, &*request.path, request.header("sec-websocket-key")) {
+    let (status, problem) = match (request.method(), request.path(), request.header("sec-websocket-key")) {
         ("GET", SOCKET_PATH, Some(key)) if origin::is_allowed(page, host, &shared.settings.origins) => {
             let accept = derive_accept_key(key.as_bytes());
             return serve_socket(request.upgrade("websocket", &[("Sec-WebSocket-Accept", &accept)])?, shared);
@@ -45,18 +45,20 @@ pub(crate) fn answer(request: Request, shared: &Shared) -> io::Result<()> {
             // A browser does not show a page why its WebSocket failed.
             tracing::info!(origin = page, "refused a page; if it is yours, name it with --allow-origin");
             (
-                "403 Forbidden",
+                StatusCode::FORBIDDEN,
                 "Pages of this origin may not connect. See `statite terminal --allow-origin`.\n",
             )
         }
-        ("GET", SOCKET_PATH, None) => ("426 Upgrade Required", "Open this address as a WebSocket.\n"),
+        ("GET", SOCKET_PATH, None) => (StatusCode::UPGRADE_REQUIRED, "Open this address as a WebSocket.\n"),
         ("GET", path, _) => match file(path) {
-            Some((kind, body)) => return request.respond("200 OK", kind, HEADERS, body),
-            None => ("404 Not Found", "The headset page is at /.\n"),
+            Some((kind, body)) => {
+                return request.respond(Response::new(StatusCode::OK, kind, body).with_headers(HEADERS));
+            }
+            None => (StatusCode::NOT_FOUND, "The headset page is at /.\n"),
         },
-        _ => ("405 Method Not Allowed", "Only GET is served.\n"),
+        _ => (StatusCode::METHOD_NOT_ALLOWED, "Only GET is served.\n"),
     };
-    request.respond(status, "text/plain", HEADERS, problem)
+    request.respond(Response::text(status, problem).with_headers(HEADERS))
 }
 
 fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Shared) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use miette::{Result, miette};
 use parking_lot::Mutex;
-use statite_http::{Request, is_address_or_localhost};
+use statite_http::{Request, Response, StatusCode, is_address_or_localhost};
 use statite_lab::Handle;
 use statite_lab::scenario::{Aftermath, Fault, Kind, Target};
 use statite_protocol::{HostId, SiteId};
@@ -22,9 +22,6 @@ const DOWN_FOR: Duration = Duration::from_secs(3);
 const INTENT: &str = "Statite-Console";
 const HEADERS: &[(&str, &str)] = &[("Cache-Control", "no-store"), ("X-Frame-Options", "DENY")];
 const MAX_CONNECTIONS: usize = 64;
-
-/// A status, a media type and a body.
-type Answer = (&'static str, &'static str, String);
 
 pub struct Server {
     on_loopback: bool,
@@ -42,36 +39,39 @@ impl Server {
         let on_loopback = http.address().ip().is_loopback();
         let server = Self { on_loopback, lab, chronicle, last_kill: Mutex::default() };
         let respond = move |request: Request| {
-            let (status, kind, body) = server.answer(&request);
-            request.respond(status, kind, HEADERS, &body)
+            let response = server.answer(&request);
+            request.respond(response.with_headers(HEADERS))
         };
         thread::spawn(move || http.serve(respond));
         Ok(())
     }
 
-    fn answer(&self, request: &Request) -> Answer {
+    fn answer(&self, request: &Request) -> Response {
         if self.on_loopback && !request.header("Host").is_some_and(is_address_or_localhost) {
-            return (
-                "403 Forbidden",
-                "text/plain",
-                "Open the console by its address, or as localhost.".into(),
+            return Response::text(
+                StatusCode::FORBIDDEN,
+                "Open the console by its address, or as localhost.",
             );
         }
-        match (&*request.method, &*request.path) {
-            ("GET", "/") => ("200 OK", "text/html", page::live()),
+        match (request.method(), request.path()) {
+            ("GET", "/") => Response::new(StatusCode::OK, "text/html", page::live()),
             ("GET", "/view") => {
-                let site = request.query.strip_prefix("site=").and_then(|number| number.parse().ok());
+                let site = request.query().strip_prefix("site=").and_then(|number| number.parse().ok());
                 let view = self.view(site.filter(|&site| site < self.lab.sky.site_count()).map(SiteId));
-                ("200 OK", "application/json", serde_json::to_string(&view).expect("a view is plain data"))
+                Response::new(
+                    StatusCode::OK,
+                    "application/json",
+                    serde_json::to_string(&view).expect("a view is plain data"),
+                )
             }
             ("POST", "/kill") if request.header(INTENT).is_none() => {
-                ("403 Forbidden", "text/plain", format!("Send the header `{INTENT}`."))
+                Response::text(StatusCode::FORBIDDEN, format!("Send the header `{INTENT}`."))
             }
             ("POST", "/kill") => match self.kill() {
-                Ok(host) => ("200 OK", "text/plain", format!("Killed {host} and wiped its disk.")),
-                Err(problem) => ("409 Conflict", "text/plain", problem),
+                Ok(host) => Response::text(StatusCode::OK, format!("Killed {host} and wiped its disk.")),
+                Err(problem) => Response::text(StatusCode::CONFLICT, problem),
             },
-            _ => ("404 Not Found", "text/plain", "The console is at /.".into()),
+            _ => Response::text(StatusCode::NOT_FOUND, "The console is at /."),
         }
     }
 

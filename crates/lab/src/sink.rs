@@ -1,27 +1,30 @@
 //! The outside service that the reference app's effects reach. It honours keys and terms, and puts
 //! every request that it gets into the session's record.
 
-mod http;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::str::FromStr;
 use std::sync::Arc;
+use std::thread;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use statite_check::Event;
-use statite_protocol::{Digest, Seq, SessionId, Term};
+use statite_http::{Request, Response, Server, StatusCode, Stopper};
+use statite_protocol::{Digest, MAX_PAYLOAD, Seq, SessionId, Term};
 use statite_sky::ProcessId;
 
-use self::http::{Request, Response, Server};
 use crate::clock::Clock;
 use crate::hearsay::Hearsay;
 use crate::load::Journal;
 
+const MAX_CONNECTIONS: usize = 8192;
+
 pub(crate) struct Sink {
     books: Arc<Books>,
-    server: Server,
+    port: u16,
+    stopper: Stopper,
 }
 
 struct Books {
@@ -51,14 +54,17 @@ pub(crate) struct Cut {
 impl Sink {
     pub fn start(address: SocketAddr, clock: Clock, hearsay: Arc<Hearsay>) -> io::Result<Self> {
         let books = Arc::new(Books { clock, hearsay, accounts: Mutex::default(), cuts: Mutex::default() });
-        let serving = books.clone();
-        let server = Server::start(TcpListener::bind(address)?, move |request| serving.serve(request))?;
-        Ok(Self { books, server })
+        let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
+        let sink = Self { books: books.clone(), port: server.address().port(), stopper: server.stopper() };
+        thread::Builder::new()
+            .name("sink".into())
+            .spawn(move || server.serve(move |first| books.converse(first)))?;
+        Ok(sink)
     }
 
     /// Its URL, for hosts that know this machine as `ip`.
     pub fn url(&self, ip: IpAddr) -> String {
-        format!("http://{}", SocketAddr::new(ip, self.server.address.port()))
+        format!("http://{}", SocketAddr::new(ip, self.port))
     }
 
     pub fn open_account(&self, session: SessionId, journal: Arc<Journal>) {
@@ -76,13 +82,31 @@ impl Sink {
     }
 }
 
+impl Drop for Sink {
+    fn drop(&mut self) {
+        self.stopper.stop();
+    }
+}
+
 impl Books {
+    fn converse(&self, first: Request) -> io::Result<()> {
+        let mut next = Some(first);
+        while let Some(request) = next.take() {
+            let (request, body) = request.read_body(MAX_PAYLOAD)?;
+            match self.serve(&request, body.into()) {
+                Some(response) => next = request.respond_and_read_next(response)?,
+                None => request.ignore(),
+            }
+        }
+        Ok(())
+    }
+
     /// `None` leaves the caller waiting in vain.
-    fn serve(&self, request: &Request) -> Option<Response> {
-        let Some(session) = request.header::<SessionId>("statite-session") else {
-            return Some(Response::new(400, "the header Statite-Session is missing"));
+    fn serve(&self, request: &Request, body: Bytes) -> Option<Response> {
+        let Some(session) = header::<SessionId>(request, "statite-session") else {
+            return Some(Response::text(StatusCode::BAD_REQUEST, "the header Statite-Session is missing"));
         };
-        let term = request.header("statite-term").map(Term);
+        let term = header(request, "statite-term").map(Term);
         // Every host calls from the same address, but a term has only one source.
         let caller = self.hearsay.story(session, |story| {
             let source = term.and_then(|term| story.sources.get(&term).copied()).or(story.roles.source);
@@ -95,31 +119,32 @@ impl Books {
                 *harmed += 1;
             }
         }
-        arrives.then(|| self.answer(session, term, request)).filter(|_| answered)
+        arrives.then(|| self.answer(session, term, request, body)).filter(|_| answered)
     }
 
-    fn answer(&self, session: SessionId, term: Option<Term>, request: &Request) -> Response {
+    fn answer(&self, session: SessionId, term: Option<Term>, request: &Request, body: Bytes) -> Response {
         let mut accounts = self.accounts.lock();
         let Some(account) = accounts.get_mut(&session) else {
-            return Response::new(503, "the lab has no such session");
+            return Response::text(StatusCode::SERVICE_UNAVAILABLE, "the lab has no such session");
         };
-        if request.path == "/.statite/position" {
+        if request.path() == "/.statite/position" {
             account.term = account.term.max(term.unwrap_or_default());
             let Account { applied, digest, term, .. } = account;
-            return Response::new(
-                200,
+            return Response::text(
+                StatusCode::OK,
                 format!(r#"{{"effects":{applied},"digest":"{digest}","term":{term}}}"#),
             );
         }
-        let key: Option<String> = request.header("idempotency-key");
+        let key = request.header("idempotency-key");
         let number = key.and_then(|key| key.strip_prefix(&format!("{session}/"))?.parse().ok()).map(Seq);
         let (Some(effect), Some(term)) = (number, term) else {
-            return Response::new(400, "an effect needs the headers Idempotency-Key and Statite-Term");
+            return Response::text(
+                StatusCode::BAD_REQUEST,
+                "an effect needs the headers Idempotency-Key and Statite-Term",
+            );
         };
-        let (applied, response) = account.take(effect, term, &request.body);
-        account
-            .journal
-            .add(self.clock.now(), Event::Effect { term, effect, body: request.body.clone(), applied });
+        let (applied, response) = account.take(effect, term, &body);
+        account.journal.add(self.clock.now(), Event::Effect { term, effect, body, applied });
         response
     }
 }
@@ -128,7 +153,11 @@ impl Account {
     /// Returns whether the effect was applied. One that skips a number is, so that the checker sees it.
     fn take(&mut self, effect: Seq, term: Term, body: &Bytes) -> (bool, Response) {
         if term < self.term {
-            return (false, Response::new(409, "").with_header("Statite-Stale-Term", self.term));
+            return (
+                false,
+                Response::text(StatusCode::CONFLICT, "")
+                    .with_headers(&[("Statite-Stale-Term", &self.term.to_string())]),
+            );
         }
         self.term = term;
         let new = effect > self.applied;
@@ -136,8 +165,12 @@ impl Account {
             (self.applied, self.digest) = (effect, self.digest.chain(body));
         }
         let (status, answer) = answer_to(effect);
-        (new, Response::new(status, answer))
+        (new, Response::text(StatusCode::from_u16(status).expect("it is a constant"), answer))
     }
+}
+
+fn header<T: FromStr>(request: &Request, name: &str) -> Option<T> {
+    request.header(name)?.parse().ok()
 }
 
 /// The answer follows from the key, so repeating it needs nothing stored.

@@ -1,0 +1,56 @@
+//! What a caller gets back for the bytes that it sends.
+
+use std::io::{self, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
+
+use statite_http::{Request, Response, Server, StatusCode};
+
+/// Answers each request on a connection with its origin and its body.
+fn echo(request: Request) -> io::Result<()> {
+    let mut next = Some(request);
+    while let Some(request) = next {
+        let (request, body) = request.read_body(8)?;
+        let text = format!("<{}|{}>", request.header("origin").unwrap_or("none"), body.escape_ascii());
+        next = request.respond_and_read_next(Response::text(StatusCode::OK, text))?;
+    }
+    Ok(())
+}
+
+fn exchange(sent: &[u8]) -> String {
+    let server = Server::new(TcpListener::bind("127.0.0.1:0").unwrap(), 4).unwrap();
+    let (mut stream, stopper) = (TcpStream::connect(server.address()).unwrap(), server.stopper());
+    thread::spawn(move || server.serve(echo));
+    stream.write_all(sent).unwrap();
+    let _ = stream.shutdown(Shutdown::Write);
+    let answer = io::read_to_string(stream).unwrap_or_default();
+    stopper.stop();
+    answer
+}
+
+#[test]
+fn one_connection_carries_bodies_of_either_framing_until_the_caller_closes_it() {
+    let answer = exchange(
+        b"POST / HTTP/1.1\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\none\
+          POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nt\r\n2\r\nwo\r\n0\r\n\r\n\
+          HEAD / HTTP/1.1\r\n\r\n\
+          GET / HTTP/1.1\r\nConnection: close\r\n\r\n\
+          GET /unheard HTTP/1.1\r\n\r\n",
+    );
+    let bodies: Vec<_> = answer.split(['<', '>']).skip(1).step_by(2).collect();
+    assert_eq!(bodies, ["none|one", "none|two", "none|"]);
+    assert!(answer.starts_with("HTTP/1.1 100") && answer.matches("200 OK").count() == 4, "{answer}");
+}
+
+#[test]
+fn an_origin_that_is_not_text_is_not_taken_for_a_missing_one() {
+    assert!(exchange(b"GET / HTTP/1.1\r\nOrigin: \xff\r\n\r\n").ends_with("<\u{fffd}|>"));
+}
+
+#[test]
+fn what_is_malformed_or_too_long_is_not_served() {
+    assert!(exchange(b"\x16\x03\x01 hello\r\n\r\n").starts_with("HTTP/1.1 400"));
+    assert!(exchange(b"POST / HTTP/1.1\r\nContent-Length: x\r\n\r\n").starts_with("HTTP/1.1 400"));
+    assert_eq!(exchange(b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n123456789"), "");
+    assert_eq!(exchange(format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(20_000)).as_bytes()), "");
+}
