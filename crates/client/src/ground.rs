@@ -158,8 +158,7 @@ impl Ground {
         if is_due || is_corrected {
             self.follow_configuration();
             self.look_up(now);
-            self.updates.poll(now, &self.cluster, &mut self.endpoint);
-            self.updates.search(now, self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
+            self.updates.poll(now, self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
             client.set_hosts_in_range(&self.in_range);
         }
         client.poll(Time::at(now - self.origin), &mut self.outgoing);

@@ -30,7 +30,7 @@ impl Updates {
         match Message::decode(bytes) {
             Some(Message::Have(stamp)) if cluster.configuration.stamp.may_lack(&stamp) => {
                 self.ahead = Some((host, stamp));
-                self.poll(Instant::now(), &cluster.newest(), endpoint);
+                self.ask(Instant::now(), &cluster.newest(), endpoint);
             }
             Some(Message::Offer(offer)) if self.ahead.take().is_some() => {
                 let (cluster, thread) =
@@ -44,7 +44,12 @@ impl Updates {
     }
 
     /// To be called about once a second, with the newest version.
-    pub fn poll(&mut self, now: Instant, cluster: &Cluster, endpoint: &mut Endpoint) {
+    pub fn poll(&mut self, now: Instant, is_sky_empty: bool, cluster: &Cluster, endpoint: &mut Endpoint) {
+        self.ask(now, cluster, endpoint);
+        self.search(now, is_sky_empty, cluster, endpoint);
+    }
+
+    fn ask(&mut self, now: Instant, cluster: &Cluster, endpoint: &mut Endpoint) {
         let own = cluster.configuration.stamp;
         self.ahead.take_if(|(host, stamp)| !own.may_lack(stamp) || !endpoint.is_connected(*host));
         if let Some((host, _)) = self.ahead.filter(|_| cluster.take_turn_to_ask(now)) {
@@ -53,7 +58,7 @@ impl Updates {
     }
 
     /// Dials any host if none has been reached for a while, or if none seems to be in range.
-    pub fn search(&mut self, now: Instant, is_sky_empty: bool, cluster: &Cluster, endpoint: &mut Endpoint) {
+    fn search(&mut self, now: Instant, is_sky_empty: bool, cluster: &Cluster, endpoint: &mut Endpoint) {
         if endpoint.peers().next().is_some() {
             self.connected_at = now;
         } else if cluster.configuration.stamp.is_versioned()

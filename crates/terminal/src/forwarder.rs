@@ -69,8 +69,8 @@ impl Forwarder {
         let (mut events, mut look_at) = (Vec::new(), Instant::now());
         loop {
             if Instant::now() >= look_at {
-                self.follow_configuration();
                 self.follow_sky();
+                self.follow_configuration();
                 look_at = Instant::now() + LOOK_EVERY;
             }
             self.endpoint.flush();
@@ -98,7 +98,8 @@ impl Forwarder {
             self.net.set_cluster(newest.file.book.clone(), newest.file.trust());
             self.cluster = newest;
         }
-        self.updates.poll(Instant::now(), &self.cluster, &mut self.endpoint);
+        self.cluster.check_clock(&self.net);
+        self.updates.poll(Instant::now(), self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
     }
 
     fn follow_sky(&mut self) {

@@ -74,7 +74,7 @@ fn retire(change: &mut Change, force: bool) -> Result<Outcome> {
     change.commit(ClusterFile { authority: new, next_authority: None, ..file })
 }
 
-/// The hosts, and the clients that are connected, that may not have a credential which `trust` accepts.
+/// The hosts, and the clients and forwarders that are connected, that may not have a credential which `trust` accepts.
 fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String> {
     let mut hosts = file.book.processes();
     hosts.retain(|&host| file.is_usable(host));
@@ -87,9 +87,11 @@ fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String
         }
     }
     let connected = change.operator.certificates_at(&hosts).into_iter();
-    let is_client =
-        |it: &Certificate| matches!(it.identity, Identity::Client(grant) if !file.revoked.has_client(grant));
-    let old = connected.filter(|it| is_client(it) && !trust.has_issued(it));
-    reasons.extend(old.map(|it| format!("{} has a token of the old key", it.identity)));
+    let is_needed = |it: &Certificate| match it.identity {
+        Identity::Client(grant) => !file.revoked.has_client(grant),
+        other => matches!(other, Identity::Forwarder { .. }),
+    };
+    let old = connected.filter(|it| is_needed(it) && !trust.has_issued(it));
+    reasons.extend(old.map(|it| format!("{} has a credential of the old key", it.identity)));
     reasons
 }
