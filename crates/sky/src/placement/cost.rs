@@ -36,6 +36,8 @@ pub const SOURCE_AS_DONOR: f64 = 3.0 / 2.5e9;
 pub const BACKLOG_AS_ONE_LINK_S: f64 = 10.0;
 /// Clients going unserved, for however short a time.
 pub const OUTAGE: f64 = 300.0;
+/// Waiting for a host to rise although another is in range. At the price of an outage alone, that would beat two far hops.
+pub const NEEDLESS_GAP: f64 = 10.0 * OUTAGE;
 
 /// A pause is a little longer than its hop, so from here on it would break the 10 ms promise.
 pub const FAR_MS: f64 = 7.5;

@@ -47,6 +47,8 @@ pub(super) struct Entry {
     pub near: Neighbourhood,
     /// The price of the best chain from this pass to the end of the timetable.
     pub onward: f64,
+    /// Whether some host can take over from it with no gap in service, and stay.
+    has_successor: bool,
 }
 
 /// The delays from one host to those around it, sorted by host.
@@ -86,15 +88,20 @@ impl Timetable {
             beyond *= 3.0;
         }
 
-        let entry = |pass: Pass| {
+        let entry = |&pass: &Pass| {
             let near = Neighbourhood::of(geometry, pass.host, pass.set - timing.retry);
-            Entry { pass, near, onward: 0.0 }
+            let has_successor = passes.iter().any(|to| {
+                to.rise < pass.set
+                    && to.set >= pass.set + timing.least_stay
+                    && geometry.connected(pass.host, to.host)
+            });
+            Entry { pass, near, onward: 0.0, has_successor }
         };
         let mut timetable = Self {
             epoch,
             shared_plane,
             ground,
-            entries: passes.into_iter().map(entry).collect(),
+            entries: passes.iter().map(entry).collect(),
             routes: Mutex::default(),
         };
         for i in (0..timetable.entries.len()).rev() {
@@ -144,7 +151,8 @@ impl Timetable {
         let hop_ms = if source == successor { 0.0 } else { from.near.hop_ms(successor) };
         let plane = if geometry.plane(source) == geometry.plane(successor) { self.shared_plane } else { 0.0 };
         let crossing = self.ground.surcharge(geometry, timing, from, to.pass);
-        Some(cost::handover(timing, from.pass, to.pass, hop_ms) + crossing + plane + to.onward)
+        let gap = if from.has_successor && to.pass.rise >= from.pass.set { cost::NEEDLESS_GAP } else { 0.0 };
+        Some(cost::handover(timing, from.pass, to.pass, hop_ms) + crossing + gap + plane + to.onward)
     }
 }
 

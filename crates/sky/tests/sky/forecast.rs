@@ -56,6 +56,16 @@ fn a_far_handover_pauses_for_three_hops_or_one_or_for_the_way_through_the_site()
 }
 
 #[test]
+fn a_chain_of_far_hops_is_better_than_a_gap_in_service() {
+    for far_handovers in ["plain", "prepared"] {
+        let sky = sky(&format!(
+            "sites = ['a']\ntrain = {{ hosts = 12 }}\nhop_ms = 80\nfar_handovers = '{far_handovers}'"
+        ));
+        assert_eq!(broken(&sky.forecast(&demand(&sky, 4, 1500.0))), ["pause"]);
+    }
+}
+
+#[test]
 fn a_sparse_shell_keeps_the_pause_only_with_forwarders_and_room_on_the_ground() {
     let broken_with = |keys: &str| {
         let shell = "{ planes = 72, sats = 22, altitude_km = 550, inclination = 53, min_elevation = 25 }";
