@@ -20,6 +20,12 @@ The link allows 2,500 ms at best. When a link that had no room gets some, a back
 
 Only a client that was refused is paced. One that waited out an election is owed promise 9 again within 5 s, and its backlog is short. A limit at the client was not tried, since it sees only the link that commits use.
 
+## Jitter is not a queue
+
+On a machine with five times as much work as cores, reports came 10 to 40 ms late whatever the rate. It stayed at its least, 64 KiB a second, under a client that offered 880 KB.
+One session of `all-too-slow.toml` was served steadily on a fast, idle host and ended 148,061 inputs behind. Now each round that is late at the least rate tolerates 0.2 ms more, up to 50 ms.
+A higher least rate was not tried: it would load a full link as much as a jittery one.
+
 ## What it does not do
 
 Over the first 24 drawn [dry runs](../docs/dry-run.md), the sessions first refused above a load of 1 went from 89 to 87, and below it stayed at 39. Those refusals came from late bases, before any backlog existed.

@@ -21,6 +21,10 @@ const BACK_OFF: f64 = 0.7;
 /// whoever caused it has gone.
 const GROWTH_STEP: f64 = 0.02;
 const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
+/// Delay that remains at the least rate is not of the backlog's making. It may be a busy machine's, and last for ever.
+/// So each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
+const ALLOWANCE_STEP: Duration = Duration::from_micros(200);
+const MOST_ALLOWANCE: Duration = Duration::from_millis(50);
 /// A standing queue delays this many reports in a row. A burst or a late thread does not.
 const SAMPLES: usize = 3;
 /// One report that is this much later again is enough, since the next would come too late.
@@ -46,6 +50,8 @@ pub(super) struct Pacer {
 struct Limit {
     rate: f64,
     growth: f64,
+    /// Delay that is tolerated beyond the usual.
+    allowance: Duration,
     next_batch: Time,
     round_ends: Time,
     /// Bytes run in this round.
@@ -92,6 +98,7 @@ impl Pacer {
         let first = Limit {
             rate: FIRST_RATE,
             growth: MOST_GROWTH,
+            allowance: Duration::ZERO,
             next_batch: now,
             round_ends: now + ROUND,
             used: 0,
@@ -99,7 +106,8 @@ impl Pacer {
         let limit = self.limit.get_or_insert(first);
         if now >= limit.round_ends {
             let heard = self.paths.values().filter(|path| now.since(path.heard_at) < STALE);
-            limit.end_round(now, heard.map(|path| path.signal(now)).max().unwrap_or(Signal::Unsure));
+            let signal = heard.map(|path| path.signal(now, limit.allowance)).max();
+            limit.end_round(now, signal.unwrap_or(Signal::Unsure));
         }
         limit.next_batch
     }
@@ -120,6 +128,9 @@ impl Limit {
     fn end_round(&mut self, now: Time, signal: Signal) {
         // A rate that was not used has not been shown to fit.
         let was_used = self.used as f64 > self.rate * ROUND.as_secs_f64() / 3.0;
+        if signal != Signal::Clear && self.rate < 2.0 * LEAST_RATE {
+            self.allowance = MOST_ALLOWANCE.min(self.allowance + ALLOWANCE_STEP);
+        }
         match signal {
             Signal::Queue => (self.rate, self.growth) = ((self.rate * BACK_OFF).max(LEAST_RATE), 1.0),
             Signal::Clear if was_used => {
@@ -133,17 +144,47 @@ impl Limit {
 }
 
 impl Path {
-    fn signal(&self, now: Time) -> Signal {
-        let is_late = |sample: Duration| sample > self.least[0].min(self.least[1]) + TOLERATED_QUEUE;
+    fn signal(&self, now: Time, allowance: Duration) -> Signal {
+        let usual = self.least[0].min(self.least[1]) + allowance;
+        let is_late = |sample: Duration| sample > usual + TOLERATED_QUEUE;
         let [newest, before, ..] = self.latest;
         // A queue that is draining has been answered already.
         let is_standing = self.latest.into_iter().all(is_late) || is_late(newest.saturating_sub(LONG_QUEUE));
         if is_standing && newest + TOLERATED_QUEUE > before {
             Signal::Queue
-        } else if is_late(newest) || now.since(self.heard_at) > OVERDUE {
+        } else if is_late(newest) || now.since(self.heard_at) > OVERDUE + allowance {
             Signal::Unsure
         } else {
             Signal::Clear
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{member, ms};
+
+    /// The rate after a minute in which nearly every report is delayed by up to `jitter` beyond `least`,
+    /// whatever the rate is.
+    fn rate_after_a_minute(least: u64, jitter: u64) -> f64 {
+        let mut pacer = Pacer::default();
+        for now in (0..60_000).step_by(5) {
+            for follower in (1..=2).filter(|_| now % 45 == 0) {
+                let random = xxhash_rust::xxh3::xxh3_64_with_seed(&[follower as u8], now);
+                let delay = if now % 4500 == 0 { 0 } else { least + random % jitter };
+                pacer.on_round_trip(ms(now), member(follower), Duration::from_millis(7 + delay));
+            }
+            if pacer.poll(ms(now), true) <= ms(now) {
+                pacer.charge(ms(now), pacer.batch_bytes().min(1 << 20));
+            }
+        }
+        pacer.limit.unwrap().rate
+    }
+
+    #[test]
+    fn jitter_does_not_starve_a_backlog_and_a_long_queue_does() {
+        assert!(rate_after_a_minute(0, 30) > FIRST_RATE);
+        assert_eq!(rate_after_a_minute(200, 30), LEAST_RATE);
     }
 }
