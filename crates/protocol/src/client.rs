@@ -102,6 +102,8 @@ pub struct Client {
     since: Time,
     /// The source has said that the session runs no turns.
     halted: bool,
+    /// Something has been acknowledged or has arrived since the last refusal was reported.
+    has_advanced: bool,
     heard_of: Term,
     recovery: Term,
     source: Option<HostId>,
@@ -166,6 +168,7 @@ impl Client {
             claimed_in: None,
             since: Time::ZERO,
             halted: false,
+            has_advanced: false,
             term: Term(0),
             heard_of: Term(0),
             recovery: Term(0),
@@ -439,6 +442,7 @@ impl Client {
             self.unconfirmed_weight += payload.len() + ITEM_OVERHEAD;
             self.events.push_back(ClientEvent::Output { number, payload });
         });
+        self.has_advanced |= saved > 0 || self.inbound.through() >= next;
         let is_answered = |input| emit.acknowledged >= input && self.inbound.through() >= emit.produced;
         if let Some((_, at)) = self.marker.take_if(|&mut (input, _)| is_answered(input)) {
             self.caught_up_at = at;
@@ -453,7 +457,10 @@ impl Client {
             own_fault || self.halted || is_answered(input) || (is_steady && !self.inbound.has_holes())
         };
         self.outage.take_if(is_over);
-        if let Some(reason) = emit.halt {
+        // Outputs that are still on their way would look like service after the refusal.
+        let is_early =
+            |reason: &Reason| *reason == Reason::Overloaded && self.inbound.through() < emit.produced;
+        if let Some(reason) = emit.halt.filter(|reason| !is_early(reason)) {
             self.refuse(Refusal { reason: *reason, saved_through: self.acknowledged });
         }
     }
@@ -491,10 +498,13 @@ impl Client {
     }
 
     /// Reports the first refusal of an outage, any that makes it final, and any that needs an operator.
+    /// An overloaded source may first serve what its predecessor left, so its refusal is repeated after that.
     fn refuse(&mut self, mut refusal: Refusal) {
         let needs_operator = matches!(refusal.reason, Reason::Suspended(_) | Reason::Disputed { .. });
-        let is_news =
-            |told: &Refusal| !refusal.can_reopen() || (needs_operator && told.reason != refusal.reason);
+        let follows_service = refusal.reason == Reason::Overloaded && self.has_advanced;
+        let is_news = |told: &Refusal| {
+            !refusal.can_reopen() || follows_service || (needs_operator && told.reason != refusal.reason)
+        };
         if self.refusal.as_ref().is_none_or(is_news) {
             refusal.saved_through = match refusal.reason {
                 Reason::Disputed { held } => held.min(self.acknowledged),
@@ -505,7 +515,7 @@ impl Client {
                 _ => refusal.saved_through.max(self.acknowledged),
             };
             self.events.push_back(ClientEvent::Refused(refusal.clone()));
-            (self.refusal, self.behind) = (Some(refusal), true);
+            (self.refusal, self.behind, self.has_advanced) = (Some(refusal), true, false);
         }
     }
 

@@ -420,7 +420,8 @@ impl Source {
         let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
         let is_stranded = self.is_out_of_range(ctx);
-        self.overload.observe(ctx.now, member.is_paused, self.may_leave_now(ctx));
+        let is_committed = member.copy().is_some_and(|copy| copy.is_idle() && copy.unreleased_entries() == 0);
+        self.overload.observe(ctx.now, member.is_paused, self.may_leave_now(ctx), is_committed);
         let is_overloaded = member.is_paused;
         let load = if is_overloaded { Load::Ordinary } else { load };
         self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx, member)));

@@ -16,10 +16,11 @@ pub(super) struct Overload {
 }
 
 impl Overload {
-    pub fn observe(&mut self, now: Time, is_paused: bool, may_leave_now: bool) {
+    /// A refusal says how far inputs are saved, so it waits until all that has been run `is_committed`.
+    pub fn observe(&mut self, now: Time, is_paused: bool, may_leave_now: bool, is_committed: bool) {
         self.paused_since = is_paused.then(|| self.paused_since.unwrap_or(now));
         let is_leaving = may_leave_now && self.paused_since.is_some_and(|it| now.since(it) < HANDOVER_WITHIN);
-        self.refuses = is_paused && (self.refuses || !is_leaving);
+        self.refuses = is_paused && (self.refuses || (is_committed && !is_leaving));
     }
 
     pub fn refuses(&self) -> bool {
