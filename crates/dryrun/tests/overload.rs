@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_check::Resource;
-use statite_dryrun::{Load, Setup, overloads, run};
+use statite_dryrun::{Load, Report, Setup, overloads, run};
 use statite_lab::scenario::{Scenario, Source};
 
 fn named(name: &str) -> Scenario {
@@ -78,4 +78,36 @@ fn copies_that_share_too_few_cores_cannot_all_be_served() {
 #[test]
 fn a_scenario_that_expects_overload_and_has_none_fails() {
     assert!(!run(&capped("turns_per_s = 1000"), None).unwrap().contains_overload());
+}
+
+/// Hosts 3 to 5 are alone in range from 15 to 35 s, and can take 750 turns a second. Twelve sessions need 1,200, and
+/// one more asks to open meanwhile.
+fn spell() -> Report {
+    let pass = |host: usize| {
+        let [rise, set] = [[-9, 15], [5, 45], [35, 200]][host / 3];
+        format!("{{ host = {host}, rise_s = {rise}, set_s = {set} }},")
+    };
+    let text = format!(
+        "duration = '50s'
+        load = {{ state_mib = 1, video_rate = 0, telemetry_rate = 100 }}
+        profiles.large = {{ state_mib = 8 }}
+        sessions = [{{ count = 9 }}, {{ count = 3, profile = 'large' }}, {{ count = 1, opens = '20s' }}]
+        sky = {{ sites = ['north'], passes = [{}] }}
+        hosts.capped = [{{ hosts = [3, 4, 5], turns_per_s = 250, cores = 1 }}]
+        expect.kept_under_overload = 0.5",
+        (0..9).map(pass).collect::<String>()
+    );
+    run(&Setup::new(Source { name: "spell".into(), text }.parse(&[]).unwrap()).unwrap(), None).unwrap()
+}
+
+#[test]
+fn the_sessions_with_least_state_are_refused_while_processors_are_short_and_then_reopen() {
+    let report = spell();
+    assert!(report.contains_overload() && report.refusals() >= 5, "{report}");
+    assert!(report.sessions.iter().all(|it| !it.never_reopened), "{report}");
+    for large in &report.sessions[9..12] {
+        assert!(large.refusals.is_empty() && large.longest_wait_s < 0.5, "{large:?}");
+    }
+    let new = &report.sessions[12];
+    assert!(new.declined > 0 && new.refusals.is_empty(), "{new:?}");
 }

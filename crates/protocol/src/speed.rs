@@ -63,15 +63,37 @@ impl Cores {
 pub struct Room {
     pub as_source: f32,
     pub as_follower: f32,
+    /// Of the successors that it runs, the one that it would pause first.
+    pub first_to_go: Option<Footprint>,
+}
+
+/// The processor time that a copy takes, and the state that this keeps in service.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub cores: f32,
+    pub state_bytes: u64,
+}
+
+impl Footprint {
+    pub(crate) fn cores_per_byte(&self) -> f32 {
+        self.cores / self.state_bytes.max(1) as f32
+    }
 }
 
 impl Room {
-    pub const NONE: Self = Self { as_source: 0.0, as_follower: 0.0 };
+    pub const NONE: Self = Self { as_source: 0.0, as_follower: 0.0, first_to_go: None };
+
+    /// Whether the host would run this copy as a successor. It displaces another only if it is far cheaper for its
+    /// state, so that sessions which are much alike do not chase each other from host to host.
+    pub(crate) fn takes_source(&self, copy: Footprint) -> bool {
+        let displaced = self.first_to_go.filter(|it| it.cores_per_byte() > 1.5 * copy.cores_per_byte());
+        copy.cores <= self.as_source + displaced.map_or(0.0, |it| it.cores)
+    }
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { as_source: f32::INFINITY, as_follower: f32::INFINITY }
+        Self { as_source: f32::INFINITY, as_follower: f32::INFINITY, first_to_go: None }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::waiting::Waiting;
-use crate::{Cores, Notice, Room, SessionId, Time};
+use crate::{Cores, Footprint, Notice, Room, SessionId, Time};
 
 /// The share of its cores that a host gives to copies. The rest is for its other threads, for bursts and for catching up.
 const FILL: f32 = 0.75;
@@ -38,10 +38,14 @@ pub(super) struct Claim {
 }
 
 impl Claim {
+    fn footprint(&self) -> Footprint {
+        Footprint { cores: self.cores, state_bytes: self.state_bytes }
+    }
+
     /// Of equal priority, the copies that keep the most state in service for their time go first. All hosts agree on that,
     /// so they choose the same sessions.
     fn cost(&self) -> f32 {
-        self.cores / self.state_bytes.max(1) as f32 / if self.is_running { SLACK } else { 1.0 }
+        self.footprint().cores_per_byte() / if self.is_running { SLACK } else { 1.0 }
     }
 }
 
@@ -107,18 +111,22 @@ impl Shedder {
         let class = |claim: &Claim| (!is_protected(claim), claim.priority);
         claims.sort_by(|a, b| class(a).cmp(&class(b)).then(a.cost().total_cmp(&b.cost())));
         let (mut taken, mut for_service, mut may_start) = (0.0, 0.0, true);
+        let mut first_to_go = None;
         for claim in claims {
             let limit = if claim.is_running && !may_refuse { budget * SLACK } else { budget };
             // A copy that is alone harms no other.
             let fits = is_protected(claim) || taken == 0.0 || taken + claim.cores <= limit;
             if fits {
                 taken += claim.cores;
-                for_service += if claim.priority == Priority::Service { claim.cores } else { 0.0 };
+            }
+            if fits && claim.priority == Priority::Service {
+                for_service += claim.cores;
+                first_to_go = (!claim.is_serving).then(|| claim.footprint());
             }
             claim.is_running = fits && (claim.is_running || std::mem::take(&mut may_start));
         }
         let left = |taken: f32| if taken == 0.0 { f32::INFINITY } else { (budget - taken).max(0.0) };
-        self.room = Room { as_source: left(for_service), as_follower: left(taken) };
+        self.room = Room { as_source: left(for_service), as_follower: left(taken), first_to_go };
     }
 }
 

@@ -10,7 +10,7 @@ use statite_sky::{Advice, BusyShares};
 use super::roster::{Follower, Roster};
 use crate::context::Context;
 use crate::wire::PeerBody;
-use crate::{HostId, MemberId, Needs, Room};
+use crate::{Footprint, HostId, MemberId, Needs, Room};
 
 /// A host that has not answered by then is invited all the same. Its first trial has to be compiled.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
@@ -82,9 +82,10 @@ impl Candidates {
             };
             let room =
                 if host == me || roster.iter().any(is_counted) { Room::default() } else { report.room };
+            let footprint = Footprint { cores: share.min(1.0), state_bytes: needs.state_bytes };
             let share = match share {
                 share if host == me && is_outrun => share.max(1.0),
-                share if share.min(1.0) > room.as_source => share.max(1.0),
+                share if !room.takes_source(footprint) => share.max(1.0),
                 share if hot.contains(&host) => share.min(MOST_IF_HOT),
                 share => share,
             };
