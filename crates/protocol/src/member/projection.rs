@@ -343,6 +343,8 @@ impl Projection {
             CatchUp::Pages => true,
             CatchUp::Either if !is_measured => false,
             CatchUp::Either if link_is_thin && at_load < upkeep.urgency.within => false,
+            // The last leap gained nothing, so another is worth its time only if replay would be far too slow.
+            CatchUp::Either if self.is_strained && self.futile_leaps > 0 => at_load > LONGEST_REPLAY,
             CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
             // A backlog that built up while a base was on its way says how slow the link is.
             CatchUp::Either if self.origin == Origin::Fetch => {
