@@ -27,6 +27,13 @@ with the certificate in the cluster file.
 
 The first version made tests slow by two seconds for each crowd of 300. A burst overflowed the kernel's queue of 128, and TCP tries again only after a second. The queue is now 4,096.
 
+## Which library
+
+The server first had HTTP of its own around `httparse`, and the lab's sink had another. All four now use the server half of `ureq-proto`, which hosts already depended on for calling services. It does no I/O, so the sockets stay here, and with them
+the choice of which to close. `tiny_http` owns its sockets, and was the library that stalled the console. `hyper` was not tried, since nothing else needs an asynchronous runtime. The tests keep `tiny_http` as an independent outside service.
+
+The library's accessor fails on a header that is not ASCII. Taking that for a missing header would have let such an `Origin` pass as a program's, so it counts as a stranger's.
+
 ## Origin
 
 The usual check is that `Origin` matches `Host`. DNS rebinding defeats it: a stranger's name comes to point at the terminal, and both headers hold that name. So a match counts
