@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::{Fleet, eventually, still_sky};
 use statite_host::config::{CatchUp, Engine};
 use statite_protocol::{HostId, MoveCause, Notice};
@@ -103,9 +105,12 @@ fn a_projection_that_is_far_behind_leaps_to_the_right_state() {
     drop(fleet.take(laggard));
     technician.work_until("there is a backlog", |me| me.outputs.len() > 3000);
     fleet.watcher.notices.lock().clear();
+    // A quick processor would replay the whole backlog before the copy had been measured, and rightly make no leap.
+    fleet.watcher.least_turn_times.lock().push((laggard, Duration::from_micros(400)));
     fleet.boot(laggard);
     technician
         .work_until("it leaps", |_| fleet.has_noticed(|notice| matches!(notice, Notice::Leaping { .. })));
+    fleet.watcher.least_turn_times.lock().clear();
 
     fleet.settled();
     fleet.operator.move_session(technician.id, Some(laggard)).unwrap();

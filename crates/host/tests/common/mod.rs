@@ -43,6 +43,7 @@ pub struct Fleet {
 pub struct Watcher {
     pub notices: Mutex<Vec<(HostId, Notice)>>,
     pub speeds: Mutex<Vec<(HostId, f64)>>,
+    pub least_turn_times: Mutex<Vec<(HostId, Duration)>>,
     /// Hosts that do not start on the real disk.
     pub disks: Mutex<Vec<(HostId, MemoryDisk)>>,
 }
@@ -59,6 +60,11 @@ impl Environment for Watched {
 
     fn speed(&self) -> f64 {
         self.1.speeds.lock().iter().rfind(|(host, _)| *host == self.0).map_or(1.0, |(_, speed)| *speed)
+    }
+
+    fn least_turn_time(&self) -> Duration {
+        let times = self.1.least_turn_times.lock();
+        times.iter().rfind(|(host, _)| *host == self.0).map_or(Duration::ZERO, |(_, time)| *time)
     }
 
     fn observe(&self, _: SessionId, notice: &Notice) {
