@@ -69,6 +69,9 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
         loaded
     })?;
 
+    if !world.scenario.expect.timing && world.fleet.place.is_alone() {
+        measure_after_late_close(world, &mut evidence);
+    }
     if let Err(error) = world.fleet.pass(Milestone::Drained, Duration::ZERO)
         && world.fleet.is_ground()
     {
@@ -89,6 +92,20 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.links = world.testbed.emulator.record();
     evidence.problems.append(&mut world.hearsay.crashes.lock());
     Ok(evidence)
+}
+
+/// On a busy machine a close can come too late for the load to outlast the time in which its memory must come back.
+fn measure_after_late_close(world: &World, evidence: &mut Evidence) {
+    let last_close = evidence.lifetimes.iter().filter_map(|it| it.closing?.done_s).reduce(f64::max);
+    let (Some(closed_s), Some(series)) = (last_close, evidence.findings.usage.last_mut()) else { return };
+    let (due_s, now_s) =
+        (closed_s + Lifetime::RECLAIMED_WITHIN.as_secs_f64(), || world.testbed.clock.now().as_secs_f64());
+    if !evidence.stopped && series.last().is_some_and(|last| last.at_s < due_s) {
+        while now_s() < due_s {
+            thread::sleep(LOOK_EVERY);
+        }
+        series.push(meter::read(world, &mut meter::Peaks::new()).usage_at(now_s()));
+    }
 }
 
 impl<'scope> Attendants<'scope> {

@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use statite_admin::{NewSession, Operator};
 use statite_emulator::TerminalId;
 use statite_membrane::Bundle;
+use statite_protocol::wire::OVERLOADED;
 use statite_protocol::{Needs, SessionId};
 use statite_sky::CellId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +23,8 @@ use crate::hearsay::Hearsay;
 use crate::load::{Gauges, Journal, Period, Presence, app_settings};
 use crate::scenario::{Scenario, SessionPlan};
 use crate::sink::Sink;
+
+const ROOM_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct World {
     pub scenario: Scenario,
@@ -66,10 +71,23 @@ impl World {
         let (presence, (home, journal, gauges)) = (AtomicCell::new(Presence::Here), Default::default());
         let session = Session { number, home, plan, seed, terminals, presence, journal, gauges };
         if session.plan.lifetime.opens.is_none() {
-            self.create(&session)?;
+            self.create_once_there_is_room(&session)?;
         }
         self.sessions.push(session);
         Ok(())
+    }
+
+    /// The first turns of the sessions before it build their whole states, which can keep hosts busy for a while.
+    fn create_once_there_is_room(&self, session: &Session) -> Result<(), Error> {
+        let give_up = Instant::now() + ROOM_WITHIN;
+        loop {
+            match self.create(session) {
+                Err(error) if error.to_string().ends_with(OVERLOADED) && Instant::now() < give_up => {
+                    thread::sleep(ROOM_WITHIN / 40)
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Creates a session, as an operator would.

@@ -51,7 +51,7 @@ impl Node {
     pub(super) fn lacks_time_for(&self, now: Time, needs: Needs) -> Option<&'static str> {
         let promised = self.offers.promised(now).chain([needs]);
         let cores: f32 = promised.map(|needs| self.host.busy_share(&needs).min(1.0)).sum();
-        (cores >= self.shedder.room().as_follower).then_some("its processors are overloaded")
+        (cores >= self.shedder.room().as_follower).then_some(crate::wire::OVERLOADED)
     }
 
     pub(super) fn found(&mut self, now: Time, charter: Charter) -> Result<(), String> {

@@ -11,6 +11,9 @@ use crate::{
     SpeedReport, Term, Upgrade,
 };
 
+/// Ends a refusal to reserve that may not be given a moment later.
+pub const OVERLOADED: &str = "its processors are overloaded";
+
 /// Every request may be repeated safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
