@@ -136,16 +136,20 @@ fn a_fault_hits_one_process_or_a_whole_host() {
 #[test]
 fn hosts_with_too_few_cores_make_an_overload_in_which_not_all_are_served_in_time() {
     let smoke = Smoke::new();
-    let (_, printed) = smoke.run(&[
-        "sky={sites=['north'], passes=[{host=0, rise_s=-9, set_s=99}, {host=1, rise_s=-9, set_s=99}, \
-              {host=2, rise_s=-9, set_s=99}, {host=3, rise_s=4, set_s=99}, {host=4, rise_s=4, set_s=99}]}",
-        "hosts.capped=[{hosts=[0, 1, 2], turns_per_s=125, cores=1}]",
+    // Hosts decline a session that would overload them, so the sessions begin on quick hosts, which then set.
+    let passes = [(0..3, -9, 6), (3..6, 3, 99), (6..8, 11, 99)].map(|(hosts, rise, set)| {
+        hosts.map(|host| format!("{{host={host}, rise_s={rise}, set_s={set}}},")).collect::<String>()
+    });
+    let (status, printed) = smoke.run(&[
+        &format!("sky={{sites=['north'], passes=[{}]}}", passes.concat()),
+        "hosts.capped=[{hosts=[3, 4, 5], turns_per_s=125, cores=1}]",
         "sessions=[{count=6}]",
         "load={state_mib=1, video_rate=0, telemetry_rate=100}",
-        "duration=3s",
+        "duration=10s",
         "faults=[]",
         "expect={timing=false, kept_under_overload=0.0}",
     ]);
+    assert_eq!(status, Some(0), "{printed}");
     let report = smoke.report();
     assert_eq!(report["overloads"][0]["of"], "processors", "{printed}");
     assert!(report["latency_ms"]["max"].as_f64() > Some(500.0), "{printed}");
