@@ -43,7 +43,8 @@ const STRAINED: f32 = 0.6;
 /// not the last. This many in a row are.
 const FUTILE_LEAPS: u32 = 3;
 /// A base that took this long has crossed a thin link, or a crowded one. So will each leap, at the cost of other bases.
-const SLOW_FETCH: Duration = Duration::from_secs(8);
+/// A full-size base that is early is paced to take 5 s, or twice that beside another.
+const SLOW_FETCH: Duration = Duration::from_secs(13);
 /// A copy that cannot keep up is started again no sooner than this. Its source may find a better host meanwhile.
 const LEAST_LIFE: Duration = Duration::from_secs(20);
 
@@ -346,10 +347,11 @@ impl Projection {
             // The last leap gained nothing, so another is worth its time only if replay would be far too slow.
             CatchUp::Either if self.is_strained && self.futile_leaps > 0 => at_load > LONGEST_REPLAY,
             CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
-            // A backlog that built up while a base was on its way says how slow the link is.
             CatchUp::Either if self.origin == Origin::Fetch => {
                 let replay_needs = at_load.min(forecast.replay_needs);
-                forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(forecast.behind / 4 * 3)
+                // A backlog that built up while a base was on its way says how slow a leap would be.
+                let leap_needs = if self.link_is_thin { forecast.behind / 4 * 3 } else { Duration::ZERO };
+                forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(leap_needs)
             }
             CatchUp::Either if is_awaited && forecast.replay_needs > LONGEST_AWAITED_REPLAY => {
                 forecast.behind > LEAST_BACKLOG
