@@ -1,7 +1,7 @@
 #!/bin/sh
 # Builds C sources into the WebAssembly module NAME.wasm.
 # Usage: build.sh NAME SOURCES_AND_FLAGS...
-# WASM_CC names the compiler, such as wasi-sdk's clang.
+# WASM_CC names the compiler, such as wasi-sdk's clang. For a program with a `main`, pass -mexec-model=command.
 set -eu
 name=$1
 shift
@@ -13,7 +13,8 @@ if [ -z "$cc" ]; then
     exit 1
 fi
 
+# Given a plain -O2, clang also runs any wasm-opt that it finds, which drops the names that backtraces need.
 # With the stack first in memory, overflowing it traps instead of overwriting the app's data.
-"$cc" --target=wasm32-wasi -mexec-model=reactor -O2 -mbulk-memory -I"$(dirname "$0")" \
+"$cc" --target=wasm32-wasi -mexec-model=reactor -Xclang -O2 -mbulk-memory -I"$(dirname "$0")" \
     -Wl,--stack-first -Wl,-z,stack-size=262144 -Wl,--strip-debug -o "$name.wasm" "$@"
 chmod -x "$name.wasm"

@@ -34,6 +34,14 @@ pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
 pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
 pub(crate) const HANDLERS: [Function; 7] = [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT];
 
+/// A command's entry point, and the functions that making it resumable adds.
+pub(crate) const MAIN: Function = function("_start", &[], &[], None);
+pub(crate) const START_UNWIND: Function = function("asyncify_start_unwind", &[I32], &[], None);
+pub(crate) const STOP_UNWIND: Function = function("asyncify_stop_unwind", &[], &[], None);
+pub(crate) const START_REWIND: Function = function("asyncify_start_rewind", &[I32], &[], None);
+pub(crate) const STOP_REWIND: Function = function("asyncify_stop_rewind", &[], &[], None);
+pub(crate) const ASYNCIFY: [Function; 4] = [START_UNWIND, STOP_UNWIND, START_REWIND, STOP_REWIND];
+
 pub(crate) const HOST_CALLS: &[Function] = &[
     function("payload", &[I32, I32], &[I32], None),
     function("abort", &[I32, I32], &[], None),
@@ -79,4 +87,8 @@ pub mod limits {
     pub const TIMERS: usize = 1024;
     /// Assets open through WASI.
     pub const OPEN_FILES: usize = 64;
+    /// Bytes of input that a command has been given and has not read.
+    pub const UNREAD_INPUT_BYTES: usize = MESSAGE_BYTES;
+    /// Bytes of locals on a command's call stack when it blocks. With the unread input, they go in an image's header.
+    pub const BLOCKED_STACK_BYTES: usize = 60 << 10;
 }

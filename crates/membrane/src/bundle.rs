@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{Manifest, ManifestError};
+use crate::{AsyncifyError, Manifest, ManifestError, Reason, command::asyncify};
 
 /// The last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"statapp\x01";
@@ -53,6 +53,8 @@ pub enum BundleError {
     Path(PathBuf),
     #[error("these bytes are not a bundle that this version can read; deploy the app again")]
     Malformed,
+    #[error("the module is a command, and could not be made resumable: {0}")]
+    Asyncify(#[from] AsyncifyError),
 }
 
 impl Bundle {
@@ -78,7 +80,17 @@ impl Bundle {
         if let Some(root) = &manifest.capabilities.assets {
             read_assets(&directory.join(root), "", &mut assets)?;
         }
-        Self::new(&manifest, &module, &assets)
+        Self::new(&manifest, &module, &assets)?.resumable()
+    }
+
+    /// If all that keeps the module from running is that it is a command, transforms it so that it can block.
+    pub fn resumable(self) -> Result<Self, BundleError> {
+        match crate::check(&self) {
+            Err(rejection) if rejection.0 == [Reason::NotResumable] => {
+                Self::new(self.manifest(), &asyncify::make_resumable(self.module())?, self.assets())
+            }
+            _ => Ok(self),
+        }
     }
 
     /// Reads a project's manifest, and returns it with the directory that its paths are relative to.

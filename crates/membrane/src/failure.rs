@@ -17,6 +17,20 @@ pub(crate) enum Failure {
     Aborted(String),
     #[error("the app exited with status {0}")]
     Exited(u32),
+    #[error("the app exited with status {0} after writing: {1}")]
+    ExitedAfter(u32, String),
+    #[error(
+        "the program has over {} bytes of input still to read; send more later",
+        limits::UNREAD_INPUT_BYTES
+    )]
+    InputUnread,
+    #[error(
+        "the program blocked with over {} bytes of locals on its call stack",
+        limits::BLOCKED_STACK_BYTES
+    )]
+    BlockedTooDeep,
+    #[error("the program blocked outside `_start`, where it cannot be resumed")]
+    BlockedOutsideMain,
     #[error("a turn ran for over {0:?}; do less in one turn, or raise the manifest's time limit")]
     TooSlow(Duration),
     #[error("the host discarded this copy in mid-turn")]
@@ -48,6 +62,10 @@ impl Failure {
             | Self::Broken => true,
             Self::Aborted(_)
             | Self::Exited(_)
+            | Self::ExitedAfter(..)
+            | Self::InputUnread
+            | Self::BlockedTooDeep
+            | Self::BlockedOutsideMain
             | Self::StackOverflow
             | Self::BadPointer { .. }
             | Self::TapeFull

@@ -1,9 +1,14 @@
 //! One variant of a program, instantiated around a memory: its handlers and its globals.
 
+use std::sync::Arc;
+
 use statite_protocol::Event;
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams};
 
-use crate::{Program, abi, failure::Failure, load::names, membrane::Membrane, stack::STACK_BUDGET};
+use crate::{
+    Program, abi, command::unwind::Unwinder, failure::Failure, load::names, membrane::Membrane,
+    stack::STACK_BUDGET,
+};
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;
 
@@ -17,6 +22,9 @@ pub(crate) struct Instance {
     answer: Handler<(u64, u32, u32)>,
     export: Handler<()>,
     import: Handler<u32>,
+    main: Handler<()>,
+    /// Only a command has one.
+    unwinder: Option<Arc<Unwinder>>,
     globals: Vec<Global>,
     depth: Global,
 }
@@ -33,6 +41,7 @@ impl Instance {
         let globals =
             program.outline.mutable_globals.iter().map(|&index| global(&names::global(index))).collect();
         let depth = global(names::DEPTH);
+        let is_command = program.outline.summary.is_command;
         Ok(Self {
             initializers: [
                 handler(store, instance, names::START)?,
@@ -45,6 +54,8 @@ impl Instance {
             answer: handler(store, instance, abi::ANSWER.name)?,
             export: handler(store, instance, abi::EXPORT.name)?,
             import: handler(store, instance, abi::IMPORT.name)?,
+            main: handler(store, instance, abi::MAIN.name)?,
+            unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
             globals,
             depth,
         })
@@ -52,11 +63,17 @@ impl Instance {
 
     /// An event for which the app has no handler is ignored.
     pub fn handle(&self, store: &mut Store<Membrane>, event: &Event) -> Result<()> {
+        if let Event::Start { .. } = event {
+            self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
+        }
+        if let Some(unwinder) = &self.unwinder {
+            store.data_mut().deliver(event)?;
+            unwinder.resume(store, |store| self.call(store, &self.main, ()))?;
+            store.data_mut().emit_written();
+            return Ok(());
+        }
         match event {
-            Event::Start { args } => {
-                self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
-                self.call(store, &self.start, args.len() as u32)
-            }
+            Event::Start { args } => self.call(store, &self.start, args.len() as u32),
             Event::Joined { client } => self.call(store, &self.joined, client.0),
             Event::Input { client, payload } => {
                 self.call(store, &self.input, (client.0, payload.len() as u32))

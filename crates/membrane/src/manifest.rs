@@ -1,6 +1,6 @@
 //! The manifest: what an app may do and how much it may use. Nothing is granted by default.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -17,12 +17,42 @@ pub struct Manifest {
     /// The shell command that builds the module, run beside the manifest by the author's tools. Hosts never run it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub build: Option<String>,
+    /// How the module is run if it is a WASI command, which has a `main` instead of handlers.
+    #[serde(default, skip_serializing_if = "Command::is_default")]
+    pub command: Command,
     /// What the app may do. The default is nothing.
     #[serde(default)]
     pub capabilities: Capabilities,
     /// How much the app may use.
     #[serde(default)]
     pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Command {
+    /// The arguments that follow the app's name.
+    pub args: Vec<String>,
+    /// Where standard error goes.
+    pub stderr: Stderr,
+    /// Environment variables.
+    pub env: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Stderr {
+    /// To the source's log.
+    #[default]
+    Log,
+    /// To clients, mixed with standard output.
+    Output,
+}
+
+impl Command {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

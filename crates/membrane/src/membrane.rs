@@ -11,6 +11,7 @@ use crate::{
     Bindings, Bundle, Capability, LogLevel,
     abi::Declined,
     clock::Pace,
+    command::{Written, unwind::Phase},
     failure::Failure,
     limits,
     state::State,
@@ -45,6 +46,9 @@ pub(crate) struct Turn {
     pub spent: Spent,
     /// While the app hands its data to a new version: that data so far, and the most that the new one could hold.
     pub exported: Option<(Vec<u8>, usize)>,
+    /// These two are a command's.
+    pub phase: Phase,
+    pub written: Written,
 }
 
 #[derive(Default)]

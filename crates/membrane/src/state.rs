@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ImageError, Program, abi::Declined, clock::PULSE, limits};
+use crate::{ImageError, Program, abi::Declined, clock::PULSE, command::Process, limits};
 
 const VERSION: u8 = 1;
 
@@ -19,6 +19,9 @@ pub(crate) struct State {
     pub effects_answered: u64,
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
+    /// Only a command has one. It follows the rest of the header.
+    #[serde(skip)]
+    pub process: Option<Process>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,26 +89,35 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a Vec accepts any bytes")
+        let bytes = match &self.state.process {
+            None => postcard::to_extend(self, vec![VERSION]),
+            Some(process) => postcard::to_extend(&(self, process), vec![VERSION]),
+        };
+        bytes.expect("a Vec accepts any bytes")
     }
 
     /// Accepts only a header that `program` could have written beside `memory_len` bytes of memory.
     pub fn decode(bytes: &[u8], program: &Program, memory_len: usize) -> Result<Self, ImageError> {
         let body = bytes.strip_prefix(&[VERSION]).ok_or(ImageError::Header)?;
-        let Ok((header, [])) = postcard::take_from_bytes::<Self>(body) else {
-            return Err(ImageError::Header);
-        };
+        let (mut header, mut rest) = postcard::take_from_bytes::<Self>(body).or(Err(ImageError::Header))?;
         if header.bundle != program.bundle().hash() {
             return Err(ImageError::OtherApp);
         }
         let summary = &program.outline.summary;
+        if summary.is_command {
+            let process;
+            (process, rest) = postcard::take_from_bytes(rest).or(Err(ImageError::Header))?;
+            header.state.process = Some(process);
+        }
         if header.memory_len != memory_len as u64
             || !(summary.initial_memory..=summary.max_memory).contains(&header.memory_len)
         {
             return Err(ImageError::MemorySize(memory_len));
         }
-        let State { timers, files, effects_emitted, effects_answered, .. } = &header.state;
-        let possible = header.globals.len() == program.outline.mutable_globals.len()
+        let State { timers, files, effects_emitted, effects_answered, process, .. } = &header.state;
+        let possible = rest.is_empty()
+            && process.as_ref().is_none_or(|it| it.is_within_limits() && timers.deadlines.len() <= 1)
+            && header.globals.len() == program.outline.mutable_globals.len()
             && timers.deadlines.len() <= limits::TIMERS
             && files.len() <= limits::OPEN_FILES
             && effects_answered <= effects_emitted

@@ -12,11 +12,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Bindings, Capability, Cut, Finish, Image, ImageError, PAGE, Program, SystemBindings,
     clock::{PULSE, PULSE_INTERVAL, Pace},
+    command::Process,
     cut::Cuts,
     failure::{Failure, explain},
     instance::Instance,
     load::{CARD_BYTES, Variant, names},
-    membrane::{Membrane, Spent, Turn},
+    membrane::{Membrane, Turn},
     region::{Lent, Region, WASM_PAGE},
     stack::Stack,
     state::{Header, State},
@@ -50,7 +51,8 @@ impl Wasm {
         for (address, segment) in &program.outline.data {
             memory[*address..][..segment.len()].copy_from_slice(&program.bundle().module()[segment.clone()]);
         }
-        Self::around(program, memory, State::default(), bindings)
+        let process = program.outline.summary.is_command.then(Process::default);
+        Self::around(program, memory, State { process, ..State::default() }, bindings)
     }
 
     /// Carries on from an image, whose memory becomes the app's own without being copied.
@@ -205,14 +207,7 @@ impl Wasm {
         };
         let earlier = emitted.len();
         let membrane = self.store.get_mut().data_mut();
-        membrane.turn = Turn {
-            payload,
-            emitted: mem::take(emitted),
-            time_limit,
-            refused_growth: None,
-            spent: Spent::default(),
-            exported: None,
-        };
+        membrane.turn = Turn { payload, emitted: mem::take(emitted), time_limit, ..Turn::default() };
 
         let outcome = self.run(event);
 
@@ -323,11 +318,9 @@ impl App for Wasm {
         let store = self.store.borrow();
         let membrane = store.data();
         let state = &membrane.state;
-        if !state.started || !membrane.grants(Capability::Clock) {
-            return None;
-        }
         let pulse = (state.clock.saturating_add(PULSE_INTERVAL), PULSE);
-        let (deadline, id) = state.timers.earliest().map_or(pulse, |timer| timer.min(pulse));
+        let pulse = (state.started && membrane.grants(Capability::Clock)).then_some(pulse);
+        let (deadline, id) = state.timers.earliest().into_iter().chain(pulse).min()?;
         Some((id, membrane.pace.until(deadline)))
     }
 

@@ -122,3 +122,20 @@ fn wasm_toolchain_builds_a_jpeg_decoder_which_keeps_its_background() {
     }
     assert!(crew.ask(frame(None)[..300].to_vec()).get("error").is_some());
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_builds_the_sqlite_shell_which_blocks_on_one_engine_and_resumes_on_another() {
+    let (mut crew, mut rows) = (Crew::of("sqlite-shell"), 0);
+    let line = |text: &'static str| Event::Input { client: ClientId(1), payload: text.into() };
+    crew.turn(line("create table t(r, at); begin;\ninsert into t "));
+    for engine in tour() {
+        crew.move_to(engine, |crew| {
+            for _ in 0..50 {
+                rows += 1;
+                assert_eq!(crew.ask("values (random(), julianday()) returning rowid;\ninsert into t "), rows);
+            }
+        });
+    }
+    assert_eq!(crew.ask("default values; select count(distinct r) from t;\n"), 600);
+}

@@ -78,7 +78,7 @@ fn read(path: &Path) -> miette::Result<Bundle> {
         let module =
             fs::read(path).into_diagnostic().wrap_err_with(|| format!("cannot read {}", path.display()))?;
         let manifest = Manifest::parse(GRANT_EVERYTHING).into_diagnostic()?;
-        return Bundle::new(&manifest, &module, &Assets::new()).into_diagnostic();
+        return Bundle::new(&manifest, &module, &Assets::new()).and_then(Bundle::resumable).into_diagnostic();
     }
     Bundle::read_project(path).map_err(|error| match &error {
         BundleError::Read { path, .. } if path.extension().is_some_and(|extension| extension == "wasm") => {
@@ -97,6 +97,7 @@ fn as_json(verdict: &Result<Summary, Rejection>) -> serde_json::Value {
         Err(rejection) => json!({ "movable": false, "reasons": names(&rejection.0) }),
         Ok(summary) => json!({
             "movable": true,
+            "command": summary.is_command,
             "handlers": summary.handlers,
             "capabilities": names(&summary.capabilities),
             "unsupported_wasi": summary.unsupported_wasi,
@@ -115,7 +116,13 @@ fn print_summary(path: &Path, bundle: &Bundle, summary: &Summary) {
         mib(summary.initial_memory),
         mib(summary.max_memory)
     );
-    println!("  handlers    {}", summary.handlers.join(", "));
+    if summary.is_command {
+        println!(
+            "  command     it reads inputs from standard input, and its standard output goes to clients"
+        );
+    } else {
+        println!("  handlers    {}", summary.handlers.join(", "));
+    }
     if !summary.capabilities.is_empty() {
         println!("  host calls  {}", names(&summary.capabilities).join(", "));
     }

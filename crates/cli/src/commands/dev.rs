@@ -60,6 +60,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         project::build(&args.project)?;
     }
     let bundle = movable_bundle(&args.project)?;
+    let is_command = statite_membrane::check(&bundle).is_ok_and(|summary| summary.is_command);
     let (home, manifest) = Bundle::read_manifest(&args.project).into_diagnostic()?;
     let (name, directory) = (&manifest.name, args.dir.unwrap_or_else(|| home.join(".statite")));
 
@@ -83,9 +84,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Nothing can interrupt a read of standard input, so these threads end with the process.
     let session: &Session = Box::leak(Box::new(session));
     thread::spawn(move || events.iter().for_each(show_hosts_side));
-    thread::spawn(|| send_lines(session));
+    thread::spawn(move || send_lines(session, is_command));
     thread::spawn(move || {
-        show_clients_side(session);
+        show_clients_side(session, is_command);
         lab.stop();
     });
     let code = standing.run()?;
@@ -99,8 +100,10 @@ fn say(kind: &str, text: &str) {
     print(&format!("{kind:>8}  {}", printable(text)));
 }
 
-fn send_lines(session: &Session) {
-    for line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
+/// A command reads a stream, so its lines keep their endings.
+fn send_lines(session: &Session, is_command: bool) {
+    for mut line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
+        line.extend(is_command.then_some(b'\n'));
         if let Err(error) = session.send(line) {
             say("not sent", &error.to_string());
         }
@@ -108,7 +111,7 @@ fn send_lines(session: &Session) {
 }
 
 /// Returns when the session has ended for good.
-fn show_clients_side(session: &Session) {
+fn show_clients_side(session: &Session, is_command: bool) {
     let mut source = None;
     while let Some(event) = session.next_event() {
         match event {
@@ -116,6 +119,9 @@ fn show_clients_side(session: &Session) {
                 Some(from) => say("moved", &format!("from {from} to {host}")),
                 None => say("started", &format!("on {host}")),
             },
+            ClientEvent::Output { payload, .. } if is_command => {
+                String::from_utf8_lossy(&payload).lines().for_each(|line| say("output", line));
+            }
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
             ClientEvent::Refused(refusal) => say("refused", &refusal.reason.to_string()),
             ClientEvent::Failed(failed) => say("failed", &format!("input {}: {}", failed.number, failed.why)),

@@ -1,4 +1,4 @@
-//! SQLite and a JPEG decoder, which know nothing of Statite, on real hosts that move them and are killed.
+//! SQLite, its shell, a solver and a JPEG decoder, which know nothing of Statite, on real hosts that move them and are killed.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -37,10 +37,14 @@ impl Job {
     }
 
     fn ask(&mut self, payload: impl Into<Vec<u8>>) -> Value {
+        serde_json::from_str(&self.ask_text(payload)).unwrap()
+    }
+
+    fn ask_text(&mut self, payload: impl Into<Vec<u8>>) -> String {
         self.session.send(payload.into()).unwrap();
         loop {
             match self.session.next_event_within(PATIENCE).expect("the session has gone silent") {
-                ClientEvent::Output { payload, .. } => return serde_json::from_slice(&payload).unwrap(),
+                ClientEvent::Output { payload, .. } => return String::from_utf8(payload.into()).unwrap(),
                 ClientEvent::Moved { host, .. } => self.hosts.push(host.to_string()),
                 _ => {}
             }
@@ -91,5 +95,35 @@ fn wasm_toolchain_a_jpeg_decoder_keeps_counting_frames_on_a_running_cluster() {
         frames += 1;
         let seen = job.ask(grey.clone());
         assert_eq!((&seen["frame"], &seen["brightness"]), (&json!(frames), &json!(60)));
+    });
+}
+
+/// Each input ends in the middle of a statement, so every move finds the shell blocked with half of one read.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_the_sqlite_shell_keeps_an_open_transaction_on_a_running_cluster() {
+    let (mut job, mut rows) = (Job::start("sqlite-shell"), 0);
+    assert_eq!(job.ask_text("create table t(n, r); begin; select 'ready';\ninsert into t val"), "ready\n");
+    job.endure(|job| {
+        rows += 1;
+        let sql = format!("ues ({rows}, random());\nselect count(*), sum(n) from t;\ninsert into t val");
+        assert_eq!(job.ask_text(sql), format!("{rows}|{}\n", rows * (rows + 1) / 2));
+    });
+    assert_eq!(job.ask_text("ues (0, 0); pragma integrity_check;\n"), "ok\n");
+    assert_eq!(job.ask_text("rollback; select count(*) from t;\n"), "0\n");
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_prebuilt_solver_keeps_its_assertions_on_a_running_cluster() {
+    let (mut job, mut bound) = (Job::start("solver"), 0);
+    let declare = "(set-logic QF_BV) (declare-const x (_ BitVec 32)) (check-sat)\n";
+    assert_eq!(job.ask_text(declare), "sat\n");
+    job.endure(|job| {
+        let could_be = |value| format!("(push 1) (assert (= x (_ bv{value} 32))) (check-sat) (pop 1)");
+        let exclude = format!("(assert (distinct x (_ bv{bound} 32)))");
+        let questions = format!("{exclude} {} {}\n", could_be(bound / 2), could_be(bound + 1));
+        assert_eq!(job.ask_text(questions), "unsat\nsat\n");
+        bound += 1;
     });
 }

@@ -93,3 +93,19 @@ fn dev_runs_a_built_app_through_handovers() {
     assert_eq!(dev.interrupt(), Some(0));
     assert!(!Path::new(REPOSITORY).join("apps/maintenance/.statite").exists());
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_dev_is_a_terminal_for_a_command() {
+    let keyboard = Keyboard::new();
+    let mut dev = keyboard.start("statite dev apps/sqlite-shell --no-build --dir dev");
+    dev.await_line("started");
+    dev.type_line("create table t as values (41), (42);");
+    dev.await_line("moved");
+    dev.type_line(".quit");
+    dev.await_line("exited with status 0");
+    dev.type_line("select * from t;");
+    dev.await_line("output  41");
+    dev.await_line("output  42");
+    assert_eq!(dev.interrupt(), Some(0));
+}

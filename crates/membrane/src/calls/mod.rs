@@ -5,7 +5,7 @@ pub(crate) mod wasi;
 
 use std::ops::Range;
 
-use wasmtime::{Linker, Module};
+use wasmtime::{AsContextMut, Linker, Module};
 
 use crate::{PAGE, failure::Failure, membrane::Membrane};
 
@@ -32,8 +32,8 @@ fn span(at: u32, len: u32) -> Range<usize> {
     at as usize..at as usize + len as usize
 }
 
-fn split<'a>(caller: &'a mut Caller) -> (&'a mut [u8], &'a mut Membrane) {
-    caller.data().memory.expect("an instance has its memory").data_and_store_mut(caller)
+fn split(caller: &mut impl AsContextMut<Data = Membrane>) -> (&mut [u8], &mut Membrane) {
+    caller.as_context().data().memory.expect("an instance has its memory").data_and_store_mut(caller)
 }
 
 fn reading<'a>(caller: &'a mut Caller) -> (Guest<'a>, &'a mut Membrane) {
@@ -42,13 +42,13 @@ fn reading<'a>(caller: &'a mut Caller) -> (Guest<'a>, &'a mut Membrane) {
 }
 
 /// The only way for a host call to write to the app's memory, because a cut must learn of every write.
-fn writing<'a>(
-    caller: &'a mut Caller,
+pub(crate) fn writing(
+    caller: &mut impl AsContextMut<Data = Membrane>,
     at: u32,
     len: u32,
-) -> Result<(&'a mut [u8], &'a mut Membrane), Failure> {
+) -> Result<(&mut [u8], &mut Membrane), Failure> {
     let span = span(at, len);
-    if let Some(cards) = caller.data().cards
+    if let Some(cards) = caller.as_context().data().cards
         && let Some(cards) = cards.data_mut(&mut *caller).get_mut(span.start / PAGE..span.end.div_ceil(PAGE))
     {
         cards.fill(1);
@@ -57,7 +57,11 @@ fn writing<'a>(
     Ok((bytes.get_mut(span).ok_or(Failure::BadPointer { at, len })?, membrane))
 }
 
-fn write(caller: &mut Caller, at: u32, bytes: &[u8]) -> Result<(), Failure> {
+pub(crate) fn write(
+    caller: &mut impl AsContextMut<Data = Membrane>,
+    at: u32,
+    bytes: &[u8],
+) -> Result<(), Failure> {
     writing(caller, at, bytes.len() as u32)?.0.copy_from_slice(bytes);
     Ok(())
 }

@@ -14,7 +14,9 @@ use super::{
     instrument::Frame,
     rejection::{Reason, Rejection},
 };
-use crate::{Bundle, Manifest, abi, calls::wasi, engine::FEATURES, region::WASM_PAGE, stack};
+use crate::{
+    Bundle, Manifest, abi, calls::wasi, command::asyncify, engine::FEATURES, region::WASM_PAGE, stack,
+};
 
 const MAX_MUTABLE_GLOBALS: u64 = 1024;
 /// Tables live outside the memory limit, so they need their own.
@@ -58,6 +60,7 @@ pub(crate) fn inspect(bundle: &Bundle) -> Result<Outline, Rejection> {
     let mut inspection = Inspection::new(bundle.manifest(), types);
     inspection.sections(module)?;
     inspection.state();
+    inspection.entry_points();
     if inspection.reasons.is_empty() { Ok(inspection.outline) } else { Err(Rejection(inspection.reasons)) }
 }
 
@@ -79,7 +82,11 @@ struct Inspection<'a> {
     types: TypesRef<'a>,
     outline: Outline,
     reasons: Vec<Reason>,
-    is_command: bool,
+    uses_host_calls: bool,
+    polls: bool,
+    has_asyncify_mark: bool,
+    /// The indices of the functions of [`abi::ASYNCIFY`] that it exports.
+    asyncify: Vec<u32>,
 }
 
 impl<'a> Inspection<'a> {
@@ -88,6 +95,7 @@ impl<'a> Inspection<'a> {
         let bytes = |pages: u64| pages * WASM_PAGE as u64;
         let declared_max = memory.and_then(|memory| memory.maximum).map_or(u64::MAX, bytes);
         let summary = Summary {
+            is_command: false,
             handlers: Vec::new(),
             capabilities: Vec::new(),
             unsupported_wasi: Vec::new(),
@@ -104,7 +112,16 @@ impl<'a> Inspection<'a> {
             data: Vec::new(),
             frames: Vec::new(),
         };
-        Self { manifest, types, outline, reasons: Vec::new(), is_command: false }
+        Self {
+            manifest,
+            types,
+            outline,
+            reasons: Vec::new(),
+            uses_host_calls: false,
+            polls: false,
+            has_asyncify_mark: false,
+            asyncify: Vec::new(),
+        }
     }
 
     fn sections(&mut self, module: &[u8]) -> Result<(), Reason> {
@@ -126,6 +143,7 @@ impl<'a> Inspection<'a> {
                     segments.into_iter().try_for_each(|segment| self.data(segment?))?
                 }
                 Payload::StartSection { func, .. } => self.outline.start = Some(func),
+                Payload::CustomSection(section) => self.has_asyncify_mark |= section.name() == asyncify::MARK,
                 _ => {}
             }
         }
@@ -140,6 +158,7 @@ impl<'a> Inspection<'a> {
         };
         let index = self.outline.imported_functions;
         self.outline.imported_functions += 1;
+        self.uses_host_calls |= import.module == abi::MODULE;
         let provided = match import.module {
             abi::MODULE => abi::HOST_CALLS,
             abi::WASI_MODULE => wasi::FUNCTIONS,
@@ -147,6 +166,7 @@ impl<'a> Inspection<'a> {
         };
         if let Some(function) = provided.iter().find(|function| function.name == import.name) {
             self.signature(index, function);
+            self.polls |= function.name == "poll_oneoff";
             match function.needs {
                 Some(capability) if !self.manifest.capabilities.grants(capability) => {
                     self.reasons.push(Reason::NotGranted { import: name, capability })
@@ -177,7 +197,17 @@ impl<'a> Inspection<'a> {
             _ if is_function && export.name == abi::INITIALIZE.name => {
                 self.signature(export.index, &abi::INITIALIZE)
             }
-            _ => self.is_command |= export.name == "_start",
+            _ if is_function && export.name == abi::MAIN.name => {
+                self.signature(export.index, &abi::MAIN);
+                self.outline.summary.is_command = true;
+            }
+            _ => {
+                if let Some(function) = abi::ASYNCIFY.iter().find(|it| is_function && it.name == export.name)
+                {
+                    self.signature(export.index, function);
+                    self.asyncify.push(export.index);
+                }
+            }
         }
     }
 
@@ -229,7 +259,7 @@ impl<'a> Inspection<'a> {
             instructions = instructions.saturating_add(stack::weight(&operator, results));
             validator.op(offset, &operator)?;
             operands = operands.max(validator.operand_stack_height());
-            calls |= super::instrument::deepens(&operator, self.outline.imported_functions);
+            calls |= super::instrument::deepens(&operator, &self.outline);
             if let Some(instruction) = changes_hidden_state(&operator) {
                 self.reject_once(Reason::HiddenState { function: index, instruction });
             }
@@ -263,10 +293,26 @@ impl<'a> Inspection<'a> {
                 reasons.push(Reason::TooMany { what, count, limit });
             }
         }
-        if self.is_command {
-            reasons.push(Reason::Command);
-        } else if outline.summary.handlers.is_empty() {
-            reasons.push(Reason::NoHandler);
+    }
+
+    fn entry_points(&mut self) {
+        let Outline { summary, frames, imported_functions, .. } = &mut self.outline;
+        // Host calls call these back, so they must not be able to make host calls.
+        let is_leaf =
+            |index: &u32| index.checked_sub(*imported_functions).is_some_and(|at| !frames[at as usize].calls);
+        let is_resumable = self.has_asyncify_mark
+            && self.asyncify.len() == abi::ASYNCIFY.len()
+            && self.asyncify.iter().all(is_leaf);
+        if !summary.is_command {
+            summary.unsupported_wasi.extend(self.polls.then(|| "poll_oneoff".into()));
+            self.reasons.extend(summary.handlers.is_empty().then_some(Reason::NoHandler));
+        } else if self.uses_host_calls || !summary.handlers.is_empty() {
+            self.reasons.push(Reason::CommandAndReactor);
+        } else if !is_resumable && !self.asyncify.is_empty() {
+            self.reasons.push(Reason::OwnAsyncify);
+        } else if !is_resumable && self.reasons.is_empty() {
+            // Bundling sees to this once nothing else is wrong, so it is not among the things to fix.
+            self.reasons.push(Reason::NotResumable);
         }
     }
 

@@ -33,10 +33,13 @@ pub(crate) struct Frame {
     pub calls: bool,
 }
 
-/// Host calls never call back, so they add no depth.
-pub(super) fn deepens(operator: &Operator, imported_functions: u32) -> bool {
+/// A reactor's host calls never call back, so they add no depth. A command's do, and they need to know the depth
+/// in order to unwind it.
+pub(super) fn deepens(operator: &Operator, outline: &Outline) -> bool {
     match operator {
-        Operator::Call { function_index } => *function_index >= imported_functions,
+        Operator::Call { function_index } => {
+            *function_index >= outline.imported_functions || outline.summary.is_command
+        }
         Operator::CallIndirect { .. } => true,
         _ => false,
     }
@@ -74,7 +77,7 @@ pub(super) fn instrument(
     let mut operators = body.get_operators_reader()?;
     while !operators.eof() {
         let (operator, start) = operators.read_with_offset()?;
-        if deepens(&operator, outline.imported_functions) {
+        if deepens(&operator, outline) {
             code.publish_depth();
         } else if variant == Variant::Marking {
             code.mark(&operator);

@@ -117,6 +117,8 @@ impl Program {
 /// What a module that can be moved asks of its hosts.
 #[derive(Clone, Debug)]
 pub struct Summary {
+    /// Whether it has a `main` that blocks, instead of handlers.
+    pub is_command: bool,
     /// The handlers that it exports.
     pub handlers: Vec<&'static str>,
     /// The capabilities behind the host calls that it imports. WASI's are decided call by call.

@@ -44,9 +44,14 @@ pub enum Reason {
     #[error("it exports no handler, so it could never run; export at least `statite_input`")]
     NoHandler,
     #[error(
-        "it is a command, which runs `main` once; build a reactor (`-mexec-model=reactor`, or a `cdylib`)"
+        "it exports `_start` like a command, but has handlers or imports from `statite_v1` too; \
+         build a reactor (`-mexec-model=reactor`, or a `cdylib`)"
     )]
-    Command,
+    CommandAndReactor,
+    #[error("it is a command that has not been made resumable; bundle it with `statite deploy`")]
+    NotResumable,
+    #[error("it is a command that uses Asyncify itself, which cannot be applied twice; build it without")]
+    OwnAsyncify,
     #[error("{engine} cannot compile it: {cause}")]
     Engine { engine: Engine, cause: String },
 }

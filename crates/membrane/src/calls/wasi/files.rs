@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use wasmtime::{Linker, Result};
 
-use super::{STDERR, STDIN, buffers, errno, succeed};
+use super::{STDERR, STDIN, buffers, errno, streams, succeed};
 use crate::{
     Assets, Capability,
     abi::WASI_MODULE,
@@ -195,7 +195,7 @@ fn fd_close(mut caller: Caller, fd: u32) -> i32 {
     if caller.data_mut().state.files.remove(&fd).is_some() { errno::SUCCESS } else { errno::BADF }
 }
 
-/// Returns how many bytes were read. Standard input is always at its end.
+/// Returns how many bytes were read. A reactor's standard input is always at its end.
 fn read_at(caller: &mut Caller, fd: u32, at: u32, count: u32, offset: u64) -> Result<Result<u32, i32>> {
     let asset = match Node::open_as(caller.data(), fd) {
         Some(Node::File(asset)) => asset,
@@ -217,6 +217,9 @@ fn fd_pread(mut caller: Caller, fd: u32, at: u32, count: u32, offset: u64, resul
 }
 
 fn fd_read(mut caller: Caller, fd: u32, at: u32, count: u32, result: u32) -> Result<i32> {
+    if fd == STDIN && caller.data().is_command() {
+        return streams::read(caller, at, count, result);
+    }
     let offset = caller.data().state.files.get(&fd).map_or(0, |file| file.offset);
     let read = match read_at(&mut caller, fd, at, count, offset)? {
         Ok(read) => read,

@@ -1,18 +1,20 @@
 //! WASI preview 1 as a thin shim over the membrane, so that existing libraries run unchanged.
 //!
-//! Clocks and randomness are the recorded ones, standard output is the log, and the only files are the
-//! assets. A call that the manifest does not grant fails with `ENOTCAPABLE`; any other fails with `ENOSYS`.
+//! Clocks and randomness are the recorded ones, and the only files are the assets.
+//! A call that the manifest does not grant fails with `ENOTCAPABLE`; any other fails with `ENOSYS`.
 
 mod files;
+mod poll;
+mod streams;
+mod strings;
 
 use wasmparser::ValType::{I32, I64};
 use wasmtime::{Linker, Module, Result, Val};
 
 use super::{Caller, reading, write, writing};
 use crate::{
-    Capability, LogLevel,
+    Capability,
     abi::{Function, WASI_MODULE, function},
-    failure::Failure,
     membrane::Membrane,
 };
 
@@ -26,6 +28,7 @@ pub(crate) const FUNCTIONS: &[Function] = &[
     function("random_get", &[I32, I32], &[I32], None),
     function("sched_yield", &[], &[I32], None),
     function("proc_exit", &[I32], &[], None),
+    function("poll_oneoff", &[I32, I32, I32, I32], &[I32], None),
     function("fd_write", &[I32, I32, I32, I32], &[I32], None),
     function("fd_read", &[I32, I32, I32, I32], &[I32], None),
     function("fd_pread", &[I32, I32, I32, I64, I32], &[I32], None),
@@ -65,16 +68,14 @@ const MAX_BUFFERS: u32 = 1024;
 
 pub(super) fn define(linker: &mut Linker<Membrane>, module: &Module) -> Result<()> {
     linker
-        .func_wrap(WASI_MODULE, "args_get", |_: u32, _: u32| errno::SUCCESS)?
-        .func_wrap(WASI_MODULE, "args_sizes_get", no_strings)?
-        .func_wrap(WASI_MODULE, "environ_get", |_: u32, _: u32| errno::SUCCESS)?
-        .func_wrap(WASI_MODULE, "environ_sizes_get", no_strings)?
         .func_wrap(WASI_MODULE, "clock_res_get", clock_res_get)?
         .func_wrap(WASI_MODULE, "clock_time_get", clock_time_get)?
         .func_wrap(WASI_MODULE, "random_get", random_get)?
         .func_wrap(WASI_MODULE, "sched_yield", || errno::SUCCESS)?
-        .func_wrap(WASI_MODULE, "proc_exit", |status| Result::<()>::Err(Failure::Exited(status).into()))?
-        .func_wrap(WASI_MODULE, "fd_write", fd_write)?;
+        .func_wrap(WASI_MODULE, "proc_exit", proc_exit)?
+        .func_wrap(WASI_MODULE, "poll_oneoff", poll::poll_oneoff)?
+        .func_wrap(WASI_MODULE, "fd_write", streams::fd_write)?;
+    strings::define(linker)?;
     files::define(linker)?;
 
     linker.allow_shadowing(true);
@@ -103,9 +104,8 @@ fn buffers(caller: &mut Caller, at: u32, count: u32) -> Result<Vec<(u32, u32)>> 
     Ok(words.chunks_exact(2).map(|pair| (u32::from_le_bytes(pair[0]), u32::from_le_bytes(pair[1]))).collect())
 }
 
-fn no_strings(mut caller: Caller, count: u32, bytes: u32) -> Result<i32> {
-    write(&mut caller, count, &[0; 4])?;
-    succeed(&mut caller, bytes, &[0; 4])
+fn proc_exit(caller: Caller, status: u32) -> Result<()> {
+    Err(caller.data().turn.written.exit(status).into())
 }
 
 fn clock_res_get(mut caller: Caller, clock: u32, result: u32) -> Result<i32> {
@@ -133,20 +133,4 @@ fn random_get(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
     let (target, membrane) = writing(&mut caller, at, len)?;
     membrane.random(target)?;
     Ok(errno::SUCCESS)
-}
-
-/// Without the log capability the text is dropped, since a stray `printf` should not end a session.
-fn fd_write(mut caller: Caller, fd: u32, at: u32, count: u32, result: u32) -> Result<i32> {
-    let level = match fd {
-        STDOUT => LogLevel::Info,
-        STDERR => LogLevel::Warn,
-        _ => return Ok(errno::BADF),
-    };
-    let mut written = 0u32;
-    for (at, len) in buffers(&mut caller, at, count)? {
-        let (guest, membrane) = reading(&mut caller);
-        membrane.log(level, guest.read(at, len)?);
-        written = written.saturating_add(len);
-    }
-    succeed(&mut caller, result, &written.to_le_bytes())
 }

@@ -1,0 +1,89 @@
+//! Standard input, output and error. A command's lead to its clients, and can block. A reactor's lead to the log.
+
+use std::task::Poll;
+
+use wasmtime::Result;
+
+use super::{STDERR, STDOUT, buffers, errno, succeed};
+use crate::{
+    Capability, LogLevel, Stderr,
+    calls::{Caller, reading, writing},
+    command::unwind::blocking,
+    membrane::Membrane,
+};
+
+/// A command's standard input never ends, since another client can always come.
+pub(super) fn read(mut caller: Caller, at: u32, count: u32, result: u32) -> Result<i32> {
+    let attempt = |caller: &mut Caller| {
+        let (mut wanted, mut read) = (false, 0u32);
+        for (at, capacity) in buffers(caller, at, count)? {
+            let len = capacity.min(caller.data_mut().process().stdin.len() as u32);
+            let (target, membrane) = writing(caller, at, len)?;
+            target
+                .iter_mut()
+                .zip(membrane.process().stdin.drain(..len as usize))
+                .for_each(|(to, byte)| *to = byte);
+            wanted |= capacity > 0;
+            read += len;
+        }
+        Ok(if wanted && read == 0 { Poll::Pending } else { Poll::Ready(read) })
+    };
+    let read = blocking(&mut caller, attempt)?;
+    report(&mut caller, result, read)
+}
+
+pub(super) fn fd_write(mut caller: Caller, fd: u32, at: u32, count: u32, result: u32) -> Result<i32> {
+    let level = match fd {
+        STDOUT => LogLevel::Info,
+        STDERR => LogLevel::Warn,
+        _ => return Ok(errno::BADF),
+    };
+    let written = if reaches_clients(caller.data(), fd) {
+        blocking(&mut caller, |caller| send(caller, at, count))?
+    } else {
+        Some(log(&mut caller, level, at, count)?)
+    };
+    report(&mut caller, result, written)
+}
+
+pub(super) fn reaches_clients(membrane: &Membrane, fd: u32) -> bool {
+    let is_output =
+        fd == STDOUT || fd == STDERR && membrane.bundle.manifest().command.stderr == Stderr::Output;
+    is_output && membrane.is_command() && membrane.grants(Capability::Output)
+}
+
+fn send(caller: &mut Caller, at: u32, count: u32) -> Result<Poll<u32>> {
+    let room = caller.data_mut().room_for_output() as u32;
+    if room == 0 {
+        return Ok(Poll::Pending);
+    }
+    let mut written = 0;
+    for (at, len) in buffers(caller, at, count)? {
+        let (guest, membrane) = reading(caller);
+        let text = guest.read(at, len.min(room - written))?;
+        membrane.turn.written.send(text);
+        membrane.turn.written.remember(text);
+        written += text.len() as u32;
+    }
+    Ok(Poll::Ready(written))
+}
+
+/// Without the log capability the text is dropped, since a stray `printf` should not end a session.
+fn log(caller: &mut Caller, level: LogLevel, at: u32, count: u32) -> Result<u32> {
+    let mut written = 0u32;
+    for (at, len) in buffers(caller, at, count)? {
+        let (guest, membrane) = reading(caller);
+        let text = guest.read(at, len)?;
+        membrane.log(level, text);
+        if membrane.is_command() {
+            membrane.turn.written.remember(text);
+        }
+        written = written.saturating_add(len);
+    }
+    Ok(written)
+}
+
+/// Tells the program how much a call transferred, unless the call has blocked.
+pub(super) fn report(caller: &mut Caller, result: u32, count: Option<u32>) -> Result<i32> {
+    count.map_or(Ok(errno::SUCCESS), |count| succeed(caller, result, &count.to_le_bytes()))
+}

@@ -1,0 +1,113 @@
+//! WASI commands: programs with a `main` that blocks on standard input.
+//!
+//! A turn runs the program until it blocks. Its call stack is then unwound into bytes ([`unwind`]), so between turns
+//! it is what any other app is: memory, globals and a header. The next event rewinds the stack and retries the call
+//! that blocked. The code for that is added once, when the app is bundled ([`asyncify`]).
+
+pub(crate) mod asyncify;
+pub(crate) mod unwind;
+
+use std::{collections::VecDeque, mem};
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::Event;
+
+use crate::{failure::Failure, limits, membrane::Membrane};
+
+/// The timer that resumes a command. It has no others.
+const RESUME: u64 = 0;
+/// How much of what a command last wrote is quoted when it exits.
+const QUOTED_BYTES: usize = 400;
+
+/// What a command has outside its memory between turns.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Process {
+    /// The unwound call stack. `None` before `main` has been called.
+    stack: Option<Vec<u8>>,
+    /// Inputs that the program has not read yet.
+    pub stdin: VecDeque<u8>,
+    /// Until a client has joined, an output would reach nobody, so writes block.
+    has_client: bool,
+    /// When the `poll_oneoff` that is blocked was first made. Its timeouts count from then.
+    pub polling_since: Option<u64>,
+}
+
+impl Process {
+    pub fn is_within_limits(&self) -> bool {
+        self.stdin.len() <= limits::UNREAD_INPUT_BYTES
+            && self.stack.as_ref().is_none_or(|stack| stack.len() <= limits::BLOCKED_STACK_BYTES)
+    }
+}
+
+/// What a command has written in this turn.
+#[derive(Default)]
+pub(crate) struct Written {
+    for_clients: Vec<u8>,
+    /// The end of what went to either stream.
+    last: Vec<u8>,
+}
+
+impl Written {
+    pub fn remember(&mut self, text: &[u8]) {
+        self.last.extend_from_slice(&text[text.len().saturating_sub(QUOTED_BYTES)..]);
+        self.last.drain(..self.last.len().saturating_sub(QUOTED_BYTES));
+    }
+
+    pub fn send(&mut self, text: &[u8]) {
+        self.for_clients.extend_from_slice(text);
+    }
+
+    /// Exiting fails the turn, so its outputs are dropped. Their end usually says why the program gave up.
+    pub fn exit(&self, status: u32) -> Failure {
+        match String::from_utf8_lossy(&self.last).replace(char::is_control, " ").trim() {
+            "" => Failure::Exited(status),
+            text => Failure::ExitedAfter(status, text.to_owned()),
+        }
+    }
+}
+
+impl Membrane {
+    /// Panics unless the app is a command.
+    pub fn process(&mut self) -> &mut Process {
+        self.state.process.as_mut().expect("the app is a command")
+    }
+
+    pub fn is_command(&self) -> bool {
+        self.state.process.is_some()
+    }
+
+    /// Every event resumes the program, which blocks again if it was waiting for something else.
+    pub fn deliver(&mut self, event: &Event) -> Result<(), Failure> {
+        self.state.timers.clear(RESUME);
+        let payload = self.turn.payload.clone();
+        let process = self.process();
+        process.has_client |= matches!(event, Event::Joined { .. } | Event::Input { .. });
+        process.stdin.extend(&payload[..]);
+        if process.is_within_limits() { Ok(()) } else { Err(Failure::InputUnread) }
+    }
+
+    pub fn resume_at(&mut self, deadline: u64) {
+        self.state.timers.set(RESUME, deadline).expect("it is the only timer, and is not reserved");
+    }
+
+    /// How much more the program can send to clients in this turn. If it is nothing, and more could be sent in
+    /// another turn, that turn is scheduled.
+    pub fn room_for_output(&mut self) -> usize {
+        if !self.process().has_client {
+            return 0;
+        }
+        let room = limits::TURN_EMITTED_BYTES - self.turn.written.for_clients.len();
+        if room == 0 {
+            self.resume_at(self.state.clock);
+        }
+        room
+    }
+
+    /// A turn's writes are joined, so that a reply is one output however many calls wrote it.
+    pub fn emit_written(&mut self) {
+        for part in mem::take(&mut self.turn.written.for_clients).chunks(limits::MESSAGE_BYTES) {
+            self.output(None, part)
+                .expect("writes stop at the turn's limit, and a command emits nothing else");
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A program with a `main` that blocks is the same program on every engine, however often it moves while blocked.
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::*;
+use statite_membrane::{Bundle, Engine, Finish, Reason, Wasm, check, limits};
+use statite_protocol::{App, ClientId, Emission, Event};
+
+/// `$read` and `$write` make one call each, and return how many bytes it moved. `$argument` reads a number.
+const LIBRARY: &str = r#"
+    (import "wasi_snapshot_preview1" "fd_read" (func $fd_read (param i32 i32 i32 i32) (result i32)))
+    (import "wasi_snapshot_preview1" "fd_write" (func $fd_write (param i32 i32 i32 i32) (result i32)))
+    (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+    (import "wasi_snapshot_preview1" "args_get" (func $args_get (param i32 i32) (result i32)))
+    (import "wasi_snapshot_preview1" "environ_get" (func $environ_get (param i32 i32) (result i32)))
+    (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+    (memory (export "memory") 40)
+    (func $read (param $at i32) (param $len i32) (result i32)
+        (i32.store (i32.const 0) (local.get $at)) (i32.store (i32.const 4) (local.get $len))
+        (drop (call $fd_read (i32.const 0) (i32.const 0) (i32.const 1) (i32.const 8))) (i32.load (i32.const 8)))
+    (func $write (param $fd i32) (param $at i32) (param $len i32) (result i32)
+        (i32.store (i32.const 0) (local.get $at)) (i32.store (i32.const 4) (local.get $len))
+        (drop (call $fd_write (local.get $fd) (i32.const 0) (i32.const 1) (i32.const 8))) (i32.load (i32.const 8)))
+    (func $argument (result i64) (drop (call $read (i32.const 16) (i32.const 8))) (i64.load (i32.const 16)))
+    (func $say (param i64)
+        (i64.store (i32.const 24) (local.get 0)) (drop (call $write (i32.const 1) (i32.const 24) (i32.const 8))))"#;
+
+const JOINED: Event = Event::Joined { client: ClientId(0) };
+
+fn command(manifest: &str, fields: &str, main: &str) -> Bundle {
+    let module = format!(r#"(module {LIBRARY} {fields} (func (export "_start") {main}))"#);
+    bundle(manifest, &module).resumable().unwrap()
+}
+
+/// Runs each turn on another engine, from a base that was cut during the turn before, beside a copy that only replays.
+struct Moving {
+    bundle: Bundle,
+    source: Wasm,
+    unmoved: Wasm,
+    turns: usize,
+}
+
+impl Moving {
+    fn new(bundle: Bundle) -> Self {
+        let born = || born(&bundle, Engine::Cranelift);
+        let mut moving = Self { source: born(), unmoved: born(), bundle, turns: 0 };
+        assert_eq!(moving.turn(&start()), b"", "no client has joined");
+        moving
+    }
+
+    /// Returns what clients were sent.
+    fn turn(&mut self, event: &Event) -> Vec<u8> {
+        let mut cut = self.source.begin_cut();
+        cut.copy().unwrap();
+        let turn = record(&mut self.source, event).unwrap();
+        let base = loop {
+            match self.source.finish_cut(cut) {
+                Finish::Done(image) => break image,
+                Finish::Again(again) => cut = again,
+                Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
+            }
+            cut.copy().unwrap();
+        };
+        self.turns += 1;
+        self.source = restored(&self.bundle, Engine::ALL[self.turns % Engine::ALL.len()], &base);
+        assert_eq!(replay(&mut self.unmoved, event, &turn.tape).unwrap(), turn.emitted);
+        assert_eq!(state_hash(&self.source), state_hash(&self.unmoved));
+        let broadcast = |emission| match emission {
+            Emission::Output { to: None, payload } => payload,
+            other => panic!("a command only broadcasts, and this one emitted {other:?}"),
+        };
+        turn.emitted.into_iter().flat_map(broadcast).collect()
+    }
+
+    fn said(&mut self, argument: u64) -> u64 {
+        u64::from_le_bytes(self.turn(&input(argument)).try_into().unwrap())
+    }
+
+    /// Fires the next timer without waiting for it.
+    fn wake(&mut self) -> Vec<u8> {
+        let (id, _) = self.source.next_timer().unwrap();
+        self.turn(&Event::Timer { id })
+    }
+}
+
+fn text(payload: impl Into<Bytes>) -> Event {
+    Event::Input { client: ClientId(0), payload: payload.into() }
+}
+
+/// Recurses through a table as deep as its first input says, and reads its second there. Each frame then adds its
+/// depth five times, from a local of each type.
+fn recursive() -> Bundle {
+    let down = "(table funcref (elem $down)) (type $down (func (param i32) (result i64)))
+        (func $down (param $n i32) (result i64) (local $wide i64) (local $single f32) (local $double f64) (local $lanes v128)
+            (if (i32.eqz (local.get $n)) (then (return (call $argument))))
+            (i32.store (i32.const 32) (local.get $n))
+            (local.set $wide (i64.load32_u (i32.const 32)))
+            (local.set $single (f32.convert_i32_u (i32.load (i32.const 32))))
+            (local.set $double (f64.convert_i32_u (i32.load (i32.const 32))))
+            (local.set $lanes (v128.load32_splat (i32.const 32)))
+            (call_indirect (type $down) (i32.sub (local.get $n) (i32.const 1)) (i32.const 0))
+            (i64.add (i64.extend_i32_u (local.get $n))) (i64.add (local.get $wide))
+            (i64.add (i64.trunc_f32_u (local.get $single))) (i64.add (i64.trunc_f64_u (local.get $double)))
+            (i64.add (i64.extend_i32_u (i32x4.extract_lane 3 (local.get $lanes)))))";
+    command(EVERYTHING, down, "(loop (call $say (call $down (i32.wrap_i64 (call $argument)))) (br 0))")
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_locals_of_every_type_survive_moves_deep_in_a_call_stack() {
+    let mut moving = Moving::new(recursive());
+    for depth in [0, 1, 40, 700, 3] {
+        assert_eq!(moving.turn(&input(depth)), b"");
+        assert_eq!(moving.turn(&JOINED), b"", "an event that it is not waiting for changes nothing");
+        assert_eq!(moving.said(1000), 1000 + 5 * depth * (depth + 1) / 2);
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_stack_too_large_to_save_fails_at_one_depth_on_every_engine_and_during_a_cut() {
+    let bundle = recursive();
+    let block_at = |engine, is_cutting: bool, depth| {
+        let mut wasm = started(&bundle, engine);
+        let _cut = is_cutting.then(|| wasm.begin_cut());
+        record(&mut wasm, &input(depth))
+    };
+    let depths: Vec<u64> = (0..4000).collect();
+    let limit = depths.partition_point(|&depth| block_at(Engine::Cranelift, false, depth).is_ok()) as u64;
+    for (engine, is_cutting) in Engine::ALL.into_iter().flat_map(|engine| [(engine, false), (engine, true)]) {
+        block_at(engine, is_cutting, limit - 1).unwrap();
+        let trap = block_at(engine, is_cutting, limit).unwrap_err();
+        assert!(trap.why.contains("bytes of locals") && !trap.depends_on_host, "{engine}: {trap:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_the_memory_that_unwinding_borrows_is_put_back() {
+    let main = "(memory.fill (i32.const 32) (i32.const 7) (i32.const 65504)) (drop (call $argument))
+        (drop (call $write (i32.const 1) (i32.const 32) (i32.const 65504))) (drop (call $argument))";
+    assert_eq!(Moving::new(command(EVERYTHING, "", main)).turn(&input(0)), [7; 65504]);
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_writing_waits_for_a_client_and_carries_on_past_one_turns_limit() {
+    let main = "(local $at i32) (local.set $at (i32.const 65536))
+        (loop (i32.store (local.get $at) (local.get $at))
+            (br_if 0 (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 4))) (i32.const 2621440))))
+        (local.set $at (i32.const 65536))
+        (loop (local.set $at (i32.add (local.get $at)
+                (call $write (i32.const 1) (local.get $at) (i32.sub (i32.const 2621440) (local.get $at)))))
+            (br_if 0 (i32.lt_u (local.get $at) (i32.const 2621440))))
+        (drop (call $argument))";
+    let mut moving = Moving::new(command("[capabilities]\noutput = true", "", main));
+    assert_eq!(moving.source.next_timer(), None);
+    let parts = [moving.turn(&JOINED), moving.wake(), moving.wake()];
+    assert_eq!(parts[0].len(), limits::TURN_EMITTED_BYTES);
+    assert!(parts.concat().into_iter().eq((65536..2621440u32).step_by(4).flat_map(u32::to_le_bytes)));
+    assert_eq!(moving.source.next_timer(), None);
+}
+
+/// Sleeps for an hour, and then copies its input to its output.
+fn sleeper() -> Bundle {
+    let main = "(i32.store (i32.const 116) (i32.const 1)) (i64.store (i32.const 124) (i64.const 3_600_000_000_000))
+        (drop (call $poll (i32.const 100) (i32.const 200) (i32.const 1) (i32.const 8)))
+        (loop (drop (call $write (i32.const 1) (i32.const 300) (call $read (i32.const 300) (i32.const 3)))) (br 0))";
+    command(EVERYTHING, "", main)
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_sleep_and_the_input_that_came_during_it_move_with_the_program() {
+    let mut moving = Moving::new(sleeper());
+    for part in ["while ", "it ", "slept"] {
+        assert_eq!(moving.turn(&text(part)), b"");
+    }
+    assert_eq!(moving.turn(&Event::Timer { id: 0 }), b"while it slept");
+    assert!(moving.source.next_timer().is_some_and(|(id, due)| id != 0 && due <= Duration::from_secs(1)));
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_unread_input_is_bounded() {
+    let mut moving = Moving::new(sleeper());
+    moving.turn(&text(vec![0; limits::UNREAD_INPUT_BYTES]));
+    let trap = record(&mut moving.source, &text("x")).unwrap_err();
+    assert!(trap.why.contains("still to read") && !trap.depends_on_host, "{trap:?}");
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_arguments_and_environment_come_from_the_manifest() {
+    let manifest = format!("{EVERYTHING}[command]\nargs = ['-v']\nenv.A = 'b'\nstderr = 'output'");
+    let main = "(drop (call $args_get (i32.const 100) (i32.const 200)))
+        (drop (call $environ_get (i32.const 120) (i32.const 208)))
+        (drop (call $write (i32.const 2) (i32.const 200) (i32.const 12)))
+        (drop (call $write (i32.const 1) (i32.load (i32.const 104)) (i32.const 2))) (drop (call $argument))";
+    assert_eq!(Moving::new(command(&manifest, "", main)).turn(&JOINED), b"test\0-v\0A=b\0-v");
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_exiting_fails_the_turn_with_what_was_last_written() {
+    let main = "(if (i64.eqz (call $argument)) (then return))
+        (drop (call $write (i32.const 2) (i32.const 100) (i32.const 9))) (call $exit (i32.const 3))";
+    let bundle = command(EVERYTHING, r#"(data (i32.const 100) "bad line\n")"#, main);
+    for (argument, reason) in
+        [(0, "exited with status 0"), (1, "exited with status 3 after writing: bad line")]
+    {
+        let trap = record(&mut started(&bundle, Engine::Winch), &input(argument)).unwrap_err();
+        assert!(trap.why.contains(reason) && !trap.depends_on_host, "{trap:?}");
+    }
+}
+
+/// Hosts do not trust whoever bundled the app, so these modules only claim to have been transformed.
+fn forged(start_unwind: &str, main: &str) -> Bundle {
+    let module = format!(
+        r#"(module {LIBRARY} (@custom "statite:resumable" "") (func (export "_start") {main})
+            (func (export "asyncify_start_unwind") (param i32) {start_unwind}) (func (export "asyncify_stop_unwind"))
+            (func (export "asyncify_start_rewind") (param i32)) (func (export "asyncify_stop_rewind")))"#
+    );
+    bundle(EVERYTHING, &module)
+}
+
+#[test]
+fn a_module_cannot_recurse_through_the_host_while_it_unwinds() {
+    let rejection = check(&forged("(drop (call $argument))", "")).unwrap_err();
+    assert_eq!(rejection.0, [Reason::OwnAsyncify]);
+}
+
+#[test]
+fn a_module_that_unwinds_wrongly_fails_its_own_turn_on_every_engine() {
+    let block = "(drop (call $argument))";
+    for (main, reason) in [
+        (format!("{block} {block}"), "cannot be resumed"),
+        (format!("{block} (i32.store (i32.const 0) (i32.const -1))"), "bytes of locals"),
+        (format!("{block} (i32.store (i32.const 0) (i32.const 0))"), "bytes of locals"),
+    ] {
+        for engine in Engine::ALL {
+            let trap = record(&mut born(&forged("", &main), engine), &start()).unwrap_err();
+            assert!(trap.why.contains(reason) && !trap.depends_on_host, "{main}: {trap:?}");
+        }
+    }
+}

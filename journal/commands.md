@@ -1,0 +1,64 @@
+# Commands
+
+A WASI command is made resumable by Binaryen's Asyncify, once, when it is bundled. While it is blocked its call stack
+is bytes in the image's header, so the log, bases, replay and handovers treat it like any other app.
+
+## The problem
+
+Prebuilt modules did not run, mostly because they have a main loop. Everything else in the system relies on the call
+stack being empty between turns: a base is memory, globals and a header, and it is the same on three engines and two
+processors. A program that is blocked in `fd_read` has a stack of native frames.
+
+## Options
+
+- *Keep the program on its own native stack, and switch away from it when it blocks.* It would run at full speed, but the frames
+  belong to one engine, one processor and one variant of the module. A new copy could get them only by replaying from the first turn, so
+  the log could never be cut. Not built.
+- *Call `main` again for each input.* That is a different program: the shell would forget its open transaction. Not built.
+- *Write our own transformation.* It would need no outside tool, and is a compiler pass that Binaryen has tested for years. Not built.
+- *Run Asyncify on each host.* Two versions of Binaryen would give two layouts of the saved stack, and a successor would rewind into the wrong locals.
+- *Run Asyncify when bundling.* Chosen. The result is under the bundle's hash. Hosts check it and count its stack as they do any module's,
+  and do not trust that it was really transformed: a forged one fails its own turn, in the same way on every engine.
+
+Asyncify wants a buffer in linear memory, and an unmodified program has none to spare. Growing its memory would be seen by its
+allocator, and a second memory is not allowed. But none of the program's own code runs while it unwinds or rewinds, so the bottom of
+memory is borrowed for that long and then put back.
+
+## Cost
+
+`benches/commands/run.sh` gives the processor time of one turn on Cranelift, as the median of five alternating rounds of 20,000 turns. The
+host side was the `dev` profile, on a busy x86-64 machine. Both forms give the same output, which the benchmark checks.
+
+| Turn | Reactor | Command | Ratio |
+|---|---|---|---|
+| Echo | 0.40 µs | 1.69 µs | 4.2 |
+| SQLite inserts one row | 8.5 µs | 15.7 µs | 1.9 |
+| SQLite sums 1,000 rows | 95 µs | 209 µs | 2.2 |
+
+The reactor calls the same source of SQLite as a library. So blocking is cheap, and the cost is in all the code that might block:
+any function with an indirect call is instrumented, and that includes SQLite's interpreter. Telling Asyncify to ignore indirect calls
+is not an option, because the C library reads through a function pointer.
+
+The shell's module is 1.3 MB before the transformation. What follows Asyncify matters:
+
+| Then | Module | Transforming, processor time | 1,000 rows summed |
+|---|---|---|---|
+| Nothing | 4.5 MB | 9 s | The benchmark was stopped after 10 minutes and 2 GB, with no result |
+| `-O1`, chosen | 2.1 MB | 23 s | 212 µs |
+| `-O2` | 2.1 MB | 41 s | 277 µs |
+
+## What is tested
+
+The shell and Boolector, taken unchanged from PyPI, run on a cluster through handovers and the loss of the source with its disk.
+Every move finds the shell in an open transaction with half a statement read. `membrane/tests/commands.rs` moves small programs to another
+engine after every turn, beside a copy that only replays, and compares their whole states.
+
+## Wrong guesses
+
+- I expected `-O2` to be the faster code. It is a third slower.
+- Installing Binaryen changed every C build, because clang runs any `wasm-opt` that it finds, and that drops the names of functions.
+  Clang 19's `--no-wasm-opt` skips linking altogether, so the SDK passes `-O2` to the compiler proper instead.
+
+## Not built
+
+A writable file system, an end of input, and a session that ends when its program exits.
