@@ -5,11 +5,11 @@ use std::{fs, path::PathBuf, process::ExitCode};
 use miette::{IntoDiagnostic, WrapErr, bail, miette};
 use statite_membrane::Manifest;
 
-/// Make a new app, in Rust or C
+/// Make a new app, in Rust, C or JavaScript
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite new notes
-  statite new notes --language c")]
+  statite new notes --language js")]
 pub struct Args {
     /// The directory to make. Its last part is the app's name
     path: PathBuf,
@@ -21,6 +21,9 @@ pub struct Args {
 enum Language {
     Rust,
     C,
+    /// JavaScript, on QuickJS
+    #[value(alias = "javascript")]
+    Js,
 }
 
 const PLACEHOLDER: &str = "APP_NAME";
@@ -53,6 +56,16 @@ impl Language {
                 (".gitignore", "/*.wasm\n"),
                 ("sdk/build.sh", sdk!("c/build.sh")),
                 ("sdk/statite.h", sdk!("c/statite.h")),
+            ],
+            Self::Js => &[
+                (Manifest::FILE_NAME, sdk!("templates/js/statite.toml")),
+                ("src/main.js", sdk!("templates/js/src/main.js")),
+                (".gitignore", "/target/\n/*.wasm\n"),
+                ("sdk/js/build.sh", sdk!("js/build.sh")),
+                ("sdk/js/prelude.js", sdk!("js/prelude.js")),
+                ("sdk/js/runtime.c", sdk!("js/runtime.c")),
+                ("sdk/c/build.sh", sdk!("c/build.sh")),
+                ("sdk/c/statite.h", sdk!("c/statite.h")),
             ],
         }
     }

@@ -54,3 +54,9 @@ fn wasm_toolchain_follows_the_tutorial_in_rust() {
 fn wasm_toolchain_follows_the_tutorial_in_c() {
     follow_the_tutorial("c");
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_follows_the_tutorial_in_javascript() {
+    follow_the_tutorial("js");
+}

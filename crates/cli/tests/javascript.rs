@@ -1,0 +1,168 @@
+//! Everything that `docs/javascript.md` promises, on one build of QuickJS.
+
+use std::{fs, path::Path, process::Command, time::Duration};
+
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, Wasm};
+use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Seq};
+
+/// Each input is the body of an async function, whose result is the reply.
+const EVALUATOR: &str = r#"
+    import { double } from "./lib/double.js";
+    let kept = [];
+    export const start = (args) => kept.push(statite.text(args));
+    export const joined = (client) => kept.push(client);
+    export async function input(client, payload) {
+        statite.send(client, String(await eval(`(async () => { ${statite.text(payload)} })()`)));
+    }
+    export const exportData = () => globalThis.stall ?? JSON.stringify(kept);
+    export const importData = (data) => (kept = ["imported", ...JSON.parse(statite.text(data))]);"#;
+
+struct Host(Bundle);
+
+impl Bindings for Host {
+    fn probe(&mut self) -> u64 {
+        u64::MAX
+    }
+
+    fn log(&mut self, level: LogLevel, line: &str) {
+        assert_eq!((level, line), (LogLevel::Warn, r#"a {"b":1}"#));
+    }
+
+    fn bundle(&mut self, _: BundleHash) -> Result<Bundle, String> {
+        Ok(self.0.clone())
+    }
+}
+
+/// Runs each turn on another engine, beside a copy that only replays.
+struct Moving {
+    bundle: Bundle,
+    unmoved: Wasm,
+    turns: usize,
+}
+
+impl Moving {
+    fn start(bundle: Bundle) -> Self {
+        let program = Program::load(&bundle, Engine::Cranelift).unwrap();
+        let unmoved = Wasm::new(&program, Box::new(Host(bundle.clone()))).unwrap();
+        let mut moving = Self { bundle, unmoved, turns: 0 };
+        moving.turn(Event::Start { args: "args".into() }).unwrap();
+        moving
+    }
+
+    /// Returns the turn's emissions as text, or why it failed.
+    fn turn(&mut self, event: Event) -> Result<String, String> {
+        self.turns += 1;
+        let program = Program::load(&self.bundle, Engine::ALL[self.turns % Engine::ALL.len()]).unwrap();
+        let (image, host) = (self.unmoved.image().unwrap(), Box::new(Host(self.bundle.clone())));
+        let mut source = Wasm::restore(&program, image, host).unwrap();
+        let (mut tape, mut emitted, mut replayed) = (Vec::new(), Vec::new(), Vec::new());
+        source.record(&event, &mut tape, &mut emitted).map_err(|trap| trap.why)?;
+        self.unmoved.replay(&event, &tape, &mut replayed).unwrap();
+        assert_eq!(emitted, replayed);
+        assert_eq!(source.image().unwrap().hash(), self.unmoved.image().unwrap().hash());
+        let text = |emission| match emission {
+            Emission::Output { payload, .. } => String::from_utf8(payload.into()).unwrap(),
+            Emission::Effect(effect) => format!("POST {} {:?}", effect.path, effect.body),
+        };
+        Ok(emitted.into_iter().map(text).collect::<Vec<_>>().join(", "))
+    }
+
+    fn run(&mut self, code: &'static str) -> Result<String, String> {
+        self.turn(Event::Input { client: ClientId(2), payload: code.into() })
+    }
+
+    fn fire(&mut self, id: u64) -> String {
+        self.turn(Event::Timer { id }).unwrap()
+    }
+}
+
+fn build(root: &Path) -> Bundle {
+    let statite = |args: &[&str]| {
+        let output =
+            Command::new(env!("CARGO_BIN_EXE_statite")).args(args).current_dir(root).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    statite(&["new", "app", "--language", "js"]);
+    let project = root.join("app");
+    let manifest = fs::read_to_string(project.join("statite.toml")).unwrap();
+    let manifest = manifest
+        .replace("[limits]", "service = 'http://localhost'\n# probe = true\n[limits]\nturn_time = '1m'");
+    fs::write(project.join("statite.toml"), manifest).unwrap();
+    fs::write(project.join("src/main.js"), EVALUATOR).unwrap();
+    fs::create_dir(project.join("src/lib")).unwrap();
+    fs::write(project.join("src/lib/double.js"), "export const double = (n) => 2 * n;").unwrap();
+    let built = Command::new("sh").args(["sdk/js/build.sh", "app"]).current_dir(&project).status();
+    assert!(built.unwrap().success());
+    Bundle::read_project(&project).unwrap()
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut app = Moving::start(build(directory.path()));
+    app.turn(Event::Joined { client: ClientId(2) }).unwrap();
+    globals_work(&mut app);
+    awaiting_spans_turns(&mut app);
+    exceptions_fail_only_their_turn(&mut app);
+    data_passes_to_the_next_version(&mut app);
+}
+
+fn globals_work(app: &mut Moving) {
+    for (code, reply) in [
+        ("return kept", "args,2"),
+        ("return double(21)", "42"),
+        ("statite.broadcast(statite.bytes('é✓')); return statite.bytes('é✓').length", "é✓, 5"),
+        ("return statite.text(statite.bytes(''))", ""),
+        ("return statite.text(statite.asset('lib/double.js')).slice(0, 6)", "export"),
+        ("return new Date().getFullYear() > 2020 && statite.clock() > 0", "true"),
+        ("return statite.random(16).some((byte) => byte) && Math.random() != Math.random()", "true"),
+        ("return console.warn('a', { b: 1 })", "undefined"),
+        ("const down = (n) => (n ? down(n - 1) + 1 : 0); return down(150)", "150"),
+        ("return Promise.reject(7).catch((error) => error)", "7"),
+    ] {
+        assert_eq!(app.run(code).as_deref(), Ok(reply), "{code}");
+    }
+}
+
+fn awaiting_spans_turns(app: &mut Moving) {
+    let asked = app.run(
+        "await new Promise((wake) => setTimeout(wake, 500));
+        const { status, body } = await statite.effect('/orders', 'bolt');
+        return status + statite.text(body)",
+    );
+    assert_eq!(asked.unwrap(), "");
+    assert!(app.unmoved.next_timer().is_some_and(|(_, due)| due <= Duration::from_millis(500)));
+    assert_eq!(app.fire(1), r#"POST /orders b"bolt""#);
+    let answer = Event::Answer { effect: Seq(1), status: 201, body: " made".into() };
+    assert_eq!(app.turn(answer).unwrap(), "201 made");
+
+    let twice = "let n = 0; const id = setInterval(() => { statite.broadcast(`${++n}`); if (n == 2) clearInterval(id) })";
+    app.run(twice).unwrap();
+    assert_eq!([app.fire(2), app.fire(2), app.fire(2)], ["1", "2", ""]);
+}
+
+fn exceptions_fail_only_their_turn(app: &mut Moving) {
+    for (code, reason) in [
+        ("kept = []; null.x", "TypeError: cannot read property 'x' of null at"),
+        ("Promise.reject(new Error('nobody waits'))", "nobody waits"),
+        ("statite.probe()", "grant `probe`"),
+        ("statite.asset('missing')", "no such asset"),
+        ("statite.broadcast(new Uint8Array(70000))", "over 64 KiB"),
+        ("const down = () => down() + 1; down()", "overflowed its call stack"),
+        ("for (const all = []; ; ) all.push(new Uint8Array(1 << 24))", "out of memory"),
+    ] {
+        let why = app.run(code).unwrap_err();
+        assert!(why.contains(reason), "{code}: {why}");
+    }
+    assert_eq!(app.run("return kept").unwrap(), "args,2");
+}
+
+fn data_passes_to_the_next_version(app: &mut Moving) {
+    let upgrade = Event::Upgrade { bundle: app.bundle.hash() };
+    app.run("globalThis.stall = new Promise(() => {})").unwrap();
+    assert!(app.turn(upgrade.clone()).unwrap_err().contains("cannot wait for a later turn"));
+    app.run("delete globalThis.stall").unwrap();
+    app.turn(upgrade).unwrap();
+    assert_eq!(app.run("return kept").unwrap(), "imported,args,2");
+}

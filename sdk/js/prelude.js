@@ -1,0 +1,127 @@
+// What a JavaScript app sees: the globals `statite`, `console` and the timers. docs/javascript.md describes them.
+// runtime.c calls this function with the host calls, and sends each event to the object that it returns.
+(host) => {
+  const DECLINED = [
+    "the message is over 64 KiB",
+    "too many outputs in one turn, timers, or unanswered effects",
+    "the path is not allowed",
+    "there is no such asset",
+  ];
+  const NANOSECONDS_PER_MS = 1e6;
+  // As in browsers. It keeps deadlines within 64 bits.
+  const LONGEST_DELAY_MS = 2 ** 31 - 1;
+
+  const timers = new Map();
+  const effects = new Map();
+  const unhandled = new Map();
+  let lastTimer = 0;
+  let app;
+  // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
+  let isUpgrading = false;
+
+  function checked(result) {
+    if (typeof result === "number" && result < 0) throw new Error(DECLINED[-result - 1]);
+    return result;
+  }
+
+  function granted(call, capability) {
+    if (!call) throw new Error(`grant \`${capability}\` in statite.toml, and build again`);
+    return call;
+  }
+
+  function bytes(value) {
+    if (typeof value === "string") return host.encode(value);
+    if (value instanceof Uint8Array) return value;
+    throw new TypeError("expected a string or a Uint8Array");
+  }
+
+  function show(value) {
+    if (value instanceof Error) return `${value} ${value.stack ?? ""}`.replace(/\s+/g, " ").trim();
+    try {
+      return typeof value === "object" ? JSON.stringify(value) : String(value);
+    } catch {
+      return Object.prototype.toString.call(value);
+    }
+  }
+
+  function schedule(id, delay, fire) {
+    const wait = Math.min(Math.max(Number(delay) || 0, 0), LONGEST_DELAY_MS) * NANOSECONDS_PER_MS;
+    checked(granted(host.timer_set, "timers")(id, host.clock() + wait));
+    timers.set(id, fire);
+    return id;
+  }
+
+  function take(map, key) {
+    const value = map.get(key);
+    map.delete(key);
+    return value;
+  }
+
+  globalThis.statite = {
+    text: (value) => host.decode(bytes(value)),
+    bytes,
+    send: (client, payload) => void checked(host.send(client, bytes(payload))),
+    broadcast: (payload) => void checked(host.broadcast(bytes(payload))),
+    clock: () => host.clock() / NANOSECONDS_PER_MS,
+    asset: (name) => checked(host.asset(name)),
+    probe: () => granted(host.probe, "probe")(),
+    random(length) {
+      const result = new Uint8Array(length);
+      host.random(result);
+      return result;
+    },
+    effect(path, body = "") {
+      const effect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
+      return new Promise((resolve) => effects.set(effect, resolve));
+    },
+  };
+
+  const logAt = (level) => (...values) => host.log?.(level, bytes(values.map(show).join(" ")));
+  globalThis.console = { error: logAt(0), warn: logAt(1), info: logAt(2), log: logAt(2), debug: logAt(3) };
+
+  globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => callback(...args));
+  globalThis.setInterval = (callback, delay, ...args) => {
+    const id = ++lastTimer;
+    return schedule(id, delay, function fire() {
+      schedule(id, delay, fire);
+      return callback(...args);
+    });
+  };
+  globalThis.clearTimeout = globalThis.clearInterval = (id) => {
+    if (timers.delete(id)) host.timer_cancel(id);
+  };
+
+  function required(main, name) {
+    if (typeof main[name] !== "function") throw new TypeError(`main.js must export a function \`${name}\``);
+    return main[name];
+  }
+
+  function load() {
+    app = import("main.js").then((main) => required(main, "input") && main);
+    return app;
+  }
+
+  async function upgrade(step) {
+    isUpgrading = true;
+    await step();
+    isUpgrading = false;
+  }
+
+  // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
+  return {
+    start: (args) => load().then((main) => main.start?.(args)),
+    import: (data) => upgrade(async () => required(await load(), "importData")(data)),
+    export: () => upgrade(async () => host.export_data(bytes(await required(await app, "exportData")()))),
+    joined: (client) => app.then((main) => main.joined?.(client)),
+    input: (client, payload) => app.then((main) => main.input(client, payload)),
+    // Nothing waits for a timer or an answer that an earlier version asked for.
+    timer: (id) => Promise.resolve().then(take(timers, id)),
+    answer: (effect, status, body) => take(effects, effect)?.({ status, body }),
+    rejected: (promise, reason) => unhandled.set(promise, reason),
+    handled: (promise) => unhandled.delete(promise),
+    finish() {
+      if (unhandled.size > 0) throw show(unhandled.values().next().value);
+      if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";
+    },
+  };
+}

@@ -1,0 +1,241 @@
+/* QuickJS as a Statite app. This file only passes values between the two; prelude.js is the interface. */
+#include <stdlib.h>
+#include <string.h>
+
+#include "quickjs.h"
+#include "statite.h"
+
+static const char prelude[] = {
+#include "prelude.inc"
+    0};
+
+/* A little less than the stack that sdk/c/build.sh gives a module. */
+enum { STACK_BYTES = 224 << 10 };
+
+static JSContext *js;
+/* What the prelude returned: one function for each event. */
+static JSValue handlers;
+
+/* An exception that nothing caught fails the turn. */
+static JSValue checked(JSValue value) {
+    if (!JS_IsException(value)) return value;
+    const char *message = JS_ToCString(js, JS_GetException(js));
+    if (!message) message = "an exception that cannot be shown";
+    statite_abort(message, strlen(message));
+}
+
+static void *allocate(size_t size) {
+    void *bytes = js_malloc(js, size + 1);
+    if (!bytes) checked(JS_EXCEPTION);
+    return bytes;
+}
+
+/* Returns NULL if there is no such asset. The bytes end in a zero, as JS_Eval needs. */
+static char *read_asset(const char *name, size_t *len) {
+    int32_t size = statite_asset_read(name, strlen(name), 0, NULL, 0);
+    if (size < 0) return NULL;
+    char *bytes = allocate(*len = size);
+    statite_asset_read(name, strlen(name), 0, bytes, size);
+    bytes[size] = 0;
+    return bytes;
+}
+
+static JSModuleDef *load_module(JSContext *js, const char *name, void *unused) {
+    size_t len;
+    char *source = read_asset(name, &len);
+    if (!source) return JS_ThrowReferenceError(js, "there is no module `%s` among the assets", name), NULL;
+    JSValue module = JS_Eval(js, source, len, name, JS_EVAL_TYPE_MODULE | JS_EVAL_FLAG_COMPILE_ONLY);
+    js_free(js, source);
+    if (JS_IsException(module)) return NULL;
+    /* The context keeps a reference of its own. */
+    JS_FreeValue(js, module);
+    return JS_VALUE_GET_PTR(module);
+}
+
+/* Host calls. The prelude passes only numbers, as `number`, and Uint8Arrays, as `bytes`, except where noted. */
+
+#define HOST_CALL(name) static JSValue host_##name(JSContext *js, JSValueConst self, int argc, JSValueConst *argv)
+
+typedef struct {
+    uint8_t *at;
+    size_t len;
+} Bytes;
+
+static Bytes bytes(JSValueConst value) {
+    Bytes bytes;
+    bytes.at = JS_GetUint8Array(js, &bytes.len, value);
+    if (!bytes.at) checked(JS_EXCEPTION);
+    return bytes;
+}
+
+static int64_t number(JSValueConst value) {
+    int64_t number;
+    if (JS_ToInt64(js, &number, value)) checked(JS_EXCEPTION);
+    return number;
+}
+
+/* Takes a string. */
+HOST_CALL(encode) {
+    size_t len;
+    const char *text = JS_ToCStringLen(js, &len, argv[0]);
+    if (!text) return JS_EXCEPTION;
+    JSValue encoded = JS_NewUint8ArrayCopy(js, (const uint8_t *)text, len);
+    JS_FreeCString(js, text);
+    return encoded;
+}
+
+HOST_CALL(decode) {
+    Bytes text = bytes(argv[0]);
+    return JS_NewStringLen(js, (const char *)text.at, text.len);
+}
+
+/* Takes a string. */
+HOST_CALL(asset) {
+    size_t len;
+    const char *name = JS_ToCString(js, argv[0]);
+    if (!name) return JS_EXCEPTION;
+    char *found = read_asset(name, &len);
+    JSValue asset = found ? JS_NewUint8ArrayCopy(js, (uint8_t *)found, len) : JS_NewInt32(js, STATITE_NOT_FOUND);
+    js_free(js, found);
+    JS_FreeCString(js, name);
+    return asset;
+}
+
+HOST_CALL(send) {
+    Bytes payload = bytes(argv[1]);
+    return JS_NewInt32(js, statite_send(number(argv[0]), payload.at, payload.len));
+}
+
+HOST_CALL(broadcast) {
+    Bytes payload = bytes(argv[0]);
+    return JS_NewInt32(js, statite_broadcast(payload.at, payload.len));
+}
+
+HOST_CALL(export_data) {
+    Bytes data = bytes(argv[0]);
+    return JS_NewInt32(js, statite_export_data(data.at, data.len));
+}
+
+HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
+
+/* Date reaches this clock through WASI, and would not notice a refusal. Importing it has
+ * `statite check` ask for the grant. */
+HOST_CALL(wall_clock) { return JS_NewFloat64(js, statite_wall_clock()); }
+
+/* QuickJS does not start without randomness. */
+HOST_CALL(random) {
+    Bytes target = bytes(argv[0]);
+    statite_random(target.at, target.len);
+    return JS_UNDEFINED;
+}
+
+/* A module may import only what it is granted, so build.sh leaves the rest out. */
+
+#ifdef GRANTS_log
+HOST_CALL(log) {
+    Bytes line = bytes(argv[1]);
+    statite_log(number(argv[0]), (const char *)line.at, line.len);
+    return JS_UNDEFINED;
+}
+#endif
+
+#ifdef GRANTS_probe
+HOST_CALL(probe) { return JS_NewBigUint64(js, statite_probe()); }
+#endif
+
+#ifdef GRANTS_timers
+HOST_CALL(timer_set) { return JS_NewInt32(js, statite_timer_set(number(argv[0]), number(argv[1]))); }
+HOST_CALL(timer_cancel) { return statite_timer_cancel(number(argv[0])), JS_UNDEFINED; }
+#endif
+
+#ifdef GRANTS_service
+HOST_CALL(effect) {
+    Bytes path = bytes(argv[0]), body = bytes(argv[1]);
+    return JS_NewInt64(js, statite_effect((const char *)path.at, path.len, body.at, body.len));
+}
+#endif
+
+#define ENTRY(name) JS_CFUNC_DEF(#name, 2, host_##name)
+
+static const JSCFunctionListEntry host_calls[] = {
+    ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
+    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data),
+#ifdef GRANTS_log
+    ENTRY(log),
+#endif
+#ifdef GRANTS_probe
+    ENTRY(probe),
+#endif
+#ifdef GRANTS_timers
+    ENTRY(timer_set), ENTRY(timer_cancel),
+#endif
+#ifdef GRANTS_service
+    ENTRY(effect),
+#endif
+};
+
+/* Events. */
+
+/* Takes the arguments' references. */
+static void call(const char *name, int argc, JSValue *argv) {
+    JSValue handler = JS_GetPropertyStr(js, handlers, name);
+    JS_FreeValue(js, checked(JS_Call(js, handler, JS_UNDEFINED, argc, argv)));
+    JS_FreeValue(js, handler);
+    while (argc) JS_FreeValue(js, argv[--argc]);
+}
+
+/* A turn lasts until no promise can make progress. */
+static void turn(const char *name, int argc, JSValue *argv) {
+    call(name, argc, argv);
+    JSContext *failed;
+    for (int ran; (ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed));) {
+        if (ran < 0) checked(JS_EXCEPTION);
+    }
+    call("finish", 0, NULL);
+}
+
+static void track_rejection(JSContext *js, JSValueConst promise, JSValueConst reason, bool handled, void *unused) {
+    call(handled ? "handled" : "rejected", 2, (JSValue[]){JS_DupValue(js, promise), JS_DupValue(js, reason)});
+}
+
+static JSValue payload(size_t len) {
+    JSValue array = checked(JS_NewTypedArray(js, 1, (JSValue[]){JS_NewInt64(js, len)}, JS_TYPED_ARRAY_UINT8));
+    statite_payload(bytes(array).at, len);
+    return array;
+}
+
+static void create_engine(void) {
+    JSRuntime *runtime = JS_NewRuntime();
+    if (!runtime || !(js = JS_NewContext(runtime))) abort();
+    JS_SetMaxStackSize(runtime, STACK_BYTES);
+    JS_SetModuleLoaderFunc(runtime, NULL, load_module, NULL);
+    JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
+    JSValue host = checked(JS_NewObject(js));
+    JS_SetPropertyFunctionList(js, host, host_calls, sizeof host_calls / sizeof *host_calls);
+    JSValue install = checked(JS_Eval(js, prelude, sizeof prelude - 1, "prelude.js", JS_EVAL_FLAG_STRICT));
+    handlers = checked(JS_Call(js, install, JS_UNDEFINED, 1, &host));
+}
+
+void statite_start(size_t len) {
+    create_engine();
+    turn("start", 1, (JSValue[]){payload(len)});
+}
+
+void statite_import(size_t len) {
+    create_engine();
+    turn("import", 1, (JSValue[]){payload(len)});
+}
+
+void statite_export(void) { turn("export", 0, NULL); }
+
+void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
+
+void statite_input(uint32_t client, size_t len) {
+    turn("input", 2, (JSValue[]){JS_NewUint32(js, client), payload(len)});
+}
+
+void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, id)}); }
+
+void statite_answer(uint64_t effect, uint32_t status, size_t len) {
+    turn("answer", 3, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), payload(len)});
+}
