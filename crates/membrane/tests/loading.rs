@@ -60,6 +60,30 @@ fn all_obstacles_are_reported_at_once() {
 }
 
 #[test]
+fn a_feature_that_hosts_lack_does_not_hide_the_other_obstacles() {
+    let rejection = rejection(
+        r#"(module (import "env" "system" (func)) (import "statite_v1" "clock" (func (result i64)))
+            (memory i64 0x1_0000_0000_0000) (data (i64.const 0) "x") (table 1 funcref) (tag $t)
+            (func $f (table.set (i32.const 0) (ref.null func)) (throw $t) (return_call $f)))"#,
+    );
+    let reasons = [
+        "exception",
+        "tail calls",
+        "64-bit",
+        "env.system",
+        "clock = true",
+        "table.set",
+        "memory_mib",
+        "no handler",
+    ];
+    assert_eq!(rejection.lines().count(), 1 + reasons.len(), "{rejection}");
+    assert!(
+        rejection.lines().skip(1).zip(reasons).all(|(line, reason)| line.contains(reason)),
+        "{rejection}"
+    );
+}
+
+#[test]
 fn a_process_compiles_a_bundle_once_for_each_engine() {
     let load =
         |engine| Program::load(&bundle("", &format!("(module (memory 1) {HANDLER})")), engine).unwrap();

@@ -5,8 +5,9 @@
 use std::ops::Range;
 
 use wasmparser::{
-    DataKind, ExternalKind, FuncToValidate, FunctionBody, Import, Operator, Parser, Payload, TypeRef,
-    ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures, types::TypesRef,
+    BinaryReaderError, DataKind, ExternalKind, FuncToValidate, FunctionBody, Import, Operator, Parser,
+    Payload, TypeRef, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    types::{Types, TypesRef},
 };
 
 use super::{
@@ -21,6 +22,8 @@ use crate::{
 const MAX_MUTABLE_GLOBALS: u64 = 1024;
 /// Tables live outside the memory limit, so they need their own.
 const MAX_TABLE_ELEMENTS: u64 = 1 << 20;
+
+const EVERY_FEATURE: WasmFeatures = WasmFeatures::all().difference(WasmFeatures::SHARED_EVERYTHING_THREADS);
 
 /// Proposals that are left out on purpose, and why.
 const UNMOVABLE: &[(WasmFeatures, &str, &str)] = &[
@@ -53,28 +56,33 @@ pub(crate) fn inspect(bundle: &Bundle) -> Result<Outline, Rejection> {
     if Parser::is_component(module) {
         return Err(Reason::Component.into());
     }
-    let types = Validator::new_with_features(FEATURES)
-        .validate_all(module)
-        .map_err(|error| explain_invalid(module, error))?;
-    let types = types.as_ref();
-    let mut inspection = Inspection::new(bundle.manifest(), types);
-    inspection.sections(module)?;
+    // A module that needs more features is inspected all the same, so that its author learns every reason at once.
+    let (types, features, reasons) = match validate(module, FEATURES) {
+        Ok(types) => (types, FEATURES, Vec::new()),
+        Err(error) => {
+            let types = validate(module, EVERY_FEATURE).map_err(|_| Reason::from(error.clone()))?;
+            (types, EVERY_FEATURE, explain_features(module, error))
+        }
+    };
+    let mut inspection = Inspection { reasons, ..Inspection::new(bundle.manifest(), types.as_ref()) };
+    inspection.sections(module, features)?;
     inspection.state();
     inspection.entry_points();
     if inspection.reasons.is_empty() { Ok(inspection.outline) } else { Err(Rejection(inspection.reasons)) }
 }
 
+fn validate(module: &[u8], features: WasmFeatures) -> Result<Types, BinaryReaderError> {
+    Validator::new_with_features(features).validate_all(module)
+}
+
 /// Names the proposals without which the module stops being valid.
-fn explain_invalid(module: &[u8], error: wasmparser::BinaryReaderError) -> Rejection {
-    let valid = |features| Validator::new_with_features(features).validate_all(module).is_ok();
-    let everything = WasmFeatures::all().difference(WasmFeatures::SHARED_EVERYTHING_THREADS);
-    let mut reasons = Vec::new();
-    if valid(everything) {
-        let needed = UNMOVABLE.iter().filter(|(feature, ..)| !valid(everything.difference(*feature)));
-        reasons.extend(needed.map(|&(_, name, why)| Reason::Feature { name, why }));
-        reasons.dedup();
-    }
-    if reasons.is_empty() { Reason::from(error).into() } else { Rejection(reasons) }
+fn explain_features(module: &[u8], error: BinaryReaderError) -> Vec<Reason> {
+    let needed = UNMOVABLE
+        .iter()
+        .filter(|(feature, ..)| validate(module, EVERY_FEATURE.difference(*feature)).is_err());
+    let mut reasons: Vec<_> = needed.map(|&(_, name, why)| Reason::Feature { name, why }).collect();
+    reasons.dedup();
+    if reasons.is_empty() { vec![error.into()] } else { reasons }
 }
 
 struct Inspection<'a> {
@@ -92,7 +100,7 @@ struct Inspection<'a> {
 impl<'a> Inspection<'a> {
     fn new(manifest: &'a Manifest, types: TypesRef<'a>) -> Self {
         let memory = (types.memory_count() > 0).then(|| types.memory_at(0));
-        let bytes = |pages: u64| pages * WASM_PAGE as u64;
+        let bytes = |pages: u64| pages.saturating_mul(WASM_PAGE as u64);
         let declared_max = memory.and_then(|memory| memory.maximum).map_or(u64::MAX, bytes);
         let summary = Summary {
             is_command: false,
@@ -124,9 +132,9 @@ impl<'a> Inspection<'a> {
         }
     }
 
-    fn sections(&mut self, module: &[u8]) -> Result<(), Reason> {
+    fn sections(&mut self, module: &[u8], features: WasmFeatures) -> Result<(), Reason> {
         // Validating again is how the height of each function's operand stack becomes known.
-        let mut validator = Validator::new_with_features(FEATURES);
+        let mut validator = Validator::new_with_features(features);
         for payload in Parser::new(0).parse_all(module) {
             let payload = payload?;
             if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
@@ -237,6 +245,8 @@ impl<'a> Inspection<'a> {
             {
                 self.outline.data.push((value as u32 as usize, segment.range.end - len..segment.range.end))
             }
+            // Its memory is 64-bit, which is already a reason.
+            (Operator::I64Const { .. }, Operator::End) => {}
             _ => self.reject_once(Reason::DataSegment),
         }
         Ok(())
@@ -284,7 +294,8 @@ impl<'a> Inspection<'a> {
         let is_reference = |index: &&u32| types.global_at(**index).content_type.is_reference_type();
         reasons
             .extend(outline.mutable_globals.iter().find(is_reference).map(|&at| Reason::ReferenceGlobal(at)));
-        let elements = (0..types.table_count()).map(|index| types.table_at(index).initial).sum();
+        let elements =
+            (0..types.table_count()).map(|index| types.table_at(index).initial).fold(0, u64::saturating_add);
         for (what, count, limit) in [
             ("mutable globals", outline.mutable_globals.len() as u64, MAX_MUTABLE_GLOBALS),
             ("table elements", elements, MAX_TABLE_ELEMENTS),
@@ -298,8 +309,12 @@ impl<'a> Inspection<'a> {
     fn entry_points(&mut self) {
         let Outline { summary, frames, imported_functions, .. } = &mut self.outline;
         // Host calls call these back, so they must not be able to make host calls.
-        let is_leaf =
-            |index: &u32| index.checked_sub(*imported_functions).is_some_and(|at| !frames[at as usize].calls);
+        let is_leaf = |index: &u32| {
+            index
+                .checked_sub(*imported_functions)
+                .and_then(|at| frames.get(at as usize))
+                .is_some_and(|frame| !frame.calls)
+        };
         let is_resumable = self.has_asyncify_mark
             && self.asyncify.len() == abi::ASYNCIFY.len()
             && self.asyncify.iter().all(is_leaf);
