@@ -8,6 +8,8 @@ use wasmtime::WasmBacktrace;
 use crate::limits;
 
 const FRAMES_SHOWN: usize = 4;
+/// A panic passes through more of their functions than are shown.
+const RUST_LIBRARIES: [&str; 5] = ["core::", "alloc::", "std::", "__rustc::", "statite_sdk::"];
 /// The reason is logged and sent to clients, and the app chooses some of its words.
 const LONGEST_REASON: usize = 800;
 
@@ -83,12 +85,21 @@ pub(crate) fn explain(error: &wasmtime::Error, refused_growth: Option<u64>) -> T
     let (what, depends_on_host) = cause(error);
     reason += &what;
     let frames = error.downcast_ref::<WasmBacktrace>().map_or(&[][..], WasmBacktrace::frames);
-    let names: Vec<_> = frames.iter().filter_map(|frame| frame.func_name()).take(FRAMES_SHOWN).collect();
+    let names = innermost(frames.iter().filter_map(|frame| frame.func_name()));
     if !names.is_empty() {
         reason += &format!(" (in {})", names.join(" < "));
     }
     reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
     Trap { why: reason, depends_on_host }
+}
+
+/// The names to show from a backtrace. The linker has already demangled those of C++.
+fn innermost<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let names: Vec<_> = names.map(|name| format!("{:#}", rustc_demangle::demangle(name))).collect();
+    let is_library =
+        |name: &String| RUST_LIBRARIES.iter().any(|it| name.trim_start_matches('<').starts_with(it));
+    let library_frames = names.iter().position(|name| !is_library(name)).unwrap_or(0);
+    names.into_iter().skip(library_frames).take(FRAMES_SHOWN).collect()
 }
 
 /// What went wrong, and whether another host might have finished the turn.
@@ -110,6 +121,14 @@ mod tests {
     use std::io;
 
     use super::*;
+
+    #[test]
+    fn a_backtrace_is_demangled_and_starts_in_the_apps_own_code() {
+        let panic = "_ZN4core9panicking9panic_fmt17h0123456789abcdefE";
+        let names = [panic, "_RNvNtCscxaiVxwwFfe_5notes5store3add", "statite_input"];
+        assert_eq!(innermost(names.into_iter()), ["notes::store::add", "statite_input"]);
+        assert_eq!(innermost([panic].into_iter()), ["core::panicking::panic_fmt"]);
+    }
 
     /// No app can bring these about, so `tests/containment.rs` does not cover them.
     #[test]
