@@ -48,7 +48,8 @@ fn the_published_manifest_schema_is_current() {
     assert!(published == current, "run `statite check --schema > docs/manifest.schema.json`");
 }
 
-fn a_new_project_builds_and_remembers_across_a_move(language: &str) {
+/// Returns the directory that holds the project.
+fn a_new_project_builds_and_remembers_across_a_move(language: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
     assert_eq!(statite(root, &["new", "field-notes", "--language", language]).0, 0);
@@ -68,12 +69,69 @@ fn a_new_project_builds_and_remembers_across_a_move(language: &str) {
     app.record(&input("bolts"), &mut tape, &mut emitted).unwrap();
     let payload = "note 2: bolts (the one before: oil)".into();
     assert_eq!(emitted[1], Emission::Output { to: Some(ClientId(3)), payload });
+    directory
+}
+
+const USES_THE_STANDARD_LIBRARY: &str = r#"
+    use std::{collections::HashMap, time::{Instant, SystemTime}};
+
+    struct Notes(Instant, HashMap<u64, SystemTime>);
+
+    #[inline(never)]
+    fn first_byte(payload: &[u8]) -> u8 {
+        payload[0]
+    }
+
+    impl statite_sdk::App for Notes {
+        fn start(_: &[u8]) -> Self {
+            Self(Instant::now(), HashMap::new())
+        }
+
+        fn input(&mut self, from: statite_sdk::Client, payload: &[u8]) {
+            self.1.insert(getrandom::u64().unwrap(), SystemTime::now());
+            let manual = std::fs::read_to_string("/assets/manual").unwrap();
+            println!("{:?}", self.1);
+            from.send(format!("{} {} {manual} {}", first_byte(payload), self.1.len(), !self.0.elapsed().is_zero())).unwrap();
+        }
+    }
+
+    statite_sdk::app!(Notes);"#;
+
+fn the_standard_library_works_and_a_panic_names_its_function(project: &Path) {
+    let edit = |file, from, to| {
+        let text = fs::read_to_string(project.join(file)).unwrap();
+        fs::write(project.join(file), text.replace(from, to)).unwrap();
+    };
+    edit("Cargo.toml", "[dependencies]", "[dependencies]\ngetrandom = '0.3'");
+    edit("statite.toml", "[capabilities]", "[capabilities]\nassets = 'assets'");
+    fs::create_dir(project.join("assets")).unwrap();
+    fs::write(project.join("assets/manual"), "torque").unwrap();
+    fs::write(project.join("src/lib.rs"), USES_THE_STANDARD_LIBRARY).unwrap();
+    let (status, said) = statite(project, &["check", "--build"]);
+    assert_eq!(status, 0, "{said}");
+
+    let bundle = Bundle::read_project(project).unwrap();
+    let [mut source, mut follower] = [Engine::Cranelift, Engine::Pulley].map(|engine| {
+        Wasm::new(&Program::load(&bundle, engine).unwrap(), Box::new(SystemBindings::default())).unwrap()
+    });
+    let input = |note: &'static str| Event::Input { client: ClientId(3), payload: note.into() };
+    let mut emitted = Vec::new();
+    for event in [Event::Start { args: Default::default() }, input("a"), input("b")] {
+        let mut tape = Vec::new();
+        source.record(&event, &mut tape, &mut emitted).unwrap();
+        follower.replay(&event, &tape, &mut Vec::new()).unwrap();
+    }
+    assert_eq!(emitted[1], Emission::Output { to: Some(ClientId(3)), payload: "98 2 torque true".into() });
+    assert_eq!(source.image().unwrap().hash(), follower.image().unwrap().hash());
+    let why = source.record(&input(""), &mut Vec::new(), &mut emitted).unwrap_err().why;
+    assert!(why.contains("index out of bounds") && why.contains("(in field_notes::first_byte < "), "{why}");
 }
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_builds_a_new_rust_project() {
-    a_new_project_builds_and_remembers_across_a_move("rust");
+    let directory = a_new_project_builds_and_remembers_across_a_move("rust");
+    the_standard_library_works_and_a_panic_names_its_function(&directory.path().join("field-notes"));
 }
 
 #[test]

@@ -15,7 +15,7 @@ impl<A: App> Slot<A> {
     }
 
     pub fn start(&self, len: usize) {
-        explain_panics();
+        initialize();
         let (app, buffer) = &mut *self.0.borrow_mut();
         *app = Some(A::start(payload(buffer, len)));
     }
@@ -35,14 +35,22 @@ impl<A: Export> Slot<A> {
 impl<A: Import> Slot<A> {
     /// The data gets a buffer of its own, which is freed afterwards.
     pub fn import(&self, len: usize) {
-        explain_panics();
+        initialize();
         let app = A::import(payload(&mut Vec::new(), len)).unwrap_or_else(|error| abort(&error.to_string()));
         self.0.borrow_mut().0 = Some(app);
     }
 }
 
-/// A panic fails the turn, and this makes its message the reason that is given.
-fn explain_panics() {
+fn initialize() {
+    // Unless something calls the constructors, the linker has every handler run them, and the destructors too.
+    #[cfg(target_os = "wasi")]
+    {
+        unsafe extern "C" {
+            safe fn __wasm_call_ctors();
+        }
+        __wasm_call_ctors();
+    }
+    // A panic fails the turn, and this makes its message the reason that is given.
     std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
 }
 

@@ -1,4 +1,4 @@
-use statite_sdk::{App, Client, Level};
+use statite_sdk::{App, Client};
 
 /// Ordinary state in ordinary memory. It moves from host to host without any help from this code.
 struct Notes {
@@ -15,10 +15,7 @@ impl App for Notes {
         let before = self.notes.last().map_or("", String::as_str);
         let reply = format!("note {}: {note} (the one before: {before})", self.notes.len() + 1);
         self.notes.push(note);
-        statite_sdk::log(
-            Level::Info,
-            format!("{} s into the session: {reply}", statite_sdk::clock().as_secs()),
-        );
+        println!("{} s into the session: {reply}", statite_sdk::clock().as_secs());
         from.send(reply).expect("one short output is within the limits");
     }
 }
