@@ -1,24 +1,30 @@
 //! Building the apps, each by the command in its own manifest.
 
-use std::fs;
+use std::{fs, thread};
 
 use anyhow::{Context, Result};
 
-use crate::{repository, shell, stamp};
+use crate::{package, repository, shell, stamp};
 
 /// Builds the named apps, or all of them.
 pub fn build(names: &[String]) -> Result<()> {
     let names = if names.is_empty() { all()? } else { names.to_vec() };
-    for name in names {
-        let directory = repository().join("apps").join(&name);
-        let manifest = fs::read_to_string(directory.join("statite.toml"));
-        let manifest: toml::Table =
-            manifest.with_context(|| format!("there is no app `{name}` in apps/"))?.parse()?;
-        let command = manifest.get("build").and_then(toml::Value::as_str);
-        shell(&directory, command.with_context(|| format!("`{name}` has no `build` in its manifest"))?)?;
-        if name == stamp::APP {
-            stamp::write(repository())?;
-        }
+    // Each of the long builds keeps only one core busy.
+    thread::scope(|scope| {
+        let builds: Vec<_> = names.iter().map(|name| scope.spawn(|| build_one(name))).collect();
+        builds.into_iter().try_for_each(|build| build.join().expect("a build does not panic"))
+    })
+}
+
+fn build_one(name: &str) -> Result<()> {
+    let directory = repository().join("apps").join(name);
+    let manifest = fs::read_to_string(directory.join("statite.toml"));
+    let manifest: toml::Table =
+        manifest.with_context(|| format!("there is no app `{name}` in apps/"))?.parse()?;
+    let command = manifest.get("build").and_then(toml::Value::as_str);
+    shell(&directory, command.with_context(|| format!("`{name}` has no `build` in its manifest"))?)?;
+    if name == stamp::APP {
+        stamp::write(repository())?;
     }
     Ok(())
 }
@@ -30,6 +36,7 @@ pub fn test() -> Result<()> {
     let paths = [stamp::MODULE, stamp::STAMP].map(|path| repository().join(path));
     let committed = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     let outcome = build(&[]).and_then(|()| {
+        package::build()?;
         shell(repository(), "cargo test --locked --test reference")?;
         shell(repository(), "cargo test --locked --tests -- --ignored wasm_toolchain")
     });

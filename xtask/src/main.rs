@@ -3,6 +3,7 @@
 mod apps;
 mod arm64;
 mod mutants;
+mod package;
 mod stamp;
 
 use std::{path::Path, process::Command};
@@ -18,6 +19,8 @@ enum Task {
         /// The default is all of them
         names: Vec<String>,
     },
+    /// Put the Rust client and the Rust SDK in target/package, as `.crate` files. Nothing is published
+    Package,
     /// Build every app from its source, and run the tests that need a WebAssembly toolchain
     TestApps,
     /// Build for ARM64, and move a session to such hosts, under qemu-user, and back
@@ -29,6 +32,7 @@ enum Task {
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Apps { names } => apps::build(&names),
+        Task::Package => package::build(),
         Task::TestApps => apps::test(),
         Task::Arm64 => arm64::test(),
         Task::Mutants(options) => mutants::run(options),

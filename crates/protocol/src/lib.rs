@@ -1,13 +1,18 @@
 //! Statite's protocol, free of I/O, clocks and threads. The real host and the simulator drive the
 //! very same state machines: `handle` feeds them, `poll` drains them, and time is an argument.
 
+#![cfg_attr(not(feature = "host"), allow(dead_code, reason = "hosts use the rest"))]
+
 mod app;
 mod backlog;
+#[cfg(feature = "host")]
 mod bookings;
 mod client;
+#[cfg(feature = "host")]
 mod context;
 mod crew;
 mod disk;
+#[cfg(feature = "host")]
 mod driver;
 #[cfg(test)]
 mod fixtures;
@@ -15,15 +20,20 @@ mod ids;
 mod io;
 mod ledger;
 mod machine;
+#[cfg(feature = "host")]
 mod member;
+#[cfg(feature = "host")]
 mod node;
 mod owner;
+#[cfg(feature = "host")]
 mod peer_speeds;
 mod restore;
 mod settings;
+#[cfg(feature = "host")]
 mod source;
 mod speed;
 mod stream;
+#[cfg(feature = "host")]
 mod sync_times;
 mod undo;
 pub mod wire;
@@ -35,6 +45,7 @@ pub use backlog::Backlog;
 pub use client::*;
 pub use crew::*;
 pub use disk::*;
+#[cfg(feature = "host")]
 pub use driver::{Driver, Runner};
 pub use ids::*;
 pub use io::*;

@@ -3,6 +3,7 @@
 mod console;
 mod examples;
 mod keyboard;
+mod packages;
 mod tutorial;
 
 use std::io::{self, Write};
