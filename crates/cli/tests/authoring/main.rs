@@ -1,5 +1,7 @@
 //! An app author's first steps, through the real binary.
 
+mod javascript;
+
 use std::{fs, path::Path, process::Command};
 
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
