@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::keyboard::{Keyboard, REPOSITORY, Running};
 
-fn follow_the_tutorial(language: &str) {
+fn follow_the_tutorial(language: &str, options_for_up: &str) {
     let page = fs::read_to_string(format!("{REPOSITORY}/docs/tutorial.md")).unwrap();
     let transcript = page.split("```").find_map(|block| block.strip_prefix("text\n")).unwrap();
     let commands =
@@ -15,7 +15,11 @@ fn follow_the_tutorial(language: &str) {
         match command.split(' ').nth(1) {
             Some("new") => printed = keyboard.run(&format!("{command} --language {language}")),
             Some("dev") => converse(keyboard.start(command), transcript),
-            Some("up") => _ = cluster.insert(keyboard.start(command)).await_line("Ctrl-C"),
+            Some("up") => {
+                _ = cluster
+                    .insert(keyboard.start(&format!("{command} {options_for_up}")))
+                    .await_line("Ctrl-C")
+            }
             _ => printed = keyboard.run(command),
         }
     }
@@ -46,17 +50,19 @@ fn converse(mut dev: Running, transcript: &str) {
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_follows_the_tutorial_in_rust() {
-    follow_the_tutorial("rust");
+    follow_the_tutorial("rust", "");
 }
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_follows_the_tutorial_in_c() {
-    follow_the_tutorial("c");
+    follow_the_tutorial("c", "");
 }
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_follows_the_tutorial_in_javascript() {
-    follow_the_tutorial("js");
+    // A successor can take longer to compile QuickJS than the fast sky's window of 6 s lasts. The source then leaves
+    // because it is out of range, and not because the operator asked.
+    follow_the_tutorial("js", "--set sky.speedup=1");
 }
