@@ -6,7 +6,7 @@ mod mutants;
 mod package;
 mod stamp;
 
-use std::{path::Path, process::Command};
+use std::{env, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -45,7 +45,13 @@ fn repository() -> &'static Path {
 
 fn shell(directory: &Path, command: &str) -> Result<()> {
     eprintln!("$ {command}");
-    let status = Command::new("sh").args(["-c", command]).current_dir(directory).status();
+    let mut sh = Command::new("sh");
+    // `cargo run` sets these for this program. Ring's build script watches them, so Cargo would rebuild most crates.
+    let describes_xtask = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    for (name, _) in env::vars_os().filter(|(name, _)| name.to_str().is_some_and(describes_xtask)) {
+        sh.env_remove(name);
+    }
+    let status = sh.args(["-c", command]).current_dir(directory).status();
     let status = status.with_context(|| format!("cannot start `sh` in {}", directory.display()))?;
     ensure!(status.success(), "`{command}` failed in {} ({status})", directory.display());
     Ok(())
