@@ -39,7 +39,7 @@ Now:
 | 12 × 49 | 99.8% | 3.1 ms | 99.98% / 100% | 1.14 |
 
 No rule tried keeps the 10 ms promise on the two shells with about twenty hosts to a plane, and `statite plan` says so.
-The pause can be three times the hop there, since a far successor also commits through a far voter.
+The pause can be three times the hop there, since a far successor also commits through a far voter. [Forwarders](far-handovers.md) have since changed that.
 
 ## The links, not the hosts, ran out first
 
