@@ -1,6 +1,7 @@
 //! How the machines find each other, and agree on keys, layout and the start of the sky's schedule.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::ops::Range;
 use std::thread;
@@ -163,17 +164,8 @@ impl Meeting {
 
     /// On any other machine.
     pub fn attend(place: Place, scenario: &Scenario) -> Result<Self, Error> {
-        let (first, deadline) = (place.machines[0], Instant::now() + PATIENCE);
-        let doing = format!("join the first machine, at {first}");
-        let stream = loop {
-            match TcpStream::connect_timeout(&first, CONNECT_TIMEOUT) {
-                Err(_) if Instant::now() < deadline => thread::sleep(CALL_EVERY),
-                outcome => break outcome.doing(&doing)?,
-            }
-        };
-        let mut line = Line::open(stream, &place.secret, Side::Calls, PATIENCE).map_err(|error| {
-            Error::failed(&doing, format!("it has another secret, or is not a lab of this version ({error})"))
-        })?;
+        let doing = format!("join the first machine, at {}", place.machines[0]);
+        let mut line = call(place.machines[0], &place.secret, &doing)?;
         line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
             .doing(&doing)?;
         match line.receive(PATIENCE).doing(&doing)? {
@@ -184,5 +176,46 @@ impl Meeting {
             Message::Refused { why } => Err(Error::failed(doing, why)),
             _ => Err(Error::failed(doing, "it is not a lab of this version")),
         }
+    }
+}
+
+/// Keeps calling while nobody listens. The lab of an earlier run may still hold the port, and resets the calls that
+/// are waiting when it ends.
+fn call(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Line, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let is_early = Instant::now() < deadline;
+        let connected = TcpStream::connect_timeout(&first, CONNECT_TIMEOUT);
+        match connected.map(|stream| Line::open(stream, secret, Side::Calls, PATIENCE)) {
+            Ok(Ok(line)) => return Ok(line),
+            Ok(Err(error)) if is_early && error.kind() == ErrorKind::ConnectionReset => {}
+            Ok(Err(error)) => {
+                let problem = format!("it has another secret, or is not a lab of this version ({error})");
+                return Err(Error::failed(doing, problem));
+            }
+            Err(_) if is_early => {}
+            Err(error) => return Err(error).doing(doing),
+        }
+        thread::sleep(CALL_EVERY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_an_ending_lab_resets_is_made_again() {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").unwrap(), Secret::random());
+        let (first, theirs) = (listener.local_addr().unwrap(), secret.clone());
+        let answering = thread::spawn(move || {
+            // Closing a connection with unread data resets it.
+            listener.accept().unwrap().0.peek(&mut [0]).unwrap();
+            Line::open(listener.accept().unwrap().0, &theirs, Side::Answers, PATIENCE).unwrap()
+        });
+        assert!(call(first, &secret, "call").is_ok());
+        answering.join().unwrap();
     }
 }
