@@ -1,6 +1,6 @@
 # A whole plane passes
 
-[`scenarios/plane-pass.toml`](../scenarios/plane-pass.toml) has 200 sessions, 16 of them full size, leave a plane of eight hosts within
+This is the first round's design, which [bookings](sharing-links.md) have since replaced. [`scenarios/plane-pass.toml`](../scenarios/plane-pass.toml) has 200 sessions, 16 of them full size, leave a plane of eight hosts within
 20 s, four times. Eight links of 180 Mbit/s lead to the next plane, and need 27 s for the packed state alone. A host is killed
 while it is being seeded for the third pass.
 

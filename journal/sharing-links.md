@@ -1,0 +1,62 @@
+# Sessions share links by telling each other what they will send
+
+Each source publishes what it has booked on each link, and on a busy link all sources start their bases in one agreed order. A session's state and its log each cross a thin link once.
+
+## The problem
+
+[Dry runs](dry-runs.md#where-the-design-stands) showed refusals in 88% of drawn scenarios whose links were needed for only 50 to 70% of the time, and above a load of 1 almost nothing was saved.
+Each source planned as if it were alone. Thin links carried two or three bases and logs of one session, all bases shared a link equally and so all were a little late, and a session
+could cross while its majority stayed behind.
+
+## Options
+
+| Option | Result |
+|---|---|
+| [Convoys](plane-pass.md#convoys): each source and successor plan their own sessions together | The design before this one. It cannot see another source's sessions on the same link |
+| A scheduler on the host at each link | Not built. A base over three links would need three grants, and a lost scheduler would need recovery |
+| **Bookings, and an order that all compute alike** | Below. A lost or stale booking costs only time |
+
+Shares of drawn scenarios in which overload was contained: no refusal up to a load of 1, and above it at least 0.7/L of the state never refused.
+[Trials of hosts' speeds](processor-time.md) came in between the first two columns, and account for part of the gain at the lowest loads.
+
+| Load | Convoys, `a1254b2`, 320 seeds | Bookings, `e972e52`, 160 seeds | With the corrections below, `009bed2`, 240 seeds |
+|---|---|---|---|
+| Up to 0.3 | 90% | 100% | @1 |
+| 0.3 to 0.5 | 70% | 100% | @2 |
+| 0.5 to 0.7 | 12% | 100% | @3 |
+| 0.7 to 1 | 5% | 90% | @4 |
+| 1 to 1.5 | 7% | 82% | @5 |
+| Over 1.5 | 2% | 79% | @6 |
+
+In the plan for `fleet.toml`, logs took up to 74% of one link with convoys and take up to about 50% now. In the pass of `overload.toml`, at a load of 1.5, the state never refused went from 25% to 78%.
+
+The order among bases that fit is the largest first. That leaves least of the link unused, and while they cross, the fewest logs are on it. Among those that are late it is the smallest first, since they are served again soonest.
+
+## What failed
+
+**A whole plane asks at once.** When a plane comes within reach, every source finds the link empty and starts. That kept 13% of the state in `overload.toml`, worse than convoys. A base now waits one second on a busy link, so that it has heard of the others.
+
+**Sending every prompt voter's log directly** overloaded the one link between a source and its successor while the links beside it were idle. Such a log may now take a parallel link, at the price of two more hops.
+
+**Bases starved on wide links.** The drawn scenarios have one thin link for each route, and showed none of this. It appeared once `statite plan` followed the fleet's drain, which makes hundreds of sessions want a new member at once: 6 successors were late
+with seed 1, and one had waited 24 s for a base that needs 0.6 s of its link. There were four causes.
+
+| Cause | Now |
+|---|---|
+| An urgent base waited for bases that had started but were trickling towards deadlines 100 s away | Those count only if they are due sooner. Those that others wait for speed up to the most urgent waiter's need |
+| An overdue base is due "now", and others' bookings are older than one's own. So each was behind all the rest, and the link was idle | Overdue bases go in the order in which they joined the queue |
+| A successor waited to be seeded from a nearer newcomer that was due a minute later | It waits only for one that is due as soon |
+| All waiting sessions saw the other donor's link as empty, and changed together | A session counts only those with a lower number, and bases that have started |
+
+After the first alone, three seeds of four still had 4 to 10 late successors. After the second and third, none of eight had any.
+
+## What is still missed
+
+@MISSED
+
+## Wrong guesses
+
+- I expected the order of bases to matter most. The logs mattered as much: a full-size session's is 7 Mbit/s, and every learner on the far side had its own.
+- I took 890 late successors in the first plan with bookings for a fault of the queue. The plan's own model let a deadline recede at every step, which no donor does.
+- I thought that turns would do no harm on links with room to spare, since they apply only to busy ones. But a link is busy for any base that is overdue, and after a fault many are.
+- When the plan's donors were made to aim at 70% of the time left, as real ones do, advice wavered under a fast sky, and a host was dropped and seeded again. I left the plan's donors as they were, so it may count fewer bases than a run.
