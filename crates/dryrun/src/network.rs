@@ -32,8 +32,14 @@ pub(crate) struct StreamId {
 struct Stream {
     last_arrival: Duration,
     /// What met a full queue. It stands for packets that were dropped, and is tried again each round trip.
-    held: VecDeque<(u64, Event)>,
+    held: VecDeque<Message>,
     held_bytes: u64,
+}
+
+struct Message {
+    bytes: u64,
+    spread: Duration,
+    event: Event,
 }
 
 struct Route {
@@ -71,16 +77,12 @@ impl<'a> Network<'a> {
         let Some((light, wait, is_full)) = self.survey(id.from.host, id.to, now) else { return };
         let stream = self.streams.entry(id).or_default();
         if stream.held.is_empty() && !is_full {
-            // A piece of a base is of use only once all of it is there. The inputs in an entry went one by one.
-            let whole = if id.lane.is_none() { spread } else { Duration::ZERO };
-            stream.last_arrival = stream.last_arrival.max(now + light + wait + whole);
-            agenda.at(stream.last_arrival, event);
-            self.carry(id, bytes, now, spread);
+            self.deliver(agenda, id, Message { bytes, spread, event }, light + wait);
         } else if stream.held_bytes < MOST_HELD {
             if stream.held.is_empty() {
                 agenda.after(2 * light + wait, Event::Retry(id));
             }
-            stream.held.push_back((bytes, event));
+            stream.held.push_back(Message { bytes, spread, event });
             stream.held_bytes += bytes;
         }
     }
@@ -100,12 +102,41 @@ impl<'a> Network<'a> {
         }
     }
 
+    /// A log sends all that it has held at once. The courier's stream keeps to its rate, and so sends one piece at a time.
     pub fn retry(&mut self, agenda: &mut Agenda<Event>, id: StreamId) {
-        let stream = self.streams.entry(id).or_default();
-        stream.held_bytes = 0;
-        for (bytes, event) in std::mem::take(&mut stream.held) {
-            self.send(agenda, id, bytes, Duration::ZERO, event);
+        loop {
+            let survey = self.survey(id.from.host, id.to, agenda.now());
+            let stream = self.streams.entry(id).or_default();
+            let Some((light, wait, is_full)) = survey else {
+                *stream = Stream { last_arrival: stream.last_arrival, ..Stream::default() };
+                return;
+            };
+            if is_full && !stream.held.is_empty() {
+                return agenda.after(2 * light + wait, Event::Retry(id));
+            }
+            let Some(mut message) = stream.held.pop_front() else { return };
+            stream.held_bytes -= message.bytes;
+            let is_paced = id.lane.is_none() && !stream.held.is_empty();
+            if is_paced {
+                agenda.after(message.spread, Event::Retry(id));
+            } else if id.lane.is_some() {
+                message.spread = Duration::ZERO;
+            }
+            self.deliver(agenda, id, message, light + wait);
+            if is_paced {
+                return;
+            }
         }
+    }
+
+    /// Follows a survey, which gave the `delay`.
+    fn deliver(&mut self, agenda: &mut Agenda<Event>, id: StreamId, message: Message, delay: Duration) {
+        let (now, stream) = (agenda.now(), self.streams.entry(id).or_default());
+        // A piece of a base is of use only once all of it is there. The inputs in an entry went one by one.
+        let whole = if id.lane.is_none() { message.spread } else { Duration::ZERO };
+        stream.last_arrival = stream.last_arrival.max(now + delay + whole);
+        agenda.at(stream.last_arrival, message.event);
+        self.carry(id, message.bytes, now, message.spread);
     }
 
     pub fn held_bytes(&self, id: StreamId) -> u64 {
