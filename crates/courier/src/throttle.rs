@@ -11,6 +11,10 @@ const TOLERATED_QUEUE: f64 = 0.0012;
 /// The same while a deadline is slipping. A session that misses its window waits for seconds, and on
 /// a busy machine or a thin link, late threads and live bursts alone look like the shorter queue.
 const TOLERATED_WHEN_PRESSED: f64 = 0.003;
+/// A quiet machine has this much spread, from jitter and from the queue's own growth.
+const QUIET_SPREAD: f64 = 0.001;
+/// The spread is averaged over about this many rounds.
+const SPREAD_ROUNDS: f64 = 16.0;
 /// The least growth in a round while a deadline is slipping. On a thin link rounds are few.
 const PRESSED_BOLDNESS: f64 = 0.02;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
@@ -42,6 +46,8 @@ pub(crate) struct Throttle {
     suspect: f64,
     rounds_beyond: u32,
     last_queue: f64,
+    /// How much the delays within a round differ, as a moving average. A standing queue delays them all alike.
+    spread: f64,
     /// The least delays of this period and the one before. Whatever they include is not a queue.
     baselines: [f64; 2],
     period_began: Instant,
@@ -53,13 +59,14 @@ struct Round {
     began: Instant,
     probes: u32,
     least_delay: f64,
+    most_delay: f64,
     /// For how many seconds what was sent would occupy the whole capacity.
     busy: f64,
 }
 
 impl Round {
     fn new(began: Instant) -> Self {
-        Self { began, probes: 0, least_delay: f64::INFINITY, busy: 0.0 }
+        Self { began, probes: 0, least_delay: f64::INFINITY, most_delay: f64::NEG_INFINITY, busy: 0.0 }
     }
 }
 
@@ -73,6 +80,7 @@ impl Throttle {
             suspect: 0.0,
             rounds_beyond: u32::MAX,
             last_queue: 0.0,
+            spread: 0.0,
             baselines,
             period_began: now,
             round: Round::new(now),
@@ -101,11 +109,16 @@ impl Throttle {
         }
         self.round.probes += 1;
         self.round.least_delay = self.round.least_delay.min(delay);
+        self.round.most_delay = self.round.most_delay.max(delay);
         if self.round.probes < PROBES_PER_ROUND {
             return;
         }
 
-        let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]);
+        self.spread += (self.round.most_delay - self.round.least_delay - self.spread) / SPREAD_ROUNDS;
+        // On a busy machine even the quickest probe of a round is often late. While a deadline is slipping, as much delay
+        // as the usual spread is put down to that: live traffic there is already as late.
+        let noise = if self.pressed { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
+        let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]) - noise;
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
         if queue > if self.pressed { TOLERATED_WHEN_PRESSED } else { TOLERATED_QUEUE } {
             self.back_off(queue, round_trip, if self.is_backlogged { self.share } else { used });
@@ -197,6 +210,18 @@ mod tests {
     fn spells_of_late_probes_do_not_starve_a_sender_that_is_pressed() {
         let (used, _) = share_a_link(1, true, |probe| if probe % 40 < 10 { 0.0025 } else { 0.0 });
         assert!(used > 0.75, "{used}");
+    }
+
+    #[test]
+    fn a_busy_machine_does_not_starve_a_sender_that_is_pressed() {
+        for mean in [0.001, 0.003, 0.007, 0.015] {
+            // Exponential delays, each of which holds up two probes in a row.
+            let uniform = |probe: u32| {
+                f64::from((probe / 2 + 1).pow(2).wrapping_mul(2_654_435_761) >> 8 | 1) / 16_777_216.0
+            };
+            let (used, _) = share_a_link(1, true, |probe| -mean * uniform(probe).ln());
+            assert!(used > 0.7, "{used} with delays of {mean} s");
+        }
     }
 
     #[test]
