@@ -19,14 +19,14 @@ could cross while its majority stayed behind.
 Shares of drawn scenarios in which overload was contained: no refusal up to a load of 1, and above it at least 0.7/L of the state never refused.
 [Trials of hosts' speeds](processor-time.md) came in between the first two columns, and account for part of the gain at the lowest loads.
 
-| Load | Convoys, `a1254b2`, 320 seeds | Bookings, `e972e52`, 160 seeds | With the corrections below, `009bed2`, 240 seeds |
+| Load | Convoys, `a1254b2`, 320 seeds | Bookings, `e972e52`, 160 seeds | With the corrections below, 240 seeds |
 |---|---|---|---|
-| Up to 0.3 | 90% | 100% | @1 |
-| 0.3 to 0.5 | 70% | 100% | @2 |
-| 0.5 to 0.7 | 12% | 100% | @3 |
-| 0.7 to 1 | 5% | 90% | @4 |
-| 1 to 1.5 | 7% | 82% | @5 |
-| Over 1.5 | 2% | 79% | @6 |
+| Up to 0.3 | 90% | 100% | 100% |
+| 0.3 to 0.5 | 70% | 100% | 100% |
+| 0.5 to 0.7 | 12% | 100% | 100% |
+| 0.7 to 1 | 5% | 90% | 94% |
+| 1 to 1.5 | 7% | 82% | 91% |
+| Over 1.5 | 2% | 79% | 90% |
 
 In the plan for `fleet.toml`, logs took up to 74% of one link with convoys and take up to about 50% now. In the pass of `overload.toml`, at a load of 1.5, the state never refused went from 25% to 78%.
 
@@ -50,9 +50,21 @@ with seed 1, and one had waited 24 s for a base that needs 0.6 s of its link. Th
 
 After the first alone, three seeds of four still had 4 to 10 late successors. After the second and third, none of eight had any.
 
+**A busy machine looked like a queue.** `plane-pass.toml` has no refusal in a dry run, and had 183 and then 104 on 32 real cores, 30 of them busy. Its thin links were about a quarter full. The throttle backs off when the quickest of
+three probes is 3 ms late, and on that machine inputs were 7 ms late at the median. With such delays in a model of one link, a sender used 4% of it. One whose deadline is slipping now discounts the usual spread of its probes, and uses 79%.
+Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](../docs/results/README.md) have the runs since.
+
+**The dry run was wrong once.** It sent a transfer's dropped pieces again all at once, which a paced sender does not, and the bursts could keep a log off a link for a minute. Before that was corrected,
+the last column had 97% at 0.5 to 0.7, 86% at 1 to 1.5 and 92% above.
+
 ## What is still missed
 
-@MISSED
+    statite dry-run --draw 0 --count 240
+
+None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, eight save less than 0.7/L of the state: seeds 30, 45, 69, 126, 158, 165, 189 and 206. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,463 bases, 85 went to a host that was too slow.
+
+In those that I read, the links are 10 to 20 Mbit/s, so that one session's log takes most of one. The load assumes that a log can be split over links, and it cannot. When two meet on a link, their followers are passed over
+as silent and are seeded again, which wastes what had crossed. In 69 and 189, sessions that never get a turn are refused when the old plane sets. Splitting a log over links, or holding a learner's log back until its base has arrived, would be the next design.
 
 ## Wrong guesses
 
