@@ -2,22 +2,28 @@
 """Audits Statite's promises from outside. See README.md. Exits with 1 for a wrong answer, 3 for a late one."""
 
 import argparse
+import contextlib
 import json
+import os
 import random
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import checker
+import editions
 import probes
+import skies
 from cells import CellFaults
+from changes import Changes
 from deployment import Deployment, Program
-from faults import Faults
 from forwarder import FIRST_HOST, FIRST_TERMINAL, Forwarder
 from load import Ground
+from paths import PathFaults, start_forwarder
 
-PORT = 7400
+PORT, LARGE_MIB = 7400, 32
 
 
 def address(text):
@@ -25,34 +31,68 @@ def address(text):
     return ip, int(port)
 
 
+def sky_for(options):
+    if options.plan in ("crossings", "relays"):
+        return (skies.far if options.plan == "crossings" else skies.thin)(options.speedup)
+    return skies.train(options.hosts, options.seed, options.speedup, 170 if options.plan == "empty-sky" else 0)
+
+
+def start_host(deployment, process, options):
+    command = [deployment.statite, "host", deployment.directory / f"host-{process}.toml"]
+    if options.plan == "overload":
+        cores = sorted(os.sched_getaffinity(0))
+        command = ["taskset", "-c", cores[(options.net * 7 + process) % len(cores)], *command]
+    # The first sources are hosts 0 and 1, so this one soon leads.
+    wrong_by = random.Random(options.seed).choice([-3600, 2 * 86400 + 20]) if "clocks" in options.amid and process == 2 else 0
+    return Program(command, options.out / f"host-{process}.log", deployment.wrong_clock(wrong_by) if wrong_by else None)
+
+
+@contextlib.contextmanager
+def operators(ground):
+    """What `--amid` asks for goes on meanwhile."""
+    amid, until, jobs = ground.options.amid, ground.began + ground.options.duration, []
+    with ThreadPoolExecutor(len(ground.sessions) + 2) as pool:
+        if "upgrades" in amid:
+            jobs += [pool.submit(editions.keep_upgrading, ground, session, until) for session in ground.sessions.values()]
+        if "changes" in amid:
+            changes = Changes(ground)
+            jobs += [pool.submit(changes.keep_renewing), pool.submit(changes.keep_changing, until)]
+        yield
+    for job in jobs:
+        job.result()
+
+
 def local(options):
     """Run hosts, network, ground and faults on this machine, then check."""
-    out, net = options.out, options.net
+    out, net, sky = options.out, options.net, sky_for(options)
     out.mkdir(parents=True)
-    deployment, data = Deployment(options.statite, out / "cluster"), out.resolve() / "data"
+    deployment, data, options.hosts = Deployment(options.statite, out / "cluster"), out.resolve() / "data", sky.hosts
     parties = range(FIRST_HOST, FIRST_HOST + options.hosts * options.cells)
     binds, public = ([(f"127.{net}.{side}.{party}", PORT) for party in parties] for side in (0, 1))
-    deployment.prepare(public, options.seed, data, binds, 170 if options.plan == "empty-sky" else 0, options.cells)
-    deployment.let_operators_bypass(f"127.{net}.1.", f"127.{net}.0.")
+    deployment.prepare(public, sky, data, binds, options.cells, host_keys(options))
+    if options.state_mib > LARGE_MIB:
+        deployment.use_large_packets()
+    # A file with other addresses could not be signed as the next version.
+    if "changes" not in options.amid:
+        deployment.let_operators_bypass(f"127.{net}.1.", f"127.{net}.0.")
     firsts = range(0, len(parties), options.hosts)
     windows = [(first + host, *window) for first in firsts for host, *window in deployment.windows()]
-    forwarder = Forwarder(net, PORT, windows, options.seed)
+    forwarder = Forwarder(net, PORT, windows, options.seed, sky.delays)
     options.sink, options.listen = (f"127.{net}.2.1", 7200), (f"127.{net}.2.1", 7300)
-    ground = Ground(deployment, out, options, [f"127.{net}.0.{FIRST_TERMINAL + index}" for index in range(2)])
-    hosts = [
-        Program([deployment.statite, "host", deployment.directory / f"host-{host}.toml"], out / f"host-{host}.log")
-        for host in range(len(parties))
-    ]
-    ground.hosts = hosts
+    ground = Ground(deployment, out, options, [f"127.{net}.0.{FIRST_TERMINAL + index}" for index in range(3)])
+    ground.hosts = hosts = [start_host(deployment, process, options) for process in range(len(parties))]
+    if options.plan == "crossings":
+        ground.programs["forwarder"] = start_forwarder(deployment, net, out)
     try:
         time.sleep(1)
         ground.start()
-        if options.plan == "hostile":
-            probes.run(ground, binds, options.seed)
-        else:
-            faults = (CellFaults if options.cells > 1 else Faults)(ground, hosts, forwarder, data, options.seed)
-            faults.inflict(options.plan, ground.began + options.duration)
-        ground.finish()
+        with operators(ground):
+            if options.plan == "hostile":
+                probes.run(ground, binds, options.seed)
+            else:
+                faults = (CellFaults if options.cells > 1 else PathFaults)(ground, hosts, forwarder, data, options.seed)
+                faults.inflict(options.plan, ground.began + options.duration)
+            ground.finish()
     finally:
         for index, host in enumerate(hosts):
             host.kill()
@@ -63,26 +103,32 @@ def local(options):
     return check(options)
 
 
+def host_keys(options):
+    """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much scrap."""
+    return 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "scrap_mib = 300\n" * (options.state_mib > LARGE_MIB)
+
+
 def prepare(options):
     """Write keys and configurations for hosts on other machines."""
-    binds = [("0.0.0.0", port) for _, port in options.hosts]
-    Deployment(options.statite, options.out).prepare(options.hosts, options.seed, options.data, binds)
+    binds, sky = [("0.0.0.0", port) for _, port in options.hosts], skies.train(len(options.hosts), options.seed, options.speedup)
+    Deployment(options.statite, options.out).prepare(options.hosts, sky, options.data, binds, keys=host_keys(options))
 
 
 def load(options):
     """Load hosts that are already running, and kill a terminal now and then."""
     options.out.mkdir(parents=True)
-    ground = Ground(Deployment(options.statite, options.deployment), options.out, options, [None, None])
-    draw = random.Random(options.seed)
+    ground = Ground(Deployment(options.statite, options.deployment), options.out, options, [None] * 3)
+    options.hosts, draw = len(ground.deployment.windows()), random.Random(options.seed)
     try:
         ground.start()
-        while time.time() + 25 < ground.began + options.duration:
-            time.sleep(draw.uniform(10, 20))
-            index = draw.randrange(2)
-            ground.faults.add("fault", "single", f"kill terminal {index}")
-            ground.terminals[index].kill()
-            ground.terminals[index].start()
-        ground.finish()
+        with operators(ground):
+            while time.time() + 25 < ground.began + options.duration:
+                time.sleep(draw.uniform(10, 20))
+                index = draw.randrange(2)
+                ground.faults.add("fault", "single", f"kill terminal {index}")
+                ground.terminals[index].kill()
+                ground.terminals[index].start()
+            ground.finish()
     finally:
         ground.stop()
 
@@ -106,15 +152,21 @@ def main():
         if action is not check:
             command.add_argument("--statite", default=Path(__file__).parent / "../target/release/statite")
             command.add_argument("--seed", type=int, required=True)
+            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks"])
+            command.add_argument("--state-mib", type=int, default=8)
+        if action in (local, prepare):
+            command.add_argument("--speedup", type=float, default=10, help="of the sky; a host rises every 70 s of its time")
         if action in (local, load):
             command.add_argument("--sessions", type=int, default=3)
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
     plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
+    plans += ["crossings", "relays", "backlogs", "overload"]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--cells", type=int, default=1, help="processes on each host")
+    commands[local].add_argument("--stories", nargs="+", help="for attacks.py; the plan chooses by default")
     commands[load].set_defaults(cells=1)
     commands[local].add_argument("--net", type=int, default=201, help="use the addresses 127.NET.*.*")
     commands[prepare].add_argument("--hosts", type=address, nargs="+", required=True, metavar="IP:PORT")

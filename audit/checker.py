@@ -4,18 +4,25 @@ import json
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+import editions
+import intruders
+import model
 import record
 from safety import Safety
 from service import Service
 
 SAFETY = ["one emitter", "one value", "order", "kept", "effects once", "no divergence", "honest refusal"]
+SAFETY += [editions.PROMISE]
 SERVICE = ["abrupt loss", "refusal is rare", "overhead", "every input served"]
 
 
-def judge_session(name, session, events, sink_events, faults, windows):
-    safety = Safety(name, session, events, sink_events)
+def judge_session(name, session, events, sink_events, faults, windows, pages=model.FIRST_PAGES, orders=()):
+    safety = Safety(name, session, events, sink_events, pages)
     clients = [Service(client, events, faults, windows) for client in range(2)]
-    wrong = list(safety.violations)
+    ran = [report.who for _, report in sorted(safety.history.items()) if report.kind == model.UPGRADED]
+    orders = [fields[1:] for _, kind, *fields in orders if kind == "upgrade" and fields[0] == session]
+    wrong = safety.violations + editions.judge(orders, ran, safety.finished)
+    safety.samples[editions.PROMISE] = len(ran)
     if events[-1][1] != "end":
         wrong.append(("record", "it is cut short"))
     offered, served = sum(len(each.due) for each in clients), sum(len(each.served) for each in clients)
@@ -47,6 +54,7 @@ def judge_session(name, session, events, sink_events, faults, windows):
         "counts": Counter(
             offered=offered, served=served, turns=len(safety.history), effects=len(safety.effects),
             repeats_compared=safety.repeats, handovers=len(clients[0].moves), final_states=int(safety.finished),
+            upgrades=len(ran), upgrades_ordered=len(orders),
         ),
         "refusals": Counter(reason for each in clients for _, reason in each.refusals),
         "resume_s": resumes,
@@ -76,7 +84,8 @@ def read_faults(events):
     for at, kind, *fields in events:
         if kind == "fault":
             faults.append([at, at, *fields])
-        elif kind == "healed":
+        elif kind == "healed" and faults and faults[-1][0] == faults[-1][1]:
+            # A fault that found no mark has nothing to end.
             faults[-1][1] = at
     return faults
 
@@ -95,7 +104,7 @@ def judge(out):
     faults = sorted(fault for events in lists for fault in read_faults(events))
     with ProcessPoolExecutor(4) as pool:
         jobs = [
-            pool.submit(judge_file, out, name, session, sink_events, faults, run["windows"])
+            pool.submit(judge_file, out, name, session, sink_events, faults, run["windows"], run["pages"], happened)
             for name, session in run["sessions"].items()
         ]
         sessions = [job.result() for job in jobs]
@@ -104,12 +113,15 @@ def judge(out):
         return [item for session in sessions for item in session[key]]
 
     others = [f"{kind}: {fields}" for _, kind, *fields in happened if kind in ("crashed", "probe failed")]
+    admission, intrusions = intruders.judge(out)
+    others += intrusions
     verdict = {
         "seed": run["seed"],
         "wrong": gathered("wrong") + others + ["the sink's record is cut short"] * (sink_events[-1][1] != "end"),
         "late": gathered("late"),
-        "promises": standings(sessions),
+        "promises": standings(sessions) | {intruders.PROMISE: admission},
         "faults": [what for *_, what in faults],
+        "reached": Counter(fields[0] for _, kind, *fields in happened if kind == "reached"),
         "probes_passed": [fields[0] for _, kind, *fields in happened if kind == "probe passed"],
         **{key: sum((session[key] for session in sessions), Counter()) for key in ("samples", "unchecked", "counts", "refusals")},
         **{key: spread(gathered(key)) for key in ("resume_s", "pause_ms", "latency_ms")},

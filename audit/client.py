@@ -64,6 +64,11 @@ class Client:
             self.abandoned.append(self.connection)
             self.connection, self.terminal = None, terminal
 
+    def renew(self, token):
+        if token != self.token and self.connection:
+            self.say(type="renew", token=token)
+        self.token = token
+
     def say(self, **message):
         self.connection.send(frames.TEXT, json.dumps(message).encode())
 

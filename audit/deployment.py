@@ -1,14 +1,16 @@
 """Keys, a sky and hosts' configurations, made as docs/operating.md says, and the commands that use them."""
 
+import contextlib
 import json
-import random
+import os
+import re
 import shutil
+import signal
 import subprocess
 import tomllib
 from datetime import datetime
 from pathlib import Path
 
-SPEEDUP, RISE_EVERY_S = 10, 70
 ENGINES = ["cranelift", "winch"]
 
 
@@ -18,33 +20,39 @@ class Deployment:
     def __init__(self, statite, directory):
         self.statite, self.directory = str(Path(statite).resolve()), Path(directory).resolve()
         self.cluster = self.operators_cluster = self.directory / "cluster.toml"
+        self.installed = self.directory / "installed.toml"
 
-    def prepare(self, addresses, seed, data, binds=None, gap_s=0, cells=1):
+    def prepare(self, addresses, sky, data, binds=None, cells=1, keys=""):
         """Processes are called at `addresses`, listen at `binds`, and keep their disks under `data`.
 
         They are numbered cell by cell, so in the first cell a process has its host's number.
         """
-        draw, hosts = random.Random(seed), range(len(addresses) // cells)
-        # Without a gap two hosts are always overhead, so every single fault leaves a standby.
-        passes = ", ".join(
-            f"{{ host = {host}, rise_s = {rise}, set_s = {rise + 2 * RISE_EVERY_S + draw.randint(30, 60)} }}"
-            for host in hosts
-            for rise in [(host - 1) * RISE_EVERY_S]
-        )
+        hosts = range(len(addresses) // cells)
         self.directory.mkdir(parents=True)
+        (self.directory / "sky.toml").write_text(sky.text)
         sky = self.directory / "sky.toml"
-        period = len(hosts) * RISE_EVERY_S + gap_s
-        sky.write_text(f'[sky]\nspeedup = {SPEEDUP}\nsites = ["farm"]\nperiod_s = {period}\npasses = [{passes}]\n')
         listed = ",".join("+".join(f"{ip}:{port}" for ip, port in addresses[host :: len(hosts)]) for host in hosts)
         self.run("keys", "new", self.directory, "--hosts", listed, "--sky", sky, *["--cells", cells] * (cells > 1))
+        self.install()
         for process, (ip, port) in enumerate(binds or addresses):
             cell, host = divmod(process, len(hosts))
             name, identity = (f"{host}.{cell}", f"id = {host}\ncell = {cell}") if cell else (host, f"id = {host}")
             (self.directory / f"host-{process}.toml").write_text(
-                f'{identity}\ncluster = "cluster.toml"\ncredentials = "host-{name}.credential"\n'
+                f'{keys}{identity}\ncluster = "installed.toml"\ncredentials = "host-{name}.credential"\n'
                 f'log_directory = "{data}/{process}/log"\nbase_directory = "{data}/{process}/bases"\n'
                 f'engine = "{ENGINES[host % 2]}"\n[bind]\nlive = "{ip}:{port}"\nbulk = "{ip}:{port + 1}"\n'
             )
+
+    def install(self):
+        """Hosts and terminals have their own copy of the cluster file, and do not see the operator's edits."""
+        shutil.copy(self.cluster, self.directory / "installing.toml")
+        (self.directory / "installing.toml").rename(self.installed)
+
+    def use_large_packets(self):
+        """The audit's network cannot carry full-size bases in small ones. A file of version 0 needs no signature."""
+        text = re.sub(r"(?m)^signature = .*\n", "", self.cluster.read_text())
+        self.cluster.write_text(text.replace("version = 1", "version = 0").replace("mtu = 1500", "mtu = 16000"))
+        self.install()
 
     def let_operators_bypass(self, public_prefix, real_prefix):
         self.operators_cluster = self.directory / "direct.toml"
@@ -75,13 +83,27 @@ class Deployment:
     def token(self, session, client, *flags):
         return self.operate("token", session, "--client", client, *flags)
 
+    def ask(self, *arguments):
+        """The exit status and the JSON of a command that may well fail."""
+        words = [self.statite, *map(str, arguments), "--json", "--cluster", self.operators_cluster]
+        done = subprocess.run(words, capture_output=True, text=True)
+        return done.returncode, json.loads(done.stdout or "{}") | {"errors": done.stderr[-400:]}
+
+    def wrong_clock(self, seconds):
+        """The environment in which a program's wall clock is out by so much."""
+        library = self.directory / "wrong_clock.so"
+        if not library.exists():
+            source = Path(__file__).parent / "app/wrong_clock.c"
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        return {"LD_PRELOAD": str(library), "WRONG_BY_S": str(seconds)}
+
     def windows(self):
         """(host, first rise, length, period) for each pass, in seconds of the wall clock."""
         epoch = datetime.fromisoformat(tomllib.loads(self.cluster.read_text())["epoch"]).timestamp()
         sky = tomllib.loads((self.directory / "sky.toml").read_text())["sky"]
-        period = sky["period_s"] / SPEEDUP
+        speedup, period = sky["speedup"], sky["period_s"] / sky["speedup"]
         return [
-            (each["host"], epoch + each["rise_s"] / SPEEDUP, (each["set_s"] - each["rise_s"]) / SPEEDUP, period)
+            (each["host"], epoch + each["rise_s"] / speedup, (each["set_s"] - each["rise_s"]) / speedup, period)
             for each in sky["passes"]
         ]
 
@@ -93,13 +115,24 @@ def in_range(windows, at, slack=0):
 class Program:
     """A host or a terminal, which can be killed and started again."""
 
-    def __init__(self, command, log):
+    def __init__(self, command, log, environment=None):
+        self.environment = os.environ | (environment or {})
         self.command, self.log, self.crashes = [str(word) for word in command], open(log, "a"), []
         self.start()
 
     def start(self):
         # Python ignores SIGXFSZ. So must the program, for a limit on files to be a failed write and not a death.
-        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, restore_signals=False)
+        self.process = subprocess.Popen(
+            self.command, stdout=self.log, stderr=self.log, env=self.environment, restore_signals=False
+        )
+
+    def reload(self):
+        """A program that is only just starting would die of the signal, and reads its files anyway."""
+        process = self.process
+        with contextlib.suppress(OSError):
+            caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{process.pid}/status").read_text())[1]
+            if int(caught, 16) >> signal.SIGHUP - 1 & 1:
+                process.send_signal(signal.SIGHUP)
 
     def kill(self, wait=True):
         if self.process.poll() is not None:

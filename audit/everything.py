@@ -20,16 +20,31 @@ PLANS = {
 RUNS = [(program, plan) for program, plans in PLANS.items() for plan in plans.split()]
 # Runs are only ever added at the end, so that a seed keeps its meaning.
 WITH_CELLS = [("audit", "satellites"), ("attacks", "satellites"), ("attacks", "bedlam"), ("attacks", "strays")]
-RUNS = [(*each, 1) for each in RUNS + [("audit", "rebounds"), ("loud", "rebounds")]] + [(*each, 2) for each in WITH_CELLS]
+RUNS = [(*each, 1, "") for each in RUNS + [("audit", "rebounds"), ("loud", "rebounds")]] + [(*each, 2, "") for each in WITH_CELLS]
+LANGUAGES, FULL_SIZE = "--stories relapses commands scripts", "--state-mib 256 --sessions 1 --speedup 5 --duration 90"
+RUNS += [
+    ("audit", "crews", 1, "--amid upgrades"),
+    ("audit", "restless", 1, "--amid upgrades"),
+    ("audit", "disks", 1, "--amid changes clocks --duration 60"),
+    ("audit", "crews", 1, "--amid changes upgrades --duration 60"),
+    ("audit", "crossings", 1, "--duration 70"),
+    ("audit", "relays", 1, "--duration 60"),
+    ("audit", "backlogs", 1, ""),
+    ("attacks", "overload", 1, ""),
+    ("attacks", "crews", 1, LANGUAGES),
+    ("attacks", "bedlam", 1, LANGUAGES),
+    ("audit", "disks", 1, f"{FULL_SIZE} --amid upgrades"),
+    ("audit", "crews", 1, FULL_SIZE),
+]
 
 
 def run(options, index):
-    (program, plan, cells), seed = RUNS[index], options.seed + index
+    (program, plan, cells, flags), seed = RUNS[index], options.seed + index
     out, began = options.out / f"{program}-{plan}-{seed}", time.time()
     command = [sys.executable, HERE / f"{program}.py", "local", out, "--plan", plan, "--seed", seed]
     command += ["--statite", options.out / "statite", "--net", options.net + index]
     command += ["--hosts", 8] * (plan == "strays" and cells == 1) + ["--cells", cells]
-    command += ["--duration", 100, "--sessions", 4] * (plan == "satellites")
+    command += ["--duration", 100, "--sessions", 4] * (plan == "satellites") + flags.split()
     with open(f"{out}.log", "w") as log:
         print(*command, file=log, flush=True)
         subprocess.run(list(map(str, command)), stdout=log, stderr=log)
@@ -38,6 +53,8 @@ def run(options, index):
     verdict = json.loads((out / "verdict.json").read_text())
     counts = ", ".join(f"{len(verdict[key])} {key}" for key in ("faults", "wrong", "late"))
     print(f"{out.name}: {counts}, {time.time() - began:.0f} s", *verdict["wrong"], sep="\n    ", flush=True)
+    if not (verdict["wrong"] or verdict["late"] or options.keep):
+        shutil.rmtree(out)
     return verdict | {"program": program}
 
 
@@ -46,21 +63,25 @@ def main():
     parser.add_argument("statite", type=Path)
     parser.add_argument("out", type=Path)
     parser.add_argument("--seed", type=int, required=True, help="the first run's; each later one adds 1")
-    parser.add_argument("--jobs", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=5)
     parser.add_argument("--net", type=int, default=201, help="the first run's; each later one adds 1")
     parser.add_argument("--only", choices=PLANS)
+    parser.add_argument("--first", type=int, default=0, help="leave out the runs before this one")
+    parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
     # Hosts are started again and again, and a build meanwhile must not change what they run.
     shutil.copy(options.statite, options.out / "statite")
     chosen = [index for index, (program, *_) in enumerate(RUNS) if options.only in (None, program)]
+    # The longest runs are the last, and start first.
+    chosen = [index for index in reversed(chosen) if index >= options.first]
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = [verdict for verdict in pool.map(lambda index: run(options, index), chosen) if verdict]
     (options.out / "statite").unlink()
 
     promises, counts = defaultdict(Counter), defaultdict(Counter)
     for verdict in verdicts:
-        counts[verdict["program"]].update(verdict["counts"], runs=1, faults=len(verdict["faults"]))
+        counts[verdict["program"]].update(verdict["counts"] | verdict.get("reached", {}), runs=1, faults=len(verdict["faults"]))
         for promise, standing in verdict["promises"].items():
             promises[promise][standing] += 1
     for name, tally in (counts | promises).items():

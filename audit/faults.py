@@ -232,6 +232,7 @@ class Faults:
         return {
             "calm": [],
             "strays": [],
+            "overload": [lambda: self.kill("kept"), lambda: self.kill("emptied"), lambda: self.freeze(1, 3)],
             "disks": [lambda disk=disk: self.kill(disk) for disk in disks]
             + [lambda: self.freeze(0.2, 0.38, 0.45), lambda: self.freeze(1, 3), lambda: self.kill_terminal(0, 1, 3)],
             "links": [

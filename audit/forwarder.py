@@ -2,6 +2,7 @@
 
 Party N listens on 127.NET.0.N and is known to the others as 127.NET.1.N. This process owns the
 second set of addresses, so nothing gets round it. Hosts are parties 1 up, and terminals 101 up.
+Operators call from 127.0.0.1, and reach every host at all times.
 """
 
 import heapq
@@ -14,21 +15,32 @@ import time
 
 from deployment import in_range
 
-FIRST_HOST, FIRST_TERMINAL = 1, 101
+FIRST_HOST, FIRST_TERMINAL, SITE_FORWARDER, OPERATOR = 1, 101, 110, 120
+LIVE, BULK, PARTIES = 0, 1, 128
 
 
 class Forwarder:
-    def __init__(self, net, port, windows, seed):
+    def __init__(self, net, port, windows, seed, delays):
         self.rules, rules = multiprocessing.Pipe()
-        self.process = multiprocessing.Process(target=forward, args=(net, port, windows, seed, rules), daemon=True)
+        self.carried = multiprocessing.RawArray("q", PARTIES * PARTIES * 2)
+        delays = {(FIRST_HOST + one, FIRST_HOST + other): delay for (one, other), delay in delays.items()}
+        arguments = net, port, windows, seed, delays, self.carried, rules
+        self.process = multiprocessing.Process(target=forward, args=arguments, daemon=True)
         self.process.start()
+
+    def flows(self, seconds, bytes_per_second):
+        """(from, to, plane) for all that carry at least so much in the next while."""
+        before = self.carried[:]
+        time.sleep(seconds)
+        busy = [at for at, now in enumerate(self.carried[:]) if now - before[at] >= bytes_per_second * seconds]
+        return [(*divmod(at // 2, PARTIES), at % 2) for at in busy]
 
     def impose(self, links, **rule):
         """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`."""
         self.rules.send({link: rule for link in links})
 
 
-def forward(net, port, windows, seed, updates):
+def forward(net, live_port, windows, seed, delays, carried, updates):
     draw, selector, sockets = random.Random(seed), selectors.DefaultSelector(), {}
     rules, held, order = {}, [], itertools.count()
 
@@ -36,27 +48,29 @@ def forward(net, port, windows, seed, updates):
         if (party, port) not in sockets:
             sockets[party, port] = made = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
             made.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8 << 20)
-            made.bind((f"127.{net}.1.{party}", port))
+            # An operator's socket has its port on every address.
+            made.bind((f"127.{net}.1.{party}", 0 if party == OPERATOR else port))
             made.setblocking(False)
             selector.register(made, selectors.EVENT_READ, (party, port))
         return sockets[party, port]
 
     def carry(packet, sender, sender_port, receiver, port):
         host, other = sorted((sender, receiver))
-        if other >= FIRST_TERMINAL and host - FIRST_HOST not in overhead:
+        if FIRST_TERMINAL <= other < OPERATOR and host - FIRST_HOST not in overhead:
             return
         out = public(sender, sender_port)
-        address = (f"127.{net}.0.{receiver}", port)
-        rule = rules.get((sender, receiver))
-        if not rule:
+        address = ("127.0.0.1" if receiver == OPERATOR else f"127.{net}.0.{receiver}", port)
+        rule, delay = rules.get((sender, receiver), {}), delays.get((sender, receiver), 0)
+        carried[(sender * PARTIES + receiver) * 2 + (port == live_port + BULK)] += len(packet)
+        if not rule and not delay:
             out.sendto(packet, address)
         elif draw.random() >= rule.get("loss", 0):
             for _ in range(1 + (draw.random() < rule.get("repeat", 0))):
-                due = now + rule.get("hold_s", 0) + draw.random() * rule.get("jitter_s", 0)
+                due = now + delay + rule.get("hold_s", 0) + draw.random() * rule.get("jitter_s", 0)
                 heapq.heappush(held, (due, next(order), out, packet, address))
 
     for host, *_ in windows:
-        public(FIRST_HOST + host, port), public(FIRST_HOST + host, port + 1)
+        public(FIRST_HOST + host, live_port), public(FIRST_HOST + host, live_port + BULK)
     selector.register(updates, selectors.EVENT_READ)
     while True:
         ready = selector.select(0.001 if held else 0.1)
@@ -72,7 +86,7 @@ def forward(net, port, windows, seed, updates):
             try:
                 for _ in range(32):
                     packet, (ip, sender_port) = key.fileobj.recvfrom(65536)
-                    sender = int(ip.rpartition(".")[2])
+                    sender = OPERATOR if ip == "127.0.0.1" else int(ip.rpartition(".")[2])
                     carry(packet, sender, sender_port, *key.data)
             except BlockingIOError:
                 pass

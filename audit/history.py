@@ -150,7 +150,8 @@ class Story:
         if len(body) == 2 * REPORT.size:
             is_next = not actor.last_turn or report.turn <= actor.last_turn + 1
             self.check("order", is_next, f"{name} saw turn {report.turn} after {actor.last_turn}")
-            actor.last_turn = max(actor.last_turn, report.turn)
+        # A command's output holds all that it wrote in one turn, which may answer several inputs.
+        actor.last_turn = max([actor.last_turn] + [each.turn for each in reports_in(bytes.fromhex(body))])
 
     def note_absence(self, actor):
         actor.longest_absence = max(actor.longest_absence, self.now - (actor.served_at or self.now))

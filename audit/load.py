@@ -6,13 +6,14 @@ import random
 import select
 import time
 
+import editions
 import model
 from client import Client
 from deployment import Program
 from record import Record
 from sink import Sink
 
-SETTLE_S, GUEST_SHARE = 25, 0.2
+SETTLE_S, GUEST_SHARE, LOOK_FOR_TOKENS_S = 25, 0.2, 0.2
 # The least and the largest payloads, and those around the size of one packet.
 EDGE_SIZES = [0, 1, 1199, 1400, 1500, 9000, 65535, 65536]
 
@@ -27,15 +28,19 @@ def has_seen_the_end(client):
 
 class Ground:
     def __init__(self, deployment, out, options, terminal_binds):
+        """`terminal_binds` are the addresses of two terminals, and one to spare."""
         self.deployment, self.out, self.options = deployment, out, options
+        self.spare_bind, self.pages, self.service = terminal_binds[2], options.state_mib * 16, "http://%s:%d" % options.sink
+        self.hosts, self.programs = [], {}
         self.sink = Sink(options.sink, Record(out / "sink.jsonl"), options.seed)
         self.faults = Record(out / "faults.jsonl")
         self.addresses = [(options.listen[0], options.listen[1] + index) for index in range(2)]
         self.terminals = [
             Program(
-                [deployment.statite, "terminal", "--cluster", deployment.cluster, "--listen", f"{ip}:{port}"]
+                [deployment.statite, "terminal", "--cluster", deployment.installed, "--listen", f"{ip}:{port}"]
                 + (["--bind", bind] if bind else []),
                 out / f"terminal-{index}.log",
+                deployment.wrong_clock(3600) if index and "clocks" in options.amid else None,
             )
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
@@ -53,29 +58,47 @@ class Ground:
     def start(self):
         """Creates the sessions, and returns when their load begins."""
         options, deployment = self.options, self.deployment
-        self.app = deployment.write_app(self.out / "app", "http://%s:%d" % options.sink)
+        if "upgrades" in options.amid or self.pages != model.FIRST_PAGES:
+            self.app = editions.write(deployment, self.out / "app", self.service, 0, self.pages)
+        else:
+            self.app = deployment.write_app(self.out / "app", self.service)
         names = [f"audit-{options.seed}-{index}" for index in range(options.sessions)]
         self.sessions = {
             name: deployment.create_session(name, self.app, *self.cell_flags(index % options.cells))
             for index, name in enumerate(names)
         }
         self.sink.without_position.update(dict.fromkeys(list(self.sessions.values())[1::2], 404))
-        tokens = [[deployment.token(session, client) for client in range(2)] for session in self.sessions.values()]
+        tokens = self.issue_tokens()
         self.began = time.time() + 2
-        run = {"seed": options.seed, "sessions": self.sessions, "windows": deployment.windows()}
+        run = {"seed": options.seed, "sessions": self.sessions, "windows": deployment.windows(), "pages": self.pages}
         (self.out / "run.json").write_text(json.dumps(run))
         for index, name in enumerate(names):
             self.drivers.append(multiprocessing.Process(target=self.drive, args=(index, name, tokens[index])))
             self.drivers[-1].start()
         time.sleep(self.began - time.time())
 
+    def issue_tokens(self, *flags):
+        """Clients that are running find theirs in a file."""
+        issue = self.deployment.token
+        tokens = [[issue(each, client, "--site", "farm", *flags) for client in range(2)] for each in self.sessions.values()]
+        (self.out / "tokens.new").write_text(json.dumps(tokens))
+        (self.out / "tokens.new").rename(self.out / "tokens.json")
+        return tokens
+
     def drive(self, index, name, tokens):
         self.sink.socket.close()
         record, draw = Record(self.out / f"{name}.jsonl"), random.Random(name)
         clients = [Client(number, token, self.addresses[number], record) for number, token in enumerate(tokens)]
 
+        renew_at = 0
+
         def step_until(is_done, deadline):
+            nonlocal renew_at
             while not is_done() and time.time() < deadline and not all(client.ending for client in clients):
+                if time.time() > renew_at:
+                    renew_at = time.time() + LOOK_FOR_TOKENS_S
+                    for client, token in zip(clients, json.loads((self.out / "tokens.json").read_text())[index]):
+                        client.renew(token)
                 for client in clients:
                     client.roam(self.addresses[self.terminal_of[client.number]])
                     client.step()
@@ -110,5 +133,9 @@ class Ground:
             terminal.kill()
             for status in terminal.crashes:
                 self.faults.add("crashed", f"terminal {index}", status)
+        for name, program in self.programs.items():
+            program.kill()
+            for status in program.crashes:
+                self.faults.add("crashed", name, status)
         self.sink.record.close()
         self.faults.close()

@@ -5,7 +5,7 @@ import zlib
 from array import array
 from collections import namedtuple
 
-JOINED, INPUT, TIMER, ANSWER, FINAL = range(1, 6)
+JOINED, INPUT, TIMER, ANSWER, FINAL, UPGRADED = range(1, 7)
 FINAL_INPUT = b"audit: final"
 PAGE_WORDS, FIRST_PAGES, GROW_EVERY, TICK_NS = 8192, 128, 4096, 20_000_000
 MOST_UNANSWERED, TOO_MANY = 256, -2
@@ -31,11 +31,11 @@ def mix(total, value):
 
 
 class Model:
-    def __init__(self, arguments):
+    def __init__(self, arguments, pages=FIRST_PAGES):
         self.digest = zlib.crc32(arguments)
-        counts = range(self.digest, self.digest + FIRST_PAGES * PAGE_WORDS)
-        self.state = array("Q", [count * 0xD6E8FEB86659FD93 & MASK for count in counts])
-        self.turn = self.made = self.answered = self.deadline = self.ticks = self.state_crc = 0
+        counts = range(self.digest, self.digest + pages * PAGE_WORDS)
+        self.state = array("Q", (count * 0xD6E8FEB86659FD93 & MASK for count in counts))
+        self.turn = self.made = self.answered = self.deadline = self.ticks = self.state_crc = self.edition = 0
         self.level, self.finished = 0.0, False
 
     def run(self, seen):
@@ -44,13 +44,14 @@ class Model:
         self.finished |= seen.kind == FINAL
         self.answered += seen.kind == ANSWER
         self.ticks += seen.kind == TIMER
+        self.edition = seen.who if seen.kind == UPGRADED else self.edition
         number = self.deadline if seen.kind == TIMER else seen.number
         state = self.state
         if self.turn % GROW_EVERY == 0:
             state.frombytes(bytes(PAGE_WORDS * 8))
 
         digest = mix(self.digest, seen.kind | seen.who << 8 | seen.crc << 32)
-        digest = mix(digest, number + seen.clock + seen.wall + seen.random + seen.probe & MASK)
+        digest = mix(digest, number + seen.clock + seen.wall + seen.random + seen.probe + self.edition & MASK)
         self.level = self.level * 0.999 + (digest >> 40) / 3.0
         digest = mix(digest, state[digest % len(state)] + int(self.level) & MASK)
         self.digest = state[(digest >> 7) % len(state)] = digest

@@ -4,6 +4,7 @@ import random
 import socket
 import time
 
+import skies
 from client import Client
 from deployment import Deployment
 from record import Record
@@ -59,7 +60,7 @@ class Probes:
     def bad_clients(self):
         session, first = self.used_session("clients")
         stranger = Deployment(self.deployment.statite, self.ground.out / "stranger")
-        stranger.prepare([("127.0.0.1", 1 + 2 * host) for host in range(3)], 0, "nowhere")
+        stranger.prepare([("127.0.0.1", 1 + 2 * host) for host in range(3)], skies.train(3, 0, 10), "nowhere")
         self.expect("another cluster's token", self.wait(self.client(session, issuer=stranger)).ending, "bad_token")
         never = self.wait(self.client("ab" * 16), seconds=2.5)
         self.expect("a session that never existed", (never.served, never.ending), (False, None))

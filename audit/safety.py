@@ -11,7 +11,7 @@ ADMITS_LOSS = {"lost", "suspended", "barred"}
 
 
 class Safety:
-    def __init__(self, name, session, events, sink_events):
+    def __init__(self, name, session, events, sink_events, pages):
         self.violations, self.repeats = [], 0
         self.offered, self.acknowledged, self.endings = {}, defaultdict(int), {}
         self.saved, self.losses = defaultdict(int), {}
@@ -20,7 +20,7 @@ class Safety:
         self.samples, self.unchecked, self.standing = Counter(), Counter(), {}
         self.follow_clients(events)
         applied = self.follow_sink(session, [event for event in sink_events if event[2:3] == [session]])
-        self.rerun(name, applied)
+        self.rerun(name, pages, applied)
         self.check_the_end(applied)
         self.samples["one value"] = self.repeats
 
@@ -101,8 +101,8 @@ class Safety:
                     self.fail("effects once", f"effect {number} was applied in place {len(applied)}")
         return applied
 
-    def rerun(self, name, applied):
-        unmoved, clock, joined = model.Model(name.encode()), 0, set()
+    def rerun(self, name, pages, applied):
+        unmoved, clock, joined = model.Model(name.encode(), pages), 0, set()
         for turn in range(1, len(self.history) + 1):
             if not (seen := self.history.get(turn)):
                 return self.fail("order", f"no client saw turn {turn}")

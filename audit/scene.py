@@ -32,7 +32,7 @@ class Actor(Client):
         self.is_present, self.confirms, self.report, self.receipt = True, True, None, None
 
     def send(self, verb, argument, filler):
-        payload = struct.pack("<III", verb, self.offered + 1, argument) + filler
+        payload = struct.pack("<IIIII", verb, self.offered + 1, argument, self.client, 20 + len(filler)) + filler
         self.offered += 1
         self.inputs[self.offered] = payload
         self.record.add("offered", self.number, self.offered, verb, argument, zlib.crc32(payload))
@@ -47,8 +47,7 @@ class Actor(Client):
         self.latest, body = (int.from_bytes(frame[:8], "big"), frame[8:16].hex()), frame[16:]
         is_padding, self.output_at = len(body) % REPORT.size, time.time()
         self.record.add("output", self.number, *self.latest, zlib.crc32(body), "" if is_padding else body.hex())
-        if len(body) == REPORT.size:
-            (self.report,) = reports_in(body)
+        for self.report in () if is_padding else reports_in(body):
             if (self.report.kind, self.report.who) == (INPUT, self.client):
                 self.receipt = self.report.number
 
@@ -71,6 +70,7 @@ class Scene:
         self.service.reachable = ground.sink.reachable
         self.actors, self.lock, self.watched, self.count = [], threading.RLock(), set(), 0
         self.engines, self.cells = "cranelift,winch,pulley", {}
+        self.language, self.rate = "c", RATE
         for work in (self.pump, self.keep_watch):
             threading.Thread(target=work, daemon=True).start()
 
@@ -110,10 +110,13 @@ class Scene:
 
     def write_app(self, limits):
         app = self.out / self.unique("app")
-        app.mkdir()
-        shutil.copy(Path(__file__).parent / "app/target.wasm", app)
+        shutil.copytree(self.ground.scripts(), app) if self.language == "js" else app.mkdir()
+        module = {"c": "target.wasm", "command": "command.wasm", "js": "script.wasm"}[self.language]
+        if self.language != "js":
+            shutil.copy(Path(__file__).parent / "app" / module, app)
         grants = "".join(f"{name} = true\n" for name in "output clock timers random".split())
-        manifest = f'name = "target"\nmodule = "target.wasm"\n[capabilities]\n{grants}'
+        manifest = f'name = "target"\nmodule = "{module}"\n[capabilities]\n{grants}'
+        manifest += 'wall_clock = true\nlog = true\nassets = "src"\n' * (self.language == "js")
         manifest += 'service = "http://%s:%d"\n[limits]\n' % self.address
         # A binary from before a limit existed can then be audited too.
         schema = self.ground.deployment.run("check", "--schema")
@@ -137,7 +140,7 @@ class Scene:
         self.record.add("session", session, limits, original, saved_at)
         self.service.without_position[session] = self.draw.choice([None, None, 404, 501])
         self.watched.add(session)
-        witness = self.join(session, 0, rate=RATE)
+        witness = self.join(session, 0, rate=self.rate)
         self.wait(lambda: witness.report or witness.ending)
         return witness
 
@@ -162,6 +165,8 @@ class Scene:
     def send(self, actor, verb=PLAIN, argument=0):
         with self.lock:
             size = 20000 if self.draw.random() < 0.005 else self.draw.randint(8, 200)
+            # A command that is asleep may have only 64 KiB waiting for it.
+            size = size % 32 if self.language == "command" else size
             return actor.send(verb, argument, self.draw.randbytes(size))
 
     def settle(self, *actors, seconds=PATIENCE_S):

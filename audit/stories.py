@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from history import BAD_ANSWER, BAD_TIMER, DEEP, EFFECT, LOOP, PAD, PLAIN, RECURSE, SLOW, TRAP, UNWELCOME_CLIENTS
 
+HOGS = 5
+
 
 def chatter(scene, actor, count, verbs=(PLAIN,) * 30 + (EFFECT,) * 5 + (TRAP,)):
     for _ in range(count):
@@ -292,6 +294,71 @@ def strays(scene):
         scene.expect("reopens", third, f"the save could not be restored once {first} was closed")
 
 
+def relapses(scene):
+    """Failures come in quick succession, so that the source undoes them in place, with good turns before and between."""
+    witness, draw = scene.create(turn_time="200ms"), scene.draw
+    guest = scene.join(witness.session, 1, rate=50)
+    while scene.has_time(3):
+        for _ in range(draw.randint(2, 6)):
+            scene.send(draw.choice([witness, guest]), draw.choice([TRAP] * 6 + [RECURSE, RECURSE, LOOP]))
+            chatter(scene, witness, draw.choice([0, 1, 40]), [PLAIN, PLAIN, EFFECT])
+            scene.pause(draw.choice([0, 0.05, 0.5]))
+        if draw.random() < 0.3:
+            scene.run("session", "move", witness.session, "--wait", "1s")
+        scene.settle(witness, guest)
+    scene.finish(witness)
+
+
+def commands(scene):
+    """A WASI command is moved while it reads or sleeps, deep in its stack. Now and then it exits."""
+    scene.language, scene.rate, draw = "command", 20, scene.draw
+    witness = scene.create(turn_time="10s")
+    guest = scene.join(witness.session, 1)
+    while scene.has_time(3):
+        scene.send(guest, SLOW, draw.choice([1, 5000, 400_000]))
+        chatter(scene, guest, draw.randint(0, 30), [PLAIN])
+        scene.run("session", "move", witness.session, "--wait", "1s")
+        last = scene.send(guest)
+        # An exit that waited behind a sleep would fail the timer's turn, and not its own.
+        if scene.wait(lambda: guest.receipt == last) and draw.random() < 0.3:
+            scene.send(guest, TRAP, draw.choice([0, 1]))
+            scene.settle(guest)
+    scene.finish(witness)
+
+
+def scripts(scene):
+    """A JavaScript app is moved with timers and effects awaited. It throws, at once or in a promise."""
+    scene.language, scene.engines, draw = "js", "cranelift,winch", scene.draw
+    witness = scene.create(turn_time="20s", start_time="60s")
+    guest = scene.join(witness.session, 1, rate=20)
+    while scene.has_time(3):
+        scene.service.is_down = draw.random() < 0.5
+        chatter(scene, guest, 5, [EFFECT])
+        scene.run("session", "move", witness.session, "--wait", "1s")
+        scene.service.is_down = False
+        if draw.random() < 0.3:
+            scene.send(guest, TRAP, draw.choice([0, 1]))
+        scene.settle(guest)
+        scene.pause(1)
+    scene.finish(witness)
+
+
+def hogs(scene):
+    """Sessions that were light when they were admitted come to need more cores than the hosts have, twice."""
+    scene.engines, scene.rate = "cranelift", 20
+    witnesses = [scene.create(turn_time="10s") for _ in range(HOGS)]
+    while scene.has_time(20):
+        until = time.time() + 10
+        while time.time() < until:
+            # Only so much is left waiting, since all of it has to be run in the end.
+            for witness in (each for each in witnesses if len(each.inputs) < 200):
+                scene.send(witness, SLOW, 20_000_000)
+            time.sleep(0.02)
+        time.sleep(8)
+    with ThreadPoolExecutor(HOGS) as pool:
+        list(pool.map(scene.finish, witnesses))
+
+
 def stories_for(plan):
-    together = [visitors, liars, twins, bursts, traps, depths, closes, restores, races]
-    return {story.__name__: story for story in {"all-old": [wrecks], "strays": [strays]}.get(plan, together)}
+    together = "visitors liars twins bursts traps depths closes restores races"
+    return {"all-old": "wrecks", "strays": "strays", "overload": "hogs"}.get(plan, together).split()

@@ -193,7 +193,7 @@ class Checks(unittest.TestCase):
     def test_a_promise_without_a_sample_is_not_tested(self):
         self.verdict()
         untested = {promise for promise, standing in self.standings.items() if standing != "kept"}
-        self.assertEqual(untested, {"one value", "honest refusal", "abrupt loss"})
+        self.assertEqual(untested, {"one value", "honest refusal", "abrupt loss", "upgrades"})
         self.story.stop(0, "unreachable")
         self.verdict()
         kept = {promise for promise, standing in self.standings.items() if standing == "kept"}

@@ -1,6 +1,7 @@
 // The audit's app. Every turn tells every client what it was given and what its state became,
 // so that the clients' records alone are enough to run the session again (see ../model.py).
-// It is written against docs/app-interface.md and uses no SDK.
+// It is written against docs/app-interface.md and uses no SDK. With -DEDITIONS it can be upgraded, and
+// ../editions.py makes its versions by replacing two constants in the module's code.
 
 typedef unsigned char u8;
 typedef unsigned int u32;
@@ -19,7 +20,7 @@ IMPORT(probe) u64 probe(void);
 IMPORT(timer_set) int timer_set(u64 id, u64 deadline);
 IMPORT(effect) i64 effect(const char *path, u32 path_len, const void *body, u32 body_len);
 
-enum { JOINED = 1, INPUT, TIMER, ANSWER, FINAL };
+enum { JOINED = 1, INPUT, TIMER, ANSWER, FINAL, UPGRADED };
 enum { PAGE = 65536, PAGE_WORDS = PAGE / 8, FIRST_PAGES = 128, GROW_EVERY = 4096, TICK_NS = 20000000 };
 
 // `who` and `number` are a client and its count of inputs, a timer and its deadline, or a status
@@ -36,6 +37,15 @@ static u32 crc_table[256];
 static u64 *state, words;
 static u64 turn, digest, made, answered, deadline, ticks, inputs[16], finished, state_crc;
 static double level;
+
+#ifdef EDITIONS
+// These are code and not data, so that a host which runs the wrong version on the right memory shows.
+__attribute__((noinline)) static u32 edition(void) { return (volatile u32){0x7A5A5A5A}; }
+__attribute__((noinline)) static u32 first_pages(void) { return (volatile u32){0x7B5B5B5B}; }
+#else
+#define edition() 0
+#define first_pages() FIRST_PAGES
+#endif
 
 static u32 crc32(const u8 *bytes, u32 len) {
     u32 crc = ~0u;
@@ -61,7 +71,7 @@ static void take_turn(u64 kind, u64 who, u64 number, u32 len) {
     if (turn % GROW_EVERY == 0 && __builtin_wasm_memory_grow(0, 1) != -1ul) words += PAGE_WORDS;
 
     digest = mix(digest, kind | who << 8 | report.crc << 32);
-    digest = mix(digest, number + report.clock + report.wall + report.random + report.probe);
+    digest = mix(digest, number + report.clock + report.wall + report.random + report.probe + edition());
     level = level * 0.999 + (double)(digest >> 40) / 3.0;
     digest = mix(digest, state[digest % words] + (u64)level);
     state[(digest >> 7) % words] = digest;
@@ -78,15 +88,19 @@ static void take_turn(u64 kind, u64 who, u64 number, u32 len) {
     broadcast(&report, sizeof report);
 }
 
-EXPORT(start) void start(u32 len) {
+static void make_crc_table(void) {
     for (u32 byte = 0; byte < 256; byte++) {
         u32 crc = byte;
         for (int bit = 0; bit < 8; bit++) crc = crc & 1 ? 0xEDB88320u ^ (crc >> 1) : crc >> 1;
         crc_table[byte] = crc;
     }
+}
+
+EXPORT(start) void start(u32 len) {
+    make_crc_table();
     payload(given, sizeof given);
-    state = (u64 *)(__builtin_wasm_memory_grow(0, FIRST_PAGES) * PAGE);
-    words = FIRST_PAGES * PAGE_WORDS;
+    state = (u64 *)(__builtin_wasm_memory_grow(0, first_pages()) * PAGE);
+    words = first_pages() * PAGE_WORDS;
     digest = crc32(given, len);
     for (u64 at = 0; at < words; at++) state[at] = (digest + at) * 0xD6E8FEB86659FD93ull;
 }
@@ -123,3 +137,40 @@ EXPORT(answer) void answer(u64 number, u32 status, u32 len) {
     answered++;
     take_turn(ANSWER, status, number, len);
 }
+
+#ifdef EDITIONS
+IMPORT(export_data) int export_data(const void *bytes, u32 len);
+
+enum { BROKEN_EVERY = 4 };
+
+struct saved {
+    u64 turn, digest, made, answered, deadline, ticks, finished, state_crc, inputs[16];
+    double level;
+};
+
+// It ends by ruining the state, which must not show if the upgrade then fails.
+EXPORT(export) void export(void) {
+    struct saved saved = {turn, digest, made, answered, deadline, ticks, finished, state_crc, {}, level};
+    __builtin_memcpy(saved.inputs, inputs, sizeof inputs);
+    if (export_data(&saved, sizeof saved) || export_data(state, words * 8)) __builtin_trap();
+    for (u64 at = 0; at < words; at += 4099) state[at]++;
+    digest++;
+}
+
+// Each version keeps its state at another address. The broken ones fail only after they have emitted.
+EXPORT(import) void import(u32 len) {
+    make_crc_table();
+    __builtin_wasm_memory_grow(0, edition() % 3);
+    u32 pages = (len - sizeof(struct saved)) / PAGE;
+    state = (u64 *)((__builtin_wasm_memory_grow(0, pages + 1) + 1) * PAGE);
+    words = pages * PAGE_WORDS;
+    struct saved *saved = (struct saved *)state - 1;
+    payload(saved, len);
+    turn = saved->turn, digest = saved->digest, made = saved->made, answered = saved->answered;
+    deadline = saved->deadline, ticks = saved->ticks, finished = saved->finished, state_crc = saved->state_crc;
+    level = saved->level;
+    __builtin_memcpy(inputs, saved->inputs, sizeof inputs);
+    take_turn(UPGRADED, edition(), 0, 0);
+    if (edition() % BROKEN_EVERY == BROKEN_EVERY - 1) effect("/note", 5, given, 16), __builtin_trap();
+}
+#endif
