@@ -19,11 +19,13 @@ import skies
 from cells import CellFaults
 from changes import Changes
 from deployment import Deployment, Program
+from faults import LARGE_MIB
 from forwarder import FIRST_HOST, FIRST_TERMINAL, Forwarder
 from load import Ground
 from paths import PathFaults, start_forwarder
 
-PORT, LARGE_MIB = 7400, 32
+# The lab takes any block of loopback addresses that it likes, with port 7400.
+PORT = 7600
 
 
 def address(text):

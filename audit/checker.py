@@ -118,7 +118,7 @@ def judge(out):
     verdict = {
         "seed": run["seed"],
         "wrong": gathered("wrong") + others + ["the sink's record is cut short"] * (sink_events[-1][1] != "end"),
-        "late": gathered("late"),
+        "late": gathered("late") + [fields[0] for _, kind, *fields in happened if kind == "late"],
         "promises": standings(sessions) | {intruders.PROMISE: admission},
         "faults": [what for *_, what in faults],
         "reached": Counter(fields[0] for _, kind, *fields in happened if kind == "reached"),

@@ -14,6 +14,8 @@ from forwarder import FIRST_HOST, FIRST_TERMINAL
 
 # After a fault ends, the crew gets this long to be whole again before the next, so each is a single one.
 REST_S = 3
+# A large state takes longer to copy, so there the next fault waits for the repair, which is late after this.
+LARGE_MIB, REPAIR_S = 32, 10 + REST_S
 
 
 class Faults:
@@ -137,7 +139,8 @@ class Faults:
 
     def kill_terminal(self, *seconds):
         index = self.draw.randrange(2)
-        self.note("single", f"kill terminal {index}")
+        # A terminal whose clock is wrong has to find a host by chance when it starts, which is a second fault.
+        self.note("multiple" if index and "clocks" in self.ground.options.amid else "single", f"kill terminal {index}")
         self.ground.terminals[index].kill()
         self.lasting(*seconds)
         self.ground.terminals[index].start()
@@ -227,6 +230,19 @@ class Faults:
         with ThreadPoolExecutor(len(self.ground.sessions) or 1) as pool:
             list(pool.map(move, self.ground.sessions.values()))
 
+    def await_repair(self, until):
+        """Hosts' word is taken for this. If it is false, the next fault loses the session."""
+
+        def is_whole(session):
+            holders = self.ground.deployment.ask("session", "show", session)[1].get("holders", [])
+            return sum(each["base"] is not None and each["role"] != "remnant" for each in holders) >= 3
+
+        began = time.time()
+        while not all(map(is_whole, self.ground.sessions.values())) and time.time() < until:
+            time.sleep(0.3)
+        if (took := time.time() - began) > REPAIR_S:
+            self.ground.faults.add("late", f"repair: fewer than three members had a base for {took:.1f} s")
+
     def plans(self):
         disks = ["kept", "emptied", "rolled back", "corrupted", "truncated"]
         return {
@@ -282,6 +298,8 @@ class Faults:
         faults = self.plans()[plan]
         while faults:
             for fault in self.draw.sample(faults, len(faults)):
+                if self.ground.options.state_mib > LARGE_MIB:
+                    self.await_repair(until)
                 if time.time() + REST_S + 2 > until or not any(each.is_alive() for each in self.ground.drivers):
                     return
                 self.keep_old_disks()
