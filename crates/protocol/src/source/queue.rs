@@ -12,7 +12,9 @@ use crate::{ClientId, Event};
 pub(super) struct Queue {
     urgent: VecDeque<Event>,
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
-    last_served: ClientId,
+    /// Clients that have been served, the most recent last. Going round by number would start again after each turn
+    /// of a client that is never held, and the held ones with high numbers would get none.
+    served: Vec<ClientId>,
     /// Clients whose inputs must wait, and do not count as work meanwhile.
     held: Vec<ClientId>,
 }
@@ -42,6 +44,7 @@ impl Queue {
 
     pub fn remove(&mut self, client: ClientId) {
         self.inputs.remove(&client);
+        self.served.retain(|&it| it != client);
     }
 
     pub fn push_back(&mut self, event: Event) {
@@ -65,8 +68,12 @@ impl Queue {
                 .inputs
                 .iter_mut()
                 .filter(|(client, payloads)| !payloads.is_empty() && !self.held.contains(client));
-            let (&client, payloads) = waiting.min_by_key(|(client, _)| **client <= self.last_served)?;
-            self.last_served = client;
+            let (&client, payloads) =
+                waiting.min_by_key(|(client, _)| self.served.iter().position(|it| it == *client))?;
+            if self.served.last() != Some(&client) {
+                self.served.retain(|&it| it != client);
+                self.served.push(client);
+            }
             Some(Event::Input { client, payload: payloads.pop_front()? })
         })
     }
@@ -92,6 +99,20 @@ mod tests {
             .for_each(|it| queue.push_back(it));
         let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()).collect();
         assert_eq!(order, [joined, input(1), input(2), input(1), input(1)]);
+    }
+
+    /// Simulator seed 73014481. Clients with a paced backlog are held between their turns, and others are not.
+    #[test]
+    fn clients_that_are_often_held_still_take_turns() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let mut queue = Queue::default();
+        [0, 1, 2, 3].repeat(4).into_iter().for_each(|client| queue.push_back(input(client)));
+        for client in 1..=3 {
+            queue.hold(|client| client != ClientId(0));
+            assert_eq!(queue.pop_front(), Some(input(0)));
+            queue.hold(|_| false);
+            assert_eq!(queue.pop_front(), Some(input(client)));
+        }
     }
 
     /// Its queued inputs could otherwise produce enough output to get the client dropped for good.
