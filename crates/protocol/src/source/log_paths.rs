@@ -35,11 +35,17 @@ impl LogPaths {
 
         let streaming_on =
             |host| roster.iter().find(|(it, follower)| it.host() == host && follower.is_streaming(now));
+        // A link may end at a member, and right after an election that may be the one that was lost.
+        let is_unheard = |host| {
+            let mut members = roster.iter().filter(|(it, _)| it.host() == host).peekable();
+            members.peek().is_some() && members.all(|(_, follower)| follower.current(now).is_none())
+        };
         let path = |&(host, path): &(HostId, LogPath)| {
             let (member, _) = streaming_on(host)?;
             let via = match path {
                 _ if self.direct_until.contains_key(&member) => return None,
                 LogPath::From(other) => Via::Member(streaming_on(other)?.0),
+                LogPath::Over((near, far)) if is_unheard(near) || is_unheard(far) => return None,
                 LogPath::Over(link) => Via::Link(link),
             };
             Some((member, via))

@@ -82,3 +82,13 @@ fn when_the_member_that_relays_is_lost_the_other_voter_is_sent_entries_directly(
     assert!(stage.worst_wait < 120, "{}", stage.worst_wait);
     assert_same_log(&mut stage, [0, 2]);
 }
+
+/// Simulator seed 74009144.
+#[test]
+fn entries_are_not_sent_over_a_link_that_ends_at_a_member_which_is_not_heard() {
+    let mut stage = indirect(LogPath::Over((HostId(0), HostId(1))));
+    stage.kill(1);
+    stage.run(900);
+    assert!(stage.worst_wait < 300, "{}", stage.worst_wait);
+    assert_same_log(&mut stage, [0, 2]);
+}
