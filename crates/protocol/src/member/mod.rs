@@ -38,6 +38,8 @@ use crate::{
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
 const MAX_VISITORS: usize = 64;
+/// Long enough for one of a client's hellos to be lost.
+const COMPLAINT_LIFE: Duration = Duration::from_millis(250);
 const REBUILD_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Member {
@@ -63,6 +65,9 @@ pub(crate) struct Visitor {
     pub answered: bool,
     /// It has been told that the session waits to be confirmed. The hello is still to be answered after that.
     pub warned: bool,
+    /// The nonce of a process with this token that has just said that it is not served, and when. Only that process
+    /// can take it back, or a second one's hellos would hide it.
+    pub complaint: Option<(u64, Time)>,
 }
 
 /// What a member should hold, and where it can get it.
@@ -160,7 +165,7 @@ impl Member {
 
     /// Whether some client says that the source is not serving it.
     pub fn hears_complaint(&self) -> bool {
-        self.visitors.values().any(|visitor| visitor.hello.unserved)
+        self.visitors.values().any(|visitor| visitor.complaint.is_some())
     }
 
     /// Has every visitor's hello answered again.
@@ -180,7 +185,11 @@ impl Member {
 
     pub fn on_hello(&mut self, now: Time, client: ClientId, hello: Hello) {
         if self.visitors.len() < MAX_VISITORS || self.visitors.contains_key(&client) {
-            self.visitors.insert(client, Visitor { hello, at: now, answered: false, warned: false });
+            let stands = |&(by, at): &(u64, Time)| by != hello.holder.nonce && now.since(at) < COMPLAINT_LIFE;
+            let anothers = self.visitors.get(&client).and_then(|visitor| visitor.complaint).filter(stands);
+            let complaint = hello.unserved.then_some((hello.holder.nonce, now)).or(anothers);
+            self.visitors
+                .insert(client, Visitor { hello, at: now, answered: false, warned: false, complaint });
         }
     }
 

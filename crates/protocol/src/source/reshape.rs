@@ -13,7 +13,7 @@ use super::roster::{Follower, Roster, SAFE_BASES};
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::{PeerBody, Welcome};
-use crate::{Crew, HostId, Index, MemberId, Shunned, Time};
+use crate::{Crew, HOT, HostId, Index, MemberId, Shunned, Time};
 
 const MAX_LEARNERS: usize = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,6 +23,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 const OFFER_LIFE: Duration = Duration::from_secs(2);
 /// Changes that can wait do so this long after a fence, while clients settle on the new source.
 const SETTLE: Duration = Duration::from_millis(600);
+/// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
+const RELIEF_WITHIN: Duration = Duration::from_millis(150);
 /// Advice can waver, and dismissing a learner throws away as much of its base as has been sent.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(2);
 
@@ -37,6 +39,7 @@ pub(super) struct Reshaper {
     spare_since: BTreeMap<MemberId, Time>,
     resend_at: Time,
     settled_at: Time,
+    relief_due: Option<Time>,
 }
 
 impl Reshaper {
@@ -46,6 +49,7 @@ impl Reshaper {
             spare_since: BTreeMap::new(),
             resend_at: now,
             settled_at: now + SETTLE,
+            relief_due: None,
         }
     }
 
@@ -84,6 +88,9 @@ impl Reshaper {
         if settling && !roster.iter().any(|(_, follower)| follower.is_lost(now)) {
             return;
         }
+        if self.awaits_relief(ctx, &crew, roster, placement) {
+            return;
+        }
         let wanted = wanted_hosts(member, roster, placement);
         // A host that will be wanted soon is seeded as a learner, and takes no seat until then.
         let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
@@ -94,6 +101,20 @@ impl Reshaper {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);
         }
+    }
+
+    /// No fence can be sent during a change, which takes several round trips. A voter whose log has only just caught
+    /// up with an election's winner counts as hot a moment later, so it is waited for, once.
+    fn awaits_relief(&mut self, ctx: &Context, crew: &Crew, roster: &Roster, placement: &Placement) -> bool {
+        let now = ctx.now;
+        let could_serve = |(voter, follower): (MemberId, &Follower)| {
+            crew.voters.contains(&voter)
+                && placement.is_in_range(voter.host(), now)
+                && follower.current(now).is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
+        };
+        !placement.is_in_range(ctx.host.id, now)
+            && roster.iter().any(could_serve)
+            && now < *self.relief_due.get_or_insert(now + RELIEF_WITHIN)
     }
 
     fn invite(

@@ -67,7 +67,10 @@ impl Harness {
     }
 
     fn greet(&mut self, hello: Hello) -> Vec<Emit> {
-        self.visitors.insert(CLIENT, Visitor { hello, at: ms(self.now), answered: false, warned: false });
+        self.visitors.insert(
+            CLIENT,
+            Visitor { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
+        );
         self.serve()
     }
 

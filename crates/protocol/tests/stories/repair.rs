@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use raft::eraftpb::MessageType::MsgAppend;
 use statite_protocol::wire::{Brief, MemberMessage, PeerBody};
 use statite_protocol::{HostId, Notice, Shunned, Start};
 
-use crate::stage::{Disk, Fate, Stage};
+use crate::stage::{Disk, Fate, Stage, is_raft};
 
 fn time_until(stage: &mut Stage, what: &str, happened: impl FnMut(&mut Stage) -> bool) -> u64 {
     let began = stage.now;
@@ -69,6 +70,24 @@ fn a_source_that_cannot_serve_does_not_wait_for_the_one_that_it_replaced() {
     stage.expect_service();
 }
 
+/// Simulator seed 73017754. Over hops of 80 ms, a change of crew put off the fence until the client was refused.
+#[test]
+fn a_source_that_cannot_serve_fences_to_a_voter_that_has_just_caught_up_before_it_changes_the_crew() {
+    let mut stage = Stage::serving();
+    (stage.wanted, stage.hosts[3].courier_stalled) = (vec![0, 1, 3], true);
+    stage.run(1000);
+    (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], vec![1]);
+    stage.meddle(|_, to, body| if to == 2 && is_raft(body, MsgAppend) { Fate::Lose } else { Fate::Deliver });
+    stage.run(50);
+    stage.kill(0);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    stage.run(250);
+    stage.heal();
+    stage.run_until("host 2 leads", |stage| stage.source() == Some(2));
+    assert!(!stage.noticed(1, |notice| matches!(notice, Notice::CrewProposed(_))));
+    stage.expect_service();
+}
+
 /// Simulator seed 9405393. Its log never stops growing, but it is never hot either.
 #[test]
 fn a_host_whose_disk_stays_slow_is_replaced_unless_no_other_would_do_better() {
@@ -100,6 +119,19 @@ fn a_client_keeps_its_place_in_a_full_session_when_another_process_with_its_toke
         stage.run(130);
     }
     assert!(!stage.processes[waiting].admitted);
+}
+
+/// Simulator seed 74008665.
+#[test]
+fn a_second_process_with_its_token_does_not_hide_a_clients_complaint() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.deaf = Some(0);
+    stage.send(pid, "input");
+    stage.run(850);
+    stage.open(1, Start::Fresh);
+    let took = time_until(&mut stage, "the session moves", |stage| stage.source().is_some_and(|it| it != 0));
+    assert!(took < 400, "{took} ms");
 }
 
 /// What the source last told `host` in the next half second.

@@ -287,12 +287,12 @@ impl Stage {
         while let Some((_, packet)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
             let (to, input) = match packet {
                 Packet::Peer(from, to, message) => (to, Input::Peer { from: HostId(from as u32), message }),
+                Packet::Up(to, _) | Packet::From(_, to, _) if self.deaf == Some(to) => continue,
                 Packet::From(client, to, message) => (to, Input::Client { session, client, message }),
                 Packet::To(client, from, message) => {
                     self.deliver(from, client, &message);
                     continue;
                 }
-                Packet::Up(to, _) if self.deaf == Some(to) => continue,
                 Packet::Down(from, _) if self.mute == Some(from) => continue,
                 Packet::Up(to, message) => (to, Input::Client { session, client: CLIENT, message }),
                 Packet::Down(from, message) => {
