@@ -161,7 +161,7 @@ impl<O: Oracle> SessionCheck<O> {
             self.first_served.get_or_insert(at);
             self.samples.push_back(sample);
             self.containment.served(client, sample);
-            self.abrupt_loss.served(at, due);
+            self.abrupt_loss.served(at, due, self.waiting.oldest());
             self.refusals.served(at, client);
         }
     }

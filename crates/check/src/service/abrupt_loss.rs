@@ -57,31 +57,35 @@ impl AbruptLoss {
         });
     }
 
-    pub fn served(&mut self, at: SkyTime, due: SkyTime) {
-        self.answer(at, Some(due), |watch| watch.behind || due >= watch.hit.began);
+    /// `oldest` is when the oldest input of any client that still waits was due.
+    pub fn served(&mut self, at: SkyTime, due: SkyTime, oldest: Option<SkyTime>) {
+        let owed_since = oldest.map_or(due, |oldest| oldest.min(due));
+        self.answer(at, Some((due, owed_since)), |watch| watch.behind || due >= watch.hit.began);
         self.refused = false;
     }
 
     pub fn refused(&mut self, at: SkyTime, waiting_since: Option<SkyTime>) {
-        self.answer(at, waiting_since, |_| true);
+        self.answer(at, waiting_since.map(|due| (due, due)), |_| true);
         self.refused = true;
     }
 
-    fn answer(&mut self, at: SkyTime, waiting_since: Option<SkyTime>, answers: impl Fn(&Watch) -> bool) {
+    /// `due` is that of the input which is answered, and that of the oldest one which was waiting.
+    fn answer(&mut self, at: SkyTime, due: Option<(SkyTime, SkyTime)>, answers: impl Fn(&Watch) -> bool) {
+        let (waiting_since, oldest) = due.unzip();
         let since = waiting_since.map(|due| due.max(self.last_answer)).filter(|_| !self.refused);
         self.silences.extend(since.filter(|&since| since + IN_FLIGHT < at).map(|since| (since, at)));
         self.last_answer = self.last_answer.max(at);
         for watch in &mut self.watches[self.open..] {
             if watch.answered.is_none() && at >= watch.hit.began && answers(watch) {
                 watch.answered = Some(at);
-                watch.owed = waiting_since.filter(|&due| due > watch.owed + QUIET).unwrap_or(watch.owed);
+                watch.owed = oldest.filter(|&due| due > watch.owed + QUIET).unwrap_or(watch.owed);
             }
         }
         self.open += self.watches[self.open..].iter().take_while(|watch| watch.answered.is_some()).count();
     }
 
     pub fn end(&mut self, end: SkyTime, waiting_since: Option<SkyTime>) {
-        self.answer(end, waiting_since, |_| waiting_since.is_some());
+        self.answer(end, waiting_since.map(|due| (due, due)), |_| waiting_since.is_some());
     }
 
     /// Each time in which inputs waited and the clients were told nothing, and how much of it counts.
@@ -118,4 +122,27 @@ pub(crate) fn judge(fault: &Fault, resume: Duration, limits: &Limits) -> Check {
         limits.resume_s
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serving_a_client_that_was_quiet_does_not_hide_the_wait_of_one_that_was_not() {
+        let ms = Duration::from_millis;
+        let resume = |others_input| {
+            let fault = Fault {
+                kind: "kill".into(),
+                lasts: ms(0),
+                severity: Severity::Single,
+                delays_packets: false,
+            };
+            let mut check = AbruptLoss::default();
+            check.fault(ms(1000), &fault, None, None);
+            check.served(ms(3510), ms(3500), others_input);
+            check.finish()[0].1
+        };
+        assert_eq!([None, Some(ms(1010))].map(resume), [ms(10), ms(2510)]);
+    }
 }
