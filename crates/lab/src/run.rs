@@ -84,6 +84,8 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.cpu_s += evidence.forwarder_cpu_s + world.fleet.earlier_cpu_s();
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
+    evidence.declined_at_first =
+        world.sessions.iter().filter(|it| it.gauges.declined_at_first.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
     evidence.cells = world.sessions.iter().filter_map(|it| Some((it.number, it.home()?.1))).collect();
     let compute = |it: &Session| (it.number, it.gauges.progress.lock().compute_us.clone());

@@ -1,6 +1,7 @@
 //! Everything that the threads of a run share.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -83,6 +84,7 @@ impl World {
         loop {
             match self.create(session) {
                 Err(error) if error.to_string().ends_with(OVERLOADED) && Instant::now() < give_up => {
+                    session.gauges.declined_at_first.store(true, Relaxed);
                     thread::sleep(ROOM_WITHIN / 40)
                 }
                 outcome => return outcome,

@@ -42,6 +42,8 @@ pub(crate) struct Gauges {
     pub ended: AtomicBool,
     /// The library has told a client that its buffer is full.
     pub pushed_back: AtomicBool,
+    /// Hosts declined it as overloaded before the load began, and it was created again.
+    pub declined_at_first: AtomicBool,
     pub progress: Mutex<Progress>,
 }
 

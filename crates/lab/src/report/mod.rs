@@ -56,6 +56,9 @@ pub struct Evidence {
     /// How many sessions had a client told that its buffer was full.
     #[serde(default)]
     pub pushed_back: u64,
+    /// How many sessions had to wait for room to be created before the load.
+    #[serde(default)]
+    pub declined_at_first: u64,
     /// Of all hosts' and forwarders' processes, from their start to their end.
     pub cpu_s: f64,
     #[serde(default)]
@@ -136,6 +139,8 @@ pub struct Report {
     #[serde(default)]
     pub overloads: Vec<OverloadReport>,
     pub pushed_back: u64,
+    #[serde(default)]
+    pub declined_at_first: u64,
     /// From an operator's `move` until the session's clients heard from the new host.
     pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
@@ -201,6 +206,7 @@ impl Report {
             faults: Faults::of(&evidence.faults),
             overloads: evidence.overload_reports(&plans),
             pushed_back: evidence.pushed_back,
+            declined_at_first: evidence.declined_at_first,
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
             forwarder_us_per_input: ratio(evidence.forwarder_cpu_s * 1e6, served),

@@ -94,6 +94,7 @@ impl Evidence {
         self.findings.merge(other.findings);
         self.links.merge(other.links);
         self.pushed_back += other.pushed_back;
+        self.declined_at_first += other.declined_at_first;
         self.cpu_s += other.cpu_s;
         self.forwarder_cpu_s += other.forwarder_cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;

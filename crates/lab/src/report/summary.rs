@@ -64,6 +64,13 @@ impl Display for Report {
             f,
             "the app's turn took {measured} us per input here, with a nominal compute of {nominal} us"
         )?;
+        if self.declined_at_first > 0 {
+            writeln!(
+                f,
+                "{} sessions were declined as overloaded before they were created",
+                self.declined_at_first
+            )?;
+        }
         self.lifetimes.reclaimed.last().map_or(Ok(()), |last| writeln!(f, "{last}"))?;
         if let Some(network) = &self.lab.network {
             writeln!(
