@@ -1,6 +1,6 @@
 //! A fleet of several "machines" on loopback, each a `statite run` of its own.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -15,6 +15,16 @@ impl Drop for Machine {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+        if let Some(mut stderr) = self.0.stderr.take().filter(|_| std::thread::panicking()) {
+            // Its hosts may hold the pipe open, so only what is there already is read.
+            let (sender, said) = std::sync::mpsc::channel();
+            std::thread::spawn(move || {
+                let mut text = vec![0; 1 << 16];
+                let length = stderr.read(&mut text).unwrap_or(0);
+                sender.send(String::from_utf8_lossy(&text[..length]).into_owned())
+            });
+            eprintln!("{}", said.recv_timeout(std::time::Duration::from_secs(1)).unwrap_or_default());
+        }
     }
 }
 
