@@ -19,6 +19,18 @@ Each was traced, and each cause now has a story in `stories/repair.rs` or `stori
 
 Of 30,000 fresh seeds, one failed before these changes, on failing inputs. With all of them, none of the first 20,000 of those did, and that one was among them.
 
+## A second sweep
+
+Once seeds had far hops, relayed logs and upgrades, 6 of 30,000 fresh ones failed, all on time. Four had a cause that could be removed. With those changes, 2 of another 20,000 failed.
+[The promises](../docs/promises.md#service) list what is left.
+
+| Seed | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 74009144 | The only live voter's entries went over a link that ended at the lost host | No path is used that ends at a member which is not heard | The worst wait is 454 ms | Under 300 ms |
+| 74008665 | A second process with the same token overwrote a client's complaint with each hello | Only the process that complained can take it back, for 250 ms | The session moves after 900 ms | 184 ms |
+| 73017754 | A winner that was out of range began a change of crew 25 ms before a voter in range counted as hot, and no fence can be sent during one | It waits up to 150 ms for such a voter, once | Refused | A fence 0.36 s after the election |
+| 73014481 | Clients took turns by number. Each turn of one that was not paced began the round again, so paced ones with high numbers got none | The one that was served longest ago goes first | Refused | Served, but an input still waits 2 s |
+
 ## What counts as being back
 
 | Option | |
