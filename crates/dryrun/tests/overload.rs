@@ -104,7 +104,7 @@ fn spell() -> Report {
 fn the_sessions_with_least_state_are_refused_while_processors_are_short_and_then_reopen() {
     let report = spell();
     assert!(report.contains_overload() && report.refusals() >= 5, "{report}");
-    assert!(report.sessions.iter().all(|it| !it.never_reopened), "{report}");
+    assert!(report.sessions.iter().all(|it| !it.never_reopened && it.handovers <= 3), "{report}");
     for large in &report.sessions[9..12] {
         assert!(large.refusals.is_empty() && large.longest_wait_s < 0.5, "{large:?}");
     }

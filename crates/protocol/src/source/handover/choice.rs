@@ -90,6 +90,10 @@ impl Handover {
         }
 
         let report = follower.current(now)?;
+        // It would pass the session straight back. Its host starts it, if it has room for a successor.
+        if report.is_paused && member.is_paused && !window.is_zero() {
+            return None;
+        }
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
         let connected = member.visitors().keys().all(|client| report.clients.contains(client));
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
@@ -118,8 +122,10 @@ impl Handover {
         let is_cold =
             serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
         if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
-            let &(best, _) = lasting
-                .max_by_key(|&&(it, follower)| (self.would_serve(now, member, it, follower), window(it)))?;
+            let is_running = |follower: &Follower| follower.current(now).is_some_and(|it| !it.is_paused);
+            let &(best, _) = lasting.max_by_key(|&&(it, follower)| {
+                (self.would_serve(now, member, it, follower), is_running(follower), window(it))
+            })?;
             return Some((best, MoveCause::Unfit));
         }
         let upheld =
