@@ -56,7 +56,7 @@ includes, and it is slow to work off the inputs that waited for the fence. Moves
 Median latency was 2.7 to 4.0 ms above the floor, against a limit of 3.
 
 Each source finds out for itself that a host is too slow, at the price of a base, and forgets after 20 s. That was about four in
-ten of all bases. A host that remembered its own measurement could decline; that is not built.
+ten of all bases. [Trials](processor-time.md) have since replaced that.
 
 ## All sixteen sessions
 
