@@ -33,6 +33,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         },
         (Closure::Open, None) if ledger.ownership.tenure != Tenure::Current => State::Restoring,
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
+        (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
         (Closure::Open, None) => State::Serving,
     })
 }

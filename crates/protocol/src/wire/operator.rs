@@ -201,6 +201,8 @@ pub enum State {
     Closed,
     /// It has been founded from a save, and waits to be made the owner of that state.
     Restoring,
+    /// Its source's host has paused it, and it waits for processor time there or on another host in range.
+    Overloaded,
 }
 
 impl State {
@@ -208,7 +210,7 @@ impl State {
         matches!(self, Self::Disputed(_) | Self::Unconfirmed { .. } | Self::Closing { unconfirmed: true, .. })
     }
 
-    pub const NAMES: [&str; 10] = [
+    pub const NAMES: [&str; 11] = [
         "serving",
         "out-of-range",
         "suspended",
@@ -219,6 +221,7 @@ impl State {
         "closing",
         "closed",
         "restoring",
+        "overloaded",
     ];
 
     pub fn name(&self) -> &'static str {
@@ -233,6 +236,7 @@ impl State {
             Self::Closing { .. } => "closing",
             Self::Closed => "closed",
             Self::Restoring => "restoring",
+            Self::Overloaded => "overloaded",
         }
     }
 }

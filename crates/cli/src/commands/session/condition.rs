@@ -11,6 +11,7 @@ pub fn waits_for(session: &Sighting) -> Option<String> {
     Some(match session.state() {
         Some(State::Serving | State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
+        Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
         Some(State::Suspended { position, event, why }) => {
             format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
         }
@@ -59,7 +60,7 @@ pub fn waits_for(session: &Sighting) -> Option<String> {
 
 pub fn advice(session: &Sighting) -> Option<&'static str> {
     Some(match session.state()? {
-        State::Serving | State::OutOfRange | State::Closed => return None,
+        State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
         State::Suspended { .. } => {
             "`session save` and `replay` show the failing turn, and `session resume` carries on"
         }

@@ -87,7 +87,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let is_running = !awaits_confirmation(&session)
         && matches!(
             session.state(),
-            Some(State::Serving | State::OutOfRange | State::Closing { .. } | State::Closed)
+            Some(
+                State::Serving
+                    | State::OutOfRange
+                    | State::Overloaded
+                    | State::Closing { .. }
+                    | State::Closed
+            )
         );
     let text = match &needs {
         Some(flags) => {
