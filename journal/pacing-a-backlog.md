@@ -23,7 +23,7 @@ Only a client that was refused is paced. One that waited out an election is owed
 ## Jitter is not a queue
 
 On a machine with five times as much work as cores, reports came 10 to 40 ms late whatever the rate. It stayed at its least, 64 KiB a second, under a client that offered 880 KB.
-One session of `all-too-slow.toml` was served steadily on a fast, idle host and ended 148,061 inputs behind. Now each round that is late at the least rate tolerates 0.2 ms more, up to 50 ms.
+One session of `all-too-slow.toml` was served steadily on a fast, idle host and ended 148,061 inputs behind. Now each round that is late at the least rate tolerates 1 ms more, up to 50 ms. With 0.2 ms, a client was still held below its own rate for 8 s.
 A higher least rate was not tried: it would load a full link as much as a jittery one.
 
 ## What it does not do

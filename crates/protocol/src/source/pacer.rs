@@ -23,7 +23,7 @@ const GROWTH_STEP: f64 = 0.02;
 const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
 /// Delay that remains at the least rate is not of the backlog's making. It may be a busy machine's, and last for ever.
 /// So each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
-const ALLOWANCE_STEP: Duration = Duration::from_micros(200);
+const ALLOWANCE_STEP: Duration = Duration::from_millis(1);
 const MOST_ALLOWANCE: Duration = Duration::from_millis(50);
 /// A standing queue delays this many reports in a row. A burst or a late thread does not.
 const SAMPLES: usize = 3;
@@ -165,11 +165,11 @@ mod tests {
     use super::*;
     use crate::fixtures::{member, ms};
 
-    /// The rate after a minute in which nearly every report is delayed by up to `jitter` beyond `least`,
+    /// The rate after 6 s in which nearly every report is delayed by up to `jitter` beyond `least`,
     /// whatever the rate is.
-    fn rate_after_a_minute(least: u64, jitter: u64) -> f64 {
+    fn rate_after_six_seconds(least: u64, jitter: u64) -> f64 {
         let mut pacer = Pacer::default();
-        for now in (0..60_000).step_by(5) {
+        for now in (0..6_000).step_by(5) {
             for follower in (1..=2).filter(|_| now % 45 == 0) {
                 let random = xxhash_rust::xxh3::xxh3_64_with_seed(&[follower as u8], now);
                 let delay = if now % 4500 == 0 { 0 } else { least + random % jitter };
@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn jitter_does_not_starve_a_backlog_and_a_long_queue_does() {
-        assert!(rate_after_a_minute(0, 30) > FIRST_RATE);
-        assert_eq!(rate_after_a_minute(200, 30), LEAST_RATE);
+        assert!(rate_after_six_seconds(0, 30) > FIRST_RATE);
+        assert_eq!(rate_after_six_seconds(200, 30), LEAST_RATE);
     }
 }
