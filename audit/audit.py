@@ -106,8 +106,8 @@ def local(options):
 
 
 def host_keys(options):
-    """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much scrap."""
-    return 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "scrap_mib = 300\n" * (options.state_mib > LARGE_MIB)
+    """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much pooled files."""
+    return 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
 
 
 def prepare(options):

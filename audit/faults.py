@@ -235,7 +235,7 @@ class Faults:
 
         def is_whole(session):
             holders = self.ground.deployment.ask("session", "show", session)[1].get("holders", [])
-            return sum(each["base"] is not None and each["role"] != "remnant" for each in holders) >= 3
+            return sum(each["base"] is not None and each["role"] != "recovered" for each in holders) >= 3
 
         began = time.time()
         while not all(map(is_whole, self.ground.sessions.values())) and time.time() < until:

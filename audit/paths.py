@@ -10,7 +10,7 @@ from deployment import Program
 from faults import Faults
 from forwarder import BULK, FIRST_HOST, LIVE, SITE_FORWARDER
 
-LOOK_S, PATIENCE_S = 0.1, 12
+LOOK_S, TIMEOUT_S = 0.1, 12
 # A session's log is over 100 kB a second, and all else that hosts say to each other is far less.
 FLOW_BYTES_PER_S = 60_000
 
@@ -22,7 +22,7 @@ class PathFaults(Faults):
 
     def watch(self, what, find):
         """`find` is given the (from, to, plane) that have just carried a flow. None if it found nothing in time."""
-        deadline = min(time.time() + PATIENCE_S, self.ground.began + self.ground.options.duration - 3)
+        deadline = min(time.time() + TIMEOUT_S, self.ground.began + self.ground.options.duration - 3)
         while time.time() < deadline:
             if found := find(self.forwarder.flows(LOOK_S, FLOW_BYTES_PER_S)):
                 self.ground.faults.add("reached", what)

@@ -20,7 +20,7 @@ from history import EFFECT, FINAL, INPUT, PLAIN, REPORT, reports_in
 from record import Record
 from sink import Sink
 
-RATE, PATIENCE_S, LOOK_EVERY_S, UNCONFIRMED_FOR_S = 100, 30, 1, 10
+RATE, TIMEOUT_S, LOOK_EVERY_S, UNCONFIRMED_FOR_S = 100, 30, 1, 10
 
 
 class Actor(Client):
@@ -80,7 +80,7 @@ class Scene:
     def pause(self, most):
         time.sleep(self.draw.uniform(0, most))
 
-    def wait(self, is_done, seconds=PATIENCE_S):
+    def wait(self, is_done, seconds=TIMEOUT_S):
         deadline = min(time.time() + seconds, self.ground.deadline)
         while not (outcome := is_done()) and time.time() < deadline:
             time.sleep(0.02)
@@ -169,7 +169,7 @@ class Scene:
             size = size % 32 if self.language == "command" else size
             return actor.send(verb, argument, self.draw.randbytes(size))
 
-    def settle(self, *actors, seconds=PATIENCE_S):
+    def settle(self, *actors, seconds=TIMEOUT_S):
         """Waits until what they have offered so far is acknowledged, or never will be."""
         marks = [(actor, actor.offered) for actor in actors]
         return self.wait(lambda: all(each.ending or each.acknowledged >= mark for each, mark in marks), seconds)
@@ -245,17 +245,17 @@ class Scene:
         actors = [actor for actor in self.actors if actor.session == witness.session and actor.is_present]
         for actor in actors:
             actor.rate, actor.confirms = 0, True
-        self.settle(*actors, seconds=2 * PATIENCE_S)
+        self.settle(*actors, seconds=2 * TIMEOUT_S)
         self.send(witness, FINAL)
 
         def is_quiet():
             last = witness.report
             return last and last.state_crc and time.time() - witness.output_at > 1 and self.owes(witness) == 0
 
-        self.wait(lambda: witness.ending or is_quiet(), 2 * PATIENCE_S)
+        self.wait(lambda: witness.ending or is_quiet(), 2 * TIMEOUT_S)
         # Silence may be a stall. Outputs come in order, so one more receipt proves that none is still to come.
         number = self.send(witness, FINAL)
-        self.wait(lambda: witness.ending or witness.receipt == number, 2 * PATIENCE_S)
+        self.wait(lambda: witness.ending or witness.receipt == number, 2 * TIMEOUT_S)
         self.wait(lambda: self.save(witness.session) or time.sleep(1), 5)
         state = self.run("session", "show", witness.session, "--handovers", 0)[1].get("state")
         self.record.add("left as", witness.session, state)

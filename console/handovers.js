@@ -27,7 +27,7 @@ function phaseBars(phases, stories, otherwise) {
   };
 }
 
-function reason({ cause, to, from, candidates, passed_over, leaps }) {
+function reason({ cause, to, from, candidates, passed_over, delta_syncs }) {
   const facts = ({ hop_ms, stay_ms, member, avoided, pinned }) =>
     [hop_ms == null ? "no path" : `${span(hop_ms)} away`, `stays ${span(stay_ms)}`,
       member && "in the crew", avoided && "being avoided", pinned && "asked for"].filter(Boolean).join(", ");
@@ -42,7 +42,7 @@ function reason({ cause, to, from, candidates, passed_over, leaps }) {
     chosen && others.length === 0 ? "No other was in range." : "",
     rivals.length > 0 ? `Not ${rivals.join("; nor ")}.` : "",
     ...passed_over.slice(-3).map(({ host, why }) => `Passed over ${hostName(host)}: ${why}.`),
-    leaps > 0 ? `It took ${count(leaps, "leap")}.` : "",
+    delta_syncs > 0 ? `It took ${count(delta_syncs, "delta sync")}.` : "",
   ].join(" ");
 }
 

@@ -126,7 +126,7 @@ class Link:
             pass
 
 
-def move(directory, mode, rate, mbit, patience_s, accelerator):
+def move(directory, mode, rate, mbit, timeout_s, accelerator):
     kernel = build_guest(directory, rate)
     with ExitStack() as stack:
         source = Machine(stack, directory / "source", accelerator, kernel)
@@ -152,7 +152,7 @@ def move(directory, mode, rate, mbit, patience_s, accelerator):
         while (state := source.ask("query-migrate"))["status"] != "completed":
             if state["status"] == "failed":
                 raise RuntimeError(f"the migration failed: {state.get('error-desc')}")
-            if time.monotonic() > began + patience_s:
+            if time.monotonic() > began + timeout_s:
                 break
             # As QEMU's documentation advises, one pass is made before the switch.
             if mode == "post-copy" and not switched and state.get("ram", {}).get("dirty-sync-count", 0) > 1:

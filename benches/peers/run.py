@@ -66,7 +66,7 @@ def main():
     parser.add_argument("--mbit", nargs="+", type=int, default=[1000, 100])
     parser.add_argument("--rates", nargs="+", type=int, default=[4000, 16000], help="pages/s, in steps of 2,000")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--patience", type=int, default=75, help="seconds after which QEMU has not finished")
+    parser.add_argument("--timeout", type=int, default=75, help="seconds after which QEMU has not finished")
     parser.add_argument("--accel", choices=["tcg", "kvm"], default="tcg", help="how QEMU runs its guest")
     options = parser.parse_args()
 
@@ -79,7 +79,7 @@ def main():
                 if way == "statite":
                     results.append(move_session(Path(directory), options.statite, rate, mbit, seed))
                 else:
-                    results.append(qemu.move(Path(directory), way, rate, mbit, options.patience, options.accel))
+                    results.append(qemu.move(Path(directory), way, rate, mbit, options.timeout, options.accel))
         finished = f"{sum(result['finished'] for result in results)} of {len(results)}"
         columns = [("pause_ms", 1), ("own_downtime_ms", 0), ("total_s", 1), ("mib", 0), ("work_in_worst_second", 2)]
         print("", mbit, rate, way, finished, *(cell(results, *column) for column in columns), "", sep=" | ", flush=True)

@@ -2,12 +2,12 @@
 //! code that would receive it. Any error is a pass; a panic, an overflow, a hang or an allocation
 //! out of all proportion is a failure. Checksums are made to match, so that they hide nothing.
 
-mod courier;
 mod membrane;
 mod net;
 mod protocol;
 mod store;
 mod text;
+mod transfer;
 
 pub struct Target {
     pub name: &'static str,
@@ -29,7 +29,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "tokens", run: net::token, seeds: net::tokens },
     Target { name: "segments", run: store::segment, seeds: store::segments },
     Target { name: "bases", run: store::base, seeds: store::bases },
-    Target { name: "courier", run: courier::conversation, seeds: courier::conversations },
+    Target { name: "transfer", run: transfer::conversation, seeds: transfer::conversations },
     Target { name: "terminal", run: text::terminal, seeds: text::headset_frames },
     Target { name: "scenarios", run: text::scenario, seeds: text::scenarios },
     Target { name: "elements", run: text::elements, seeds: text::element_sets },

@@ -1,4 +1,4 @@
-//! What describes an app or its state: bundles, modules, images, bookmarks, recordings and tapes.
+//! What describes an app or its state: bundles, modules, images, base metadata, recordings and tapes.
 
 use std::sync::{Arc, LazyLock};
 
@@ -7,7 +7,7 @@ use statite_membrane::{
     Assets, Bundle, Engine, Image, ImageError, Manifest, Program, SystemBindings, Wasm, check,
 };
 use statite_protocol::{
-    App, Batch, Bookmark, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Ran, Term, wire,
+    App, BaseMetadata, Batch, ClientId, Entry, EntryKind, Event, Index, Machine, Position, Ran, Term, wire,
 };
 
 use crate::{SEPARATOR, pieces};
@@ -36,22 +36,22 @@ fn bindings() -> Box<SystemBindings> {
 }
 
 fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
-    Some(Machine::new(Wasm::new(program, bindings()).ok()?, Bookmark::default()))
+    Some(Machine::new(Wasm::new(program, bindings()).ok()?, BaseMetadata::default()))
 }
 
 /// Runs one turn of each kind, as the next entry.
 fn exercise(machine: &mut Machine<Wasm>) -> Ran {
     let client = ClientId(0);
     // A second start would suspend the session before anything else had run.
-    let start = (!machine.bookmark.ledger.started).then(|| Event::Start { args: Bytes::new() });
-    let effect = machine.bookmark.ledger.effects.settled().next();
+    let start = (!machine.base_metadata.ledger.started).then(|| Event::Start { args: Bytes::new() });
+    let effect = machine.base_metadata.ledger.effects.settled().next();
     let others = [
         Event::Joined { client },
         Event::Input { client, payload: Bytes::from_static(b"12345678") },
         Event::Answer { effect, status: 200, body: Bytes::new() },
     ];
     let events = start.into_iter().chain(others).collect();
-    let (position, host) = (after(&machine.bookmark), statite_protocol::HostId(0));
+    let (position, host) = (after(&machine.base_metadata), statite_protocol::HostId(0));
     machine.run(Batch {
         position,
         host,
@@ -64,15 +64,15 @@ fn exercise(machine: &mut Machine<Wasm>) -> Ran {
     })
 }
 
-fn after(bookmark: &Bookmark) -> Position {
-    Position { term: Term(1), index: Index::next(bookmark.position.index) }
+fn after(base_metadata: &BaseMetadata) -> Position {
+    Position { term: Term(1), index: Index::next(base_metadata.position.index) }
 }
 
 /// Entries, each a recording with its tape, replayed into a real instance.
 pub fn recording(data: &[u8]) {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
     for piece in pieces(data) {
-        let (position, data) = (after(&machine.bookmark), Bytes::copy_from_slice(piece));
+        let (position, data) = (after(&machine.base_metadata), Bytes::copy_from_slice(piece));
         if machine.replay(&Entry { position, kind: EntryKind::Turns, data }).is_err() {
             return;
         }
@@ -83,23 +83,24 @@ pub fn recording(data: &[u8]) {
 pub fn recordings() -> Vec<Vec<u8>> {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
     let entries = [exercise(&mut machine).data, exercise(&mut machine).data];
-    let ledger = &machine.bookmark.ledger;
+    let ledger = &machine.base_metadata.ledger;
     let survived = ledger.suspension.is_none() && ledger.clients.iter().all(|(_, it)| it.failed.is_empty());
     assert!(survived, "the app must survive, or nothing is exercised");
     vec![entries.join(SEPARATOR)]
 }
 
-/// An image's header and a bookmark, which together make a base, restored and run.
+/// An image's header and base metadata, which together make a base, restored and run.
 pub fn image(data: &[u8]) {
     let mut pieces = pieces(data);
-    let (Some(header), Some(bookmark)) = (pieces.next(), pieces.next()) else { return };
+    let (Some(header), Some(base_metadata)) = (pieces.next(), pieces.next()) else { return };
     let Ok(mut image) = Image::blank(header.to_vec(), MEMORY.len()) else { return };
     image.memory_mut().copy_from_slice(&MEMORY);
-    let (Ok(wasm), Ok(bookmark)) = (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(bookmark))
+    let (Ok(wasm), Ok(base_metadata)) =
+        (Wasm::restore(&PROGRAM, image, bindings()), wire::decode(base_metadata))
     else {
         return;
     };
-    let mut machine = Machine::new(wasm, bookmark);
+    let mut machine = Machine::new(wasm, base_metadata);
     let ran = exercise(&mut machine);
     machine.app.digest_slice(1);
     // A header can make a turn fail. Then, and only then, there is no image.
@@ -113,7 +114,7 @@ pub fn images() -> Vec<Vec<u8>> {
     let mut machine = newborn(&PROGRAM).expect("there is memory for one page");
     exercise(&mut machine);
     let image = machine.app.image().expect("there is memory for one page");
-    vec![[image.header(), &wire::encode(&machine.bookmark)].join(SEPARATOR)]
+    vec![[image.header(), &wire::encode(&machine.base_metadata)].join(SEPARATOR)]
 }
 
 /// A module is inspected, rewritten, compiled and run.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::wire::{self, Request, Response};
-use statite_protocol::{Charter, Driver, HostId, MemberId, Needs, Settings, Time};
+use statite_protocol::{Driver, HostId, MemberId, Needs, SessionSpec, Settings, Time};
 use statite_sim::{Channel, Plan, Trace, World};
 
 use crate::{SEPARATOR, pieces};
@@ -83,7 +83,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         unreachable!("an empty host has room")
     };
     let founders = [first, MemberId::new(HostId(1), 0), MemberId::new(HostId(2), 0)];
-    let charter = Charter {
+    let spec = SessionSpec {
         name: "a".into(),
         site: "farm".parse().unwrap(),
         bundle: [0; 32],
@@ -91,10 +91,10 @@ pub fn requests() -> Vec<Vec<u8>> {
         founders,
         ancestors: Vec::new(),
     };
-    let session = charter.id();
+    let session = spec.id();
     let requests = [
         reserve,
-        Request::Found(charter),
+        Request::Found(spec),
         Request::Move { session, to: Some(HostId(1)) },
         Request::Drain(true),
         Request::Status,

@@ -52,7 +52,7 @@ pub fn segments() -> Vec<Vec<u8>> {
     let at = |term, index| Position { term: Term(term), index: Index(index) };
     let entry = |position| Entry { position, kind: EntryKind::Turns, data: Bytes::from_static(b"turns") };
     let writes = [
-        Write::Papers(Bytes::from_static(b"\x01papers")),
+        Write::Metadata(Bytes::from_static(b"\x01header")),
         Write::Restart(at(1, 4)),
         Write::Append([at(1, 5), at(1, 6), at(2, 7)].map(entry).into()),
         Write::Append(vec![entry(at(3, 7))]),

@@ -22,7 +22,7 @@ async function carriesOn(page, count) {
  * Runs in the page, beneath its client, and carries on across a reload. Outputs must come in order with
  * no gap or repeat, with one receipt for each input of `client`.
  */
-function witness(client) {
+function observer(client) {
   const seen = JSON.parse(sessionStorage.getItem("seen")) ?? { outputs: 0, receipts: 0, faults: [] };
   window.seen = seen;
   addEventListener("pagehide", () => sessionStorage.setItem("seen", JSON.stringify(seen)));
@@ -50,8 +50,8 @@ test("a technician and an expert work through every interruption", { timeout: 18
   const browser = await launch(t);
   const newPage = () => browser.newPage({ viewport: { width: 1360, height: 830 } });
   const [technician, expert] = [await newPage(), await newPage()];
-  await technician.addInitScript(witness, 0);
-  await expert.addInitScript(witness, 1);
+  await technician.addInitScript(observer, 0);
+  await expert.addInitScript(observer, 1);
   const bothCarryOn = () => Promise.all([carriesOn(technician, 400), carriesOn(expert, 40)]);
 
   await technician.goto(cluster.address);
@@ -91,7 +91,7 @@ test("a technician and an expert work through every interruption", { timeout: 18
   await cluster.run("session", "close", "job");
   for (const page of [technician, expert]) await shows(page, "#notice", "the session was closed");
   await screenshot(technician, "headset-closed");
-  const witnesses = [await technician.evaluate(() => window.seen), await expert.evaluate(() => window.seen)];
-  assert.deepEqual(witnesses.flatMap(({ faults }) => faults), []);
-  await shows(technician, "#saved", new RegExp(`^${witnesses[0].receipts.toLocaleString("en")}$`));
+  const observers = [await technician.evaluate(() => window.seen), await expert.evaluate(() => window.seen)];
+  assert.deepEqual(observers.flatMap(({ faults }) => faults), []);
+  await shows(technician, "#saved", new RegExp(`^${observers[0].receipts.toLocaleString("en")}$`));
 });

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use statite_cluster::{Signed, Stamp};
 use statite_net::{Lane, Versions};
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Charter, Entry, Index, Position, SessionId};
+use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
 
 use super::{Cursor, Page, Topic};
 
@@ -49,7 +49,7 @@ pub enum Call {
         part: Bytes,
     },
     /// Makes that base durable, and then does as [`Request::Found`].
-    FoundFromBase(Charter),
+    FoundFromBase(SessionSpec),
     Standing,
     /// Answered with `Configuration`.
     GetConfiguration,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
-use statite_protocol::{Charter, HostId, MemberId, Needs, Position, SiteId, SiteName, SpeedReport};
+use statite_protocol::{HostId, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport};
 use statite_sky::{BusyShares, CellId};
 
 use super::{Call, Callee, Operator, OperatorError, Reply, done};
@@ -42,9 +42,9 @@ impl NewSession {
         Self { name: name.into(), site, bundle, args, needs, salt: rand::random(), cell: None }
     }
 
-    fn charter(&self, site: SiteName, founders: [MemberId; 3]) -> Charter {
+    fn spec(&self, site: SiteName, founders: [MemberId; 3]) -> SessionSpec {
         let (name, args, bundle) = (self.name.clone(), self.args.clone(), blake3::hash(&self.bundle).into());
-        Charter { name, site, bundle, args, founders, ancestors: Vec::new() }
+        SessionSpec { name, site, bundle, args, founders, ancestors: Vec::new() }
     }
 }
 
@@ -66,22 +66,22 @@ impl Operator {
 
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     /// Its cell becomes the current one.
-    pub fn create(&mut self, new: &NewSession) -> Result<Charter, OperatorError> {
-        let charter = self.choose_founders(new, |_, _| Ok(()))?;
-        self.found(charter, |charter| Call::Node(Request::Found(charter)))
+    pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
+        let spec = self.choose_founders(new, |_, _| Ok(()))?;
+        self.found(spec, |spec| Call::Node(Request::Found(spec)))
     }
 
-    /// Returns a charter whose founders have reserved their identities, and have been `prepare`d.
+    /// Returns a session spec whose founders have reserved their identities, and have been `prepare`d.
     pub(super) fn choose_founders(
         &mut self,
         new: &NewSession,
-        prepare: impl Fn(&mut Self, &mut Charter) -> Result<(), (HostId, OperatorError)>,
-    ) -> Result<Charter, OperatorError> {
+        prepare: impl Fn(&mut Self, &mut SessionSpec) -> Result<(), (HostId, OperatorError)>,
+    ) -> Result<SessionSpec, OperatorError> {
         let mut first_failure = None;
         for cell in new.cell.map_or_else(|| self.cells_for(new.site), |cell| vec![cell]) {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
-                Ok(charter) => return Ok(charter),
+                Ok(spec) => return Ok(spec),
                 Err(failure) => _ = first_failure.get_or_insert(failure),
             }
         }
@@ -91,17 +91,17 @@ impl Operator {
     fn choose_in_cell(
         &mut self,
         new: &NewSession,
-        prepare: impl Fn(&mut Self, &mut Charter) -> Result<(), (HostId, OperatorError)>,
-    ) -> Result<Charter, OperatorError> {
+        prepare: impl Fn(&mut Self, &mut SessionSpec) -> Result<(), (HostId, OperatorError)>,
+    ) -> Result<SessionSpec, OperatorError> {
         let site = self.cluster.sky.stable_name(new.site);
         let site = site.ok_or_else(|| OperatorError::NoCrew(new.site.0.to_string()))?;
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
         let mut busy = BusyShares::default();
         for _ in 0..MAX_CREWS {
             let Some(hosts) = self.capable_crew(new, &avoid, &mut busy) else { break };
-            let reserved = self.reserve(new, hosts).map(|founders| new.charter(site, founders));
-            match reserved.and_then(|mut charter| prepare(self, &mut charter).map(|()| charter)) {
-                Ok(charter) => return Ok(charter),
+            let reserved = self.reserve(new, hosts).map(|founders| new.spec(site, founders));
+            match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {
+                Ok(spec) => return Ok(spec),
                 Err((host, failure)) => {
                     avoid.push(host);
                     error = failure;
@@ -195,14 +195,14 @@ impl Operator {
     /// With fewer, no other crew is tried, since an answer may merely have been lost.
     pub(super) fn found(
         &mut self,
-        charter: Charter,
-        call: fn(Charter) -> Call,
-    ) -> Result<Charter, OperatorError> {
-        let hosts = charter.founders.map(MemberId::host);
-        let replies = self.call_each(&hosts, &call(charter.clone()));
+        spec: SessionSpec,
+        call: fn(SessionSpec) -> Call,
+    ) -> Result<SessionSpec, OperatorError> {
+        let hosts = spec.founders.map(MemberId::host);
+        let replies = self.call_each(&hosts, &call(spec.clone()));
         let second_failure =
             hosts.into_iter().zip(replies).filter_map(|(h, reply)| done(h, reply).err()).nth(1);
-        second_failure.map_or(Ok(charter), Err)
+        second_failure.map_or(Ok(spec), Err)
     }
 }
 
@@ -214,7 +214,7 @@ fn burden(status: &HostStatus) -> u64 {
             let first = held.crew.voters.first().map(|founder| founder.host());
             held.log_end <= Position::RESTORED && first == Some(status.host)
         }
-        Role::Remnant => false,
+        Role::Recovered => false,
     };
     status.sessions.iter().filter(leads).fold(0, |sum, held| sum.saturating_add(held.needs.state_bytes))
 }

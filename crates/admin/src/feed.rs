@@ -35,11 +35,11 @@ pub struct Record {
     /// By the host's own clock.
     pub at: SystemTime,
     pub session: SessionId,
-    pub what: Happening,
+    pub what: FeedEvent,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Happening {
+pub enum FeedEvent {
     Notice(Notice),
     /// Placement advised a new successor, out of those in range at the planned fence.
     Weighed {
@@ -71,7 +71,7 @@ pub struct Candidate {
     pub pinned: bool,
 }
 
-impl Happening {
+impl FeedEvent {
     pub fn topic(&self) -> Topic {
         match self {
             Self::Logged { .. } => Topic::AppLogs,

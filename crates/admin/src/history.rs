@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use statite_protocol::{HostId, MoveCause, Notice, SessionId, Shunned, Term};
+use statite_protocol::{Exclusion, HostId, MoveCause, Notice, SessionId, Term};
 use statite_sky::ProcessId;
 
-use super::{Call, Callee, Candidate, Cursor, Happening, Operator, Record, Reply, Topic};
+use super::{Call, Callee, Candidate, Cursor, FeedEvent, Operator, Record, Reply, Topic};
 
 /// A host that logs faster than it can be read must not keep a reader from ever returning.
 const MOST_PAGES: usize = 64;
@@ -63,7 +63,7 @@ pub struct Handover {
     pub cause: Option<MoveCause>,
     /// The hosts among which the successor was chosen.
     pub candidates: Vec<Candidate>,
-    pub passed_over: Vec<(HostId, Shunned)>,
+    pub passed_over: Vec<(HostId, Exclusion)>,
     pub phases: Phases,
 }
 
@@ -74,7 +74,7 @@ pub struct Phases {
     pub seeding: Option<Duration>,
     /// From having the base to being hot.
     pub catch_up: Option<Duration>,
-    pub leaps: usize,
+    pub delta_syncs: usize,
     /// Hot, and waiting for the fence.
     pub standing_by: Option<Duration>,
     /// From the source's last turn until it sent the fence.
@@ -113,15 +113,15 @@ fn preparation(before: &[&Record], took_over: SystemTime) -> Phases {
     let (mut phases, mut seeding_since) = (Phases::default(), None);
     for record in before {
         match &record.what {
-            Happening::Notice(Notice::Retired | Notice::TookOver { .. }) => {
+            FeedEvent::Notice(Notice::Retired | Notice::TookOver { .. }) => {
                 (phases, seeding_since) = Default::default()
             }
-            Happening::Notice(Notice::Seeding { .. }) => seeding_since = seeding_since.or(Some(record.at)),
-            Happening::Fetched { .. } => {
+            FeedEvent::Notice(Notice::Seeding { .. }) => seeding_since = seeding_since.or(Some(record.at)),
+            FeedEvent::Fetched { .. } => {
                 phases.seeding = seeding_since.take().and_then(|since| record.at.duration_since(since).ok());
             }
-            Happening::Notice(Notice::Leaping { .. }) => phases.leaps += 1,
-            Happening::Notice(Notice::Hot { catch_up }) => {
+            FeedEvent::Notice(Notice::DeltaSyncing { .. }) => phases.delta_syncs += 1,
+            FeedEvent::Notice(Notice::Hot { catch_up }) => {
                 phases.catch_up = Some(*catch_up);
                 phases.standing_by = took_over.duration_since(record.at).ok();
             }
@@ -141,12 +141,12 @@ fn add_sources_side(handover: &mut Handover, records: &[&Record]) {
         records[..fence].iter().rposition(|record| matches!(notice(record), Some(Notice::TookOver { .. })));
     for record in &records[began.unwrap_or(0)..] {
         match &record.what {
-            Happening::Weighed { chosen, candidates } if *chosen == handover.to => {
+            FeedEvent::Weighed { chosen, candidates } if *chosen == handover.to => {
                 handover.candidates.clone_from(candidates);
             }
-            Happening::Notice(Notice::PassedOver { host, why }) => handover.passed_over.push((*host, *why)),
-            Happening::Notice(Notice::Fencing { why, .. }) => handover.cause = Some(*why),
-            Happening::Notice(Notice::SteppedDown { stopped }) => {
+            FeedEvent::Notice(Notice::PassedOver { host, why }) => handover.passed_over.push((*host, *why)),
+            FeedEvent::Notice(Notice::Fencing { why, .. }) => handover.cause = Some(*why),
+            FeedEvent::Notice(Notice::SteppedDown { stopped }) => {
                 handover.phases.stopping = *stopped;
                 handover.phases.fence = handover.at.duration_since(record.at).ok();
                 return;
@@ -158,7 +158,7 @@ fn add_sources_side(handover: &mut Handover, records: &[&Record]) {
 
 fn notice(record: &Record) -> Option<&Notice> {
     match &record.what {
-        Happening::Notice(notice) => Some(notice),
+        FeedEvent::Notice(notice) => Some(notice),
         _ => None,
     }
 }
@@ -173,12 +173,12 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    fn said(host: u32, at_ms: u64, what: Happening) -> (HostId, Record) {
+    fn said(host: u32, at_ms: u64, what: FeedEvent) -> (HostId, Record) {
         (HostId(host), Record { at: SystemTime::UNIX_EPOCH + ms(at_ms), session: SessionId::default(), what })
     }
 
     fn noted(host: u32, at_ms: u64, notice: Notice) -> (HostId, Record) {
-        said(host, at_ms, Happening::Notice(notice))
+        said(host, at_ms, FeedEvent::Notice(notice))
     }
 
     fn fence(from: u32, to: u32, term: u64, at_ms: u64, why: MoveCause) -> [(HostId, Record); 3] {
@@ -194,9 +194,9 @@ mod tests {
     fn each_handover_gets_its_own_reasons_and_phases() {
         let mut records = vec![
             noted(0, 0, Notice::TookOver { term: Term(1), fenced_from: None }),
-            noted(0, 5, Notice::PassedOver { host: HostId(7), why: Shunned::TooSlow }),
+            noted(0, 5, Notice::PassedOver { host: HostId(7), why: Exclusion::TooSlow }),
             noted(1, 10, Notice::Seeding { donor: HostId(0), within: ms(900) }),
-            said(1, 810, Happening::Fetched { donor: HostId(0) }),
+            said(1, 810, FeedEvent::Fetched { donor: HostId(0) }),
             noted(1, 900, Notice::Hot { catch_up: ms(90) }),
         ];
         records.extend(fence(0, 1, 2, 2000, MoveCause::Planned));
@@ -214,7 +214,7 @@ mod tests {
         let seeded =
             Phases { seeding: Some(ms(800)), catch_up: Some(ms(90)), standing_by: Some(ms(1105)), ..swift };
         assert_eq!((found[0].phases, found[2].phases), (seeded, swift));
-        assert_eq!(found[0].passed_over, [(HostId(7), Shunned::TooSlow)]);
+        assert_eq!(found[0].passed_over, [(HostId(7), Exclusion::TooSlow)]);
         assert_eq!(found[2].passed_over, []);
     }
 }

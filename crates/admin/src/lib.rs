@@ -132,7 +132,7 @@ impl Operator {
                 .collect();
             let all = sources.iter().map(|(_, held)| held);
             let source =
-                sources.iter().max_by_key(|(_, held)| (!held.is_revived(all.clone()), held.term)).cloned();
+                sources.iter().max_by_key(|(_, held)| (!held.is_stale_crew(all.clone()), held.term)).cloned();
             if let Some((process, held)) = source {
                 self.cell = process.cell;
                 return Ok((process.host, held));

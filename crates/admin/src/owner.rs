@@ -64,15 +64,16 @@ impl Operator {
         self.find_owner(search, None).map(drop)
     }
 
-    /// Once this succeeds, no other session with the state runs a turn until `heir` has given it up in turn.
+    /// Once this succeeds, no other session with the state runs a turn until `new_owner` has given it up in turn.
     /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
-    pub fn take_ownership(&mut self, search: &Search, heir: SessionId) -> Result<(), OwnerError> {
+    pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
         let give_up = Instant::now() + DECISION_TIME;
         loop {
-            let (owner, record) = self.find_owner(search, Some(heir))?;
-            let is_heirs = owner.session == heir;
-            let next = if is_heirs { owner } else { Owner { epoch: owner.epoch + 1, session: heir } };
-            if is_heirs && owner.epoch == 0 {
+            let (owner, record) = self.find_owner(search, Some(new_owner))?;
+            let is_owner_already = owner.session == new_owner;
+            let next =
+                if is_owner_already { owner } else { Owner { epoch: owner.epoch + 1, session: new_owner } };
+            if is_owner_already && owner.epoch == 0 {
                 return Ok(());
             }
             // If nobody can record it, the search has got this far on the operator's word.
@@ -99,9 +100,9 @@ impl Operator {
     fn find_owner(
         &mut self,
         search: &Search,
-        heir: Option<SessionId>,
+        new_owner: Option<SessionId>,
     ) -> Result<(Owner, Record), OwnerError> {
-        let (mut owner, give_up) = (self.first_owner(search, heir), Instant::now() + DECISION_TIME);
+        let (mut owner, give_up) = (self.first_owner(search, new_owner), Instant::now() + DECISION_TIME);
         loop {
             let record = self.read_record(search.survey, owner.session);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
@@ -111,7 +112,7 @@ impl Operator {
                     owner = later
                 }
                 // Whether its own recovered log is whole is a question for `Resume`.
-                None if heir == Some(owner.session) => return Ok((owner, record)),
+                None if new_owner == Some(owner.session) => return Ok((owner, record)),
                 _ if is_in_doubt && !search.has_operators_word => {
                     return Err(OwnerError::CouldRun { session: record.session, silent: record.silent });
                 }
@@ -124,7 +125,11 @@ impl Operator {
     }
 
     /// The newest owner that any copy in sight has committed, which spares asking the hosts of earlier ones.
-    fn first_owner(&mut self, Search { survey, lineage, .. }: &Search, heir: Option<SessionId>) -> Owner {
+    fn first_owner(
+        &mut self,
+        Search { survey, lineage, .. }: &Search,
+        new_owner: Option<SessionId>,
+    ) -> Owner {
         let copies = survey.sessions().into_iter().filter(|copy| copy.origin() == lineage[0]);
         let inspections = copies.flat_map(|copy| {
             let call = Call::Node(Request::Inspect(copy.id()));
@@ -137,8 +142,9 @@ impl Operator {
         let newest_in_sight = in_sight.max_by_key(|owner| owner.epoch);
         // A restored session that never became the owner knows of none, so its ancestors are asked.
         let mut newest_first = lineage.iter().rev().map(|&session| self.read_record(survey, session));
-        let of_lineage = newest_first
-            .find(|record| record.owner.is_some() || (record.is_in_doubt() && heir != Some(record.session)));
+        let of_lineage = newest_first.find(|record| {
+            record.owner.is_some() || (record.is_in_doubt() && new_owner != Some(record.session))
+        });
         let start = match of_lineage {
             Some(Record { owner: Some(owner), is_settled: true, .. }) => owner,
             Some(Record { session, owner, .. }) => {

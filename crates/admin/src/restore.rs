@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Trace};
-use statite_protocol::{Ancestor, Charter, HostId, MemberId, Progress, SessionId};
+use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec};
 use statite_sky::ProcessId;
 
 use super::{Call, NewSession, Operator, OperatorError, Reply, Sighting, Survey, done};
@@ -37,20 +37,20 @@ impl Operator {
         new: &NewSession,
         ancestors: &[Ancestor],
         write_base: WriteBase,
-    ) -> Result<Charter, OperatorError> {
-        let charter = self.choose_founders(new, |operator, charter| {
-            charter.ancestors = ancestors.to_vec();
-            operator.upload_base(charter, write_base)
+    ) -> Result<SessionSpec, OperatorError> {
+        let spec = self.choose_founders(new, |operator, spec| {
+            spec.ancestors = ancestors.to_vec();
+            operator.upload_base(spec, write_base)
         })?;
-        self.found(charter, Call::FoundFromBase)
+        self.found(spec, Call::FoundFromBase)
     }
 
     fn upload_base(
         &mut self,
-        charter: &Charter,
+        spec: &SessionSpec,
         write_base: WriteBase,
     ) -> Result<(), (HostId, OperatorError)> {
-        let (session, founders, renewed) = (charter.id(), charter.founders, Instant::now());
+        let (session, founders, renewed) = (spec.id(), spec.founders, Instant::now());
         let mut upload = Upload { operator: self, session, founders, offset: 0, renewed, failure: None };
         let mut output = BufWriter::with_capacity(PART_BYTES, &mut upload);
         let written = write_base(session, &mut output).and_then(|()| output.flush());

@@ -136,7 +136,7 @@ impl Sighting {
     fn new(cell: CellId, mut holders: Vec<(HostId, SessionStatus)>) -> Self {
         let all: Vec<_> = holders.iter().map(|(_, held)| held.clone()).collect();
         holders.sort_by_cached_key(|(_, held)| {
-            (held.is_revived(all.iter()), std::cmp::Reverse((held.term, leads(held), held.log_end)))
+            (held.is_stale_crew(all.iter()), std::cmp::Reverse((held.term, leads(held), held.log_end)))
         });
         Self { cell, holders }
     }
@@ -167,7 +167,7 @@ impl Sighting {
             Some(_) => self.status().state.as_ref(),
             // The best informed may be a member that has yet to find out that no election can succeed.
             None => any(|state| matches!(state, State::Lost | State::Recovering { .. }))
-                .filter(|_| self.holders.iter().filter(|(_, held)| held.role != Role::Remnant).count() < 2),
+                .filter(|_| self.holders.iter().filter(|(_, held)| held.role != Role::Recovered).count() < 2),
         })
     }
 

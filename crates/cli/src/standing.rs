@@ -1,4 +1,4 @@
-//! A lab that stands until it is stopped, with doors through which other programs reach its hosts.
+//! A lab that stands until it is stopped, with gateways through which other programs reach its hosts.
 
 use std::fs;
 use std::path::Path;
@@ -35,15 +35,15 @@ impl<'a> Standing<'a> {
         ensure_ours(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
         let sky = scenario.sky.build().into_diagnostic()?;
-        let doors = [None].into_iter().chain(sky.sites().map(Some)).collect();
-        let lab = Lab::start(scenario, Options { doors, ..Options::new(name, directory)? })?;
+        let gateways = [None].into_iter().chain(sky.sites().map(Some)).collect();
+        let lab = Lab::start(scenario, Options { gateways, ..Options::new(name, directory)? })?;
 
         let (inner, key) = lab.cluster();
         let site_binds = sky
             .sites()
-            .filter_map(|site| Some((sky.stable_name(site)?, lab.door(site.0 as usize + 1))))
+            .filter_map(|site| Some((sky.stable_name(site)?, lab.gateway(site.0 as usize + 1))))
             .collect();
-        let file = ClusterFile { bind: Some(lab.door(0)), site_binds, ..(*inner.file).clone() };
+        let file = ClusterFile { bind: Some(lab.gateway(0)), site_binds, ..(*inner.file).clone() };
         fs::write(directory.join(MARK_FILE), MARK).into_diagnostic()?;
         write_secret(&directory.join(KEY_FILE), key).into_diagnostic()?;
         write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;

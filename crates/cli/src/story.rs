@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use statite_admin::{Candidate, Handover, Phases};
-use statite_protocol::{MoveCause, Shunned};
+use statite_protocol::{Exclusion, MoveCause};
 
 use crate::output::{millis, or_dash, span, timestamp};
 
@@ -17,12 +17,12 @@ pub fn text(handover: &Handover) -> String {
             &format!("  {verdict} {host}: {hop} away, in range for {}{}\n", span(stay), remarks(candidate));
     }
     for (host, why) in &handover.passed_over {
-        text += &format!("  passed over {host}: {}\n", shunned(*why));
+        text += &format!("  passed over {host}: {}\n", exclusion(*why));
     }
-    let leaps = format!("catching up, with {} leaps", phases.leaps);
+    let delta_syncs = format!("catching up, with {} delta syncs", phases.delta_syncs);
     for (phase, time) in [
         ("fetching a base", phases.seeding),
-        (if phases.leaps > 0 { &leaps } else { "catching up" }, phases.catch_up),
+        (if phases.delta_syncs > 0 { &delta_syncs } else { "catching up" }, phases.catch_up),
         ("hot and waiting", phases.standing_by),
         ("paused: last turn to fence", phases.stopping),
         ("paused: fence to new source", phases.fence),
@@ -33,14 +33,14 @@ pub fn text(handover: &Handover) -> String {
 }
 
 pub fn json(handover: &Handover) -> Value {
-    let Phases { seeding, catch_up, leaps, standing_by, stopping, fence } = handover.phases;
+    let Phases { seeding, catch_up, delta_syncs, standing_by, stopping, fence } = handover.phases;
     let candidate = |&Candidate { host, hop, stay, member, avoided, pinned }| {
         json!({
             "host": host, "hop_ms": hop.map(millis), "stay_ms": millis(stay),
             "member": member, "avoided": avoided, "pinned": pinned,
         })
     };
-    let passed_over = |&(host, why)| json!({ "host": host, "why": shunned(why) });
+    let passed_over = |&(host, why)| json!({ "host": host, "why": exclusion(why) });
     json!({
         "term": handover.term,
         "at": timestamp(handover.at),
@@ -49,7 +49,9 @@ pub fn json(handover: &Handover) -> Value {
         "cause": cause(handover),
         "candidates": handover.candidates.iter().map(candidate).collect::<Value>(),
         "passed_over": handover.passed_over.iter().map(passed_over).collect::<Value>(),
-        "leaps": leaps,
+        "delta_syncs": delta_syncs,
+        // Its old name, for scripts that read it.
+        "leaps": delta_syncs,
         "phases_ms": {
             "seeding": seeding.map(millis), "catch_up": catch_up.map(millis), "standing_by": standing_by.map(millis),
             "stopping": stopping.map(millis), "fence": fence.map(millis),
@@ -79,11 +81,11 @@ fn remarks(candidate: &Candidate) -> String {
     remarks.into_iter().filter_map(|(holds, remark)| holds.then_some(remark)).collect()
 }
 
-fn shunned(why: Shunned) -> &'static str {
+fn exclusion(why: Exclusion) -> &'static str {
     match why {
-        Shunned::Declined => "it declined, being full or draining",
-        Shunned::Silent => "it did not answer",
-        Shunned::Stalled => "its log stopped growing",
-        Shunned::TooSlow => "it could not keep up",
+        Exclusion::Declined => "it declined, being full or draining",
+        Exclusion::Silent => "it did not answer",
+        Exclusion::Stalled => "its log stopped growing",
+        Exclusion::TooSlow => "it could not keep up",
     }
 }

@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use statite_lab::scenario::{self, Aftermath, Cells, Fault, Kind, LinkDown, Scenario, SessionGroup, Target};
+use statite_lab::scenario::{
+    self, Cells, DiskAfterKill, Fault, Kind, LinkDown, Scenario, SessionGroup, Target,
+};
 use statite_sky::{SkyConfig, Topology, WrittenLink, WrittenPass};
 
 use crate::load::Load;
@@ -171,7 +173,7 @@ fn draw_loss(random: &mut Rng, shape: &Shape, at: Duration) -> Option<Loss> {
         _ => place + shape.plane_size(),
     };
     Some(Loss::Host(Fault {
-        kind: Kind::Kill { disk: Aftermath::Emptied },
+        kind: Kind::Kill { disk: DiskAfterKill::Emptied },
         target: Some(Target::Host(host)),
         cell: Cells::All,
         session: None,

@@ -1,7 +1,7 @@
 //! The links between hosts, as first-in, first-out queues of bytes.
 //!
 //! One message here stands for many packets that are sent over some time, so its bytes flow into each link of its route
-//! at an even rate. As one burst they would make a queue that no real link has, and the courier's throttle would back off.
+//! at an even rate. As one burst they would make a queue that no real link has, and the transfer manager's throttle would back off.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
@@ -24,7 +24,7 @@ const MOST_HELD: u64 = 16 << 20;
 pub(crate) struct StreamId {
     pub from: ProcessId,
     pub to: HostId,
-    /// `None` for the courier's.
+    /// `None` for the transfer manager's.
     pub lane: Option<u8>,
 }
 
@@ -87,7 +87,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    /// For the courier's small messages, which wait for no stream.
+    /// For the transfer manager's small messages, which wait for no stream.
     pub fn send_alone(
         &mut self,
         agenda: &mut Agenda<Event>,
@@ -102,7 +102,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    /// A log sends all that it has held at once. The courier's stream keeps to its rate, and so sends one piece at a time.
+    /// A log sends all that it has held at once. The transfer manager's stream keeps to its rate, and so sends one piece at a time.
     pub fn retry(&mut self, agenda: &mut Agenda<Event>, id: StreamId) {
         loop {
             let survey = self.survey(id.from.host, id.to, agenda.now());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Charter, MemberId, SpeedReport};
+use statite_protocol::{MemberId, SessionSpec, SpeedReport};
 use statite_sky::{BusyShares, HostId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -63,16 +63,16 @@ impl World<'_> {
         let (setup, now) = (self.outside.setup, self.outside.now());
         let session = &setup.sessions[number];
         let salt = xxh3_64_with_seed(&(number as u32).to_le_bytes(), setup.scenario.seed);
-        let charter = self.charter(session, salt, led)?;
-        let founders = charter.founders.map(|founder| founder.host().in_cell(session.cell));
+        let spec = self.spec(session, salt, led)?;
+        let founders = spec.founders.map(|founder| founder.host().in_cell(session.cell));
         *led.entry(founders[0]).or_default() += session.costs.state_bytes();
-        self.outside.numbers.insert(charter.id(), number);
+        self.outside.numbers.insert(spec.id(), number);
         for founder in founders {
             self.with_process(founder, |process, outside| {
-                process.operate(outside, Request::Found(charter.clone()))
+                process.operate(outside, Request::Found(spec.clone()))
             });
         }
-        self.terminals[number].open(&mut self.outside, charter.id());
+        self.terminals[number].open(&mut self.outside, spec.id());
         if let Some(closes) = session.lifetime.closes {
             self.outside.agenda.at(now.max(setup.start + closes), Event::Close(number));
         }
@@ -81,7 +81,7 @@ impl World<'_> {
 
     /// Of the crews that the sky likes, takes the one whose source leads the least state. A host that declines is avoided,
     /// and the choice is made again for as long as it brings a host whose speed was not known.
-    fn charter(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<Charter> {
+    fn spec(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<SessionSpec> {
         let (sky, now, mut avoid) = (&self.outside.setup.sky, self.outside.now(), Vec::new());
         let (setup, needs, mut busy) =
             (self.outside.setup, session.costs.declared_needs(), BusyShares::default());
@@ -101,7 +101,7 @@ impl World<'_> {
             }
             match crew.map(|host| self.reserve(session, host).ok_or(host)) {
                 [Ok(first), Ok(second), Ok(third)] => {
-                    return Some(Charter {
+                    return Some(SessionSpec {
                         name: session.name.clone(),
                         site: sky.stable_name(session.site)?,
                         bundle: [0; 32],

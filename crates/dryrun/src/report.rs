@@ -57,7 +57,9 @@ pub struct SessionReport {
     pub bases_to_slow_hosts: u32,
     /// Of bases that were given up part of the way.
     pub abandoned_bytes: u64,
-    pub leaps: u32,
+    /// Reports keep the key that they have always had.
+    #[serde(rename = "leaps")]
+    pub delta_syncs: u32,
 }
 
 /// One direction of a link.
@@ -183,7 +185,7 @@ impl fmt::Display for Report {
             self.live_bytes / 1_000_000,
             self.bulk_bytes / 1_000_000
         )?;
-        writeln!(f, "leaps                      {}", self.sum(|it| it.leaps))?;
+        writeln!(f, "delta syncs                {}", self.sum(|it| it.delta_syncs))?;
 
         let mut links = self.links.clone();
         let seconds = |link: &LinkBytes| (link.live + link.bulk) as f64 / link.bytes_per_second as f64;

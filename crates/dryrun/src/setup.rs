@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use statite_check::{Overload, Resource};
-use statite_lab::scenario::{Aftermath, Cells, Fault, Kind, Lifetime, Role, Scenario, Target};
+use statite_lab::scenario::{Cells, DiskAfterKill, Fault, Kind, Lifetime, Role, Scenario, Target};
 use statite_lab::sizing::demand;
 use statite_protocol::Speed;
 use statite_sky::{CellId, ConfigError, HostId, Route, SiteId, Sky, SkyTime};
@@ -179,7 +179,7 @@ impl Setup {
         let mut changes = Vec::new();
         for host in hosts.iter().copied().map(HostId) {
             let (strike, heal) = match fault.kind {
-                Kind::Kill { disk } if disk == Aftermath::Emptied || fault.lasts.is_none() => {
+                Kind::Kill { disk } if disk == DiskAfterKill::Emptied || fault.lasts.is_none() => {
                     (Change::Kill(host), Change::Restart(host))
                 }
                 Kind::Speed { speed } => {

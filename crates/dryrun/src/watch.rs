@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use statite_protocol::{Crew, Notice, Shunned};
+use statite_protocol::{Crew, Exclusion, Notice};
 use statite_sky::{HostId, Window};
 
 use crate::host::Process;
@@ -80,10 +80,10 @@ impl<'a> Watch<'a> {
                 *crew = Some(new.clone())
             }
             Notice::Hot { .. } => _ = hot.insert(host),
-            Notice::Leaping { .. } => report.leaps += 1,
+            Notice::DeltaSyncing { .. } => report.delta_syncs += 1,
             Notice::PassedOver { host, why } => {
                 *report.passed_over.entry(format!("{why:?}")).or_default() += 1;
-                if why == Shunned::TooSlow {
+                if why == Exclusion::TooSlow {
                     hot.remove(&host);
                     report.bases_to_slow_hosts += u32::from(seeded.remove(&host));
                 }

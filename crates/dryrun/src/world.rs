@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_courier::donating::TransferId;
 use statite_protocol::wire::{HostMessage, Request};
 use statite_protocol::{Position, SessionId, Time};
 use statite_sim::Agenda;
 use statite_sky::{HostId, ProcessId, SiteId};
+use statite_transfer::donating::TransferId;
 
 use crate::client::Terminal;
 use crate::containment::Containment;
-use crate::host::{Cargo, HostEvent, Process};
+use crate::host::{HostEvent, Payload, Process};
 use crate::load::Load;
 use crate::network::{Network, StreamId};
 use crate::report::Report;
@@ -56,10 +56,10 @@ pub(crate) struct Outside<'a> {
     pub numbers: BTreeMap<SessionId, usize>,
     /// By session, what its entries hold. Those that the protocol sees are zeros, as long as real ones would be.
     pub recordings: Vec<BTreeMap<Position, Bytes>>,
-    pub cargo: BTreeMap<TransferId, Cargo>,
+    pub payloads: BTreeMap<TransferId, Payload>,
     /// By site, the hosts in range and the light time to each.
     pub overhead: Vec<Vec<(HostId, Duration)>>,
-    /// The courier counts in instants. Only their differences matter.
+    /// The transfer manager counts in instants. Only their differences matter.
     origin: Instant,
 }
 
@@ -99,7 +99,7 @@ impl<'a> World<'a> {
             random: fastrand::Rng::with_seed(setup.scenario.seed),
             numbers: BTreeMap::new(),
             recordings: vec![BTreeMap::new(); setup.sessions.len()],
-            cargo: BTreeMap::new(),
+            payloads: BTreeMap::new(),
             overhead: Vec::new(),
             origin: Instant::now(),
         };

@@ -42,7 +42,10 @@ fn a_session_is_not_founded_on_a_host_that_cannot_keep_up() {
 
 #[test]
 fn a_host_that_only_just_keeps_up_is_used_only_for_want_of_a_faster() {
-    let leaps = |classes| pass(classes, "").sum(|it| it.leaps);
-    assert_eq!(leaps("{ hosts = [3], speed = 0.26 }"), 0);
-    assert!(leaps("{ hosts = [3, 4, 5, 6], speed = 0.26 }") > 0, "such a host would have shown by its leaps");
+    let delta_syncs = |classes| pass(classes, "").sum(|it| it.delta_syncs);
+    assert_eq!(delta_syncs("{ hosts = [3], speed = 0.26 }"), 0);
+    assert!(
+        delta_syncs("{ hosts = [3, 4, 5, 6], speed = 0.26 }") > 0,
+        "such a host would have shown by its delta syncs"
+    );
 }

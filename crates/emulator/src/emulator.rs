@@ -13,7 +13,7 @@ use statite_sky::{ProcessId, Sky, SkyTime};
 use crate::address::{ALIASES, Claim, Endpoint};
 use crate::clock::{Clock, Nanos};
 use crate::departures::{Departure, Departures};
-use crate::door::Doors;
+use crate::gateway::Gateways;
 use crate::link::Links;
 use crate::port::{self, Port};
 use crate::routes::Routes;
@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub idle_times: IdleTimes,
     pub stopping: AtomicBool,
     terminals: Vec<Whereabouts>,
-    doors: Doors,
+    gateways: Gateways,
 }
 
 /// The relay stands before each terminal as an address translator would.
@@ -64,7 +64,7 @@ struct Whereabouts {
 
 impl Emulator {
     pub fn start(sky: Arc<Sky>, mut settings: Settings) -> Result<Self, Error> {
-        let doors = Doors::open(&mut settings);
+        let gateways = Gateways::open(&mut settings);
         let hosts = sky.host_count();
         settings.validate(hosts as usize)?;
         let claim = Claim::any()?;
@@ -88,7 +88,7 @@ impl Emulator {
             idle_times: IdleTimes::default(),
             stopping: AtomicBool::new(false),
             terminals: settings.terminals.iter().map(|_| Whereabouts::default()).collect(),
-            doors,
+            gateways,
             settings,
         });
         let mut emulator = Self { shared, threads: Vec::new(), ports: relay_ports.to_vec(), _claim: claim };
@@ -126,9 +126,9 @@ impl Emulator {
         self.shared.addresses
     }
 
-    /// What to bind in order to use one of [`Settings::doors`]. Many sockets may do so at once.
-    pub fn door(&self, door: usize) -> SocketAddr {
-        self.shared.addresses.bind_terminal(self.shared.doors.entrance(door))
+    /// What to bind in order to use one of [`Settings::gateways`]. Many sockets may do so at once.
+    pub fn gateway(&self, gateway: usize) -> SocketAddr {
+        self.shared.addresses.bind_terminal(self.shared.gateways.entrance(gateway))
     }
 
     /// The rule applies to packets sent from now on. Those in flight arrive.
@@ -245,7 +245,7 @@ impl Shared {
         match self.party(from) {
             Party::Host(_) => Some((from, to)),
             Party::Terminal(terminal) => {
-                let terminal = self.doors.admit(terminal, meta.addr.port());
+                let terminal = self.gateways.admit(terminal, meta.addr.port());
                 let whereabouts = &self.terminals[terminal.0 as usize];
                 whereabouts.port.store(meta.addr.port(), Relaxed);
                 Some((whereabouts.endpoint(terminal), to))
@@ -268,7 +268,7 @@ impl Shared {
             Party::Terminal(terminal) => {
                 let whereabouts = self.terminals.get(terminal.0 as usize)?;
                 let port = whereabouts.port.load(Relaxed);
-                let bound = self.addresses.bind_terminal(self.doors.bound_by(terminal));
+                let bound = self.addresses.bind_terminal(self.gateways.bound_by(terminal));
                 let socket = SocketAddr::new(bound.ip(), port);
                 (port != 0 && endpoint == whereabouts.endpoint(terminal)).then_some(socket)
             }

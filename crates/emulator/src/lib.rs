@@ -19,9 +19,9 @@
 mod address;
 mod clock;
 mod departures;
-mod door;
 mod emulator;
 mod error;
+mod gateway;
 mod impairment;
 mod link;
 mod path;

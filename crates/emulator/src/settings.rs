@@ -22,8 +22,8 @@ pub struct Settings {
     /// The terminals whose bytes the record also counts apart.
     pub forwarders: Vec<TerminalId>,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
-    /// [`Emulator::door`](crate::Emulator::door). Only a relay with no fleet can have any.
-    pub doors: Vec<Option<SiteId>>,
+    /// [`Emulator::gateway`](crate::Emulator::gateway). Only a relay with no fleet can have any.
+    pub gateways: Vec<Option<SiteId>>,
     /// Between a site and a host.
     pub ground: Quality,
     /// Between two hosts.
@@ -104,7 +104,7 @@ impl Settings {
             cells: 1,
             terminals,
             forwarders: Vec::new(),
-            doors: Vec::new(),
+            gateways: Vec::new(),
             ground: reference,
             laser: reference,
             impairments: Impairments::default(),
@@ -149,7 +149,7 @@ impl Settings {
             self.live_threads > 0 && self.bulk_threads > 0,
             "each lane needs at least one thread".into(),
         )?;
-        require(self.doors.is_empty() || self.fleet.is_none(), "a fleet can have no doors".into())?;
+        require(self.gateways.is_empty() || self.fleet.is_none(), "a fleet can have no gateways".into())?;
         require((576..=59_000).contains(&self.mtu), format!("the MTU is {}; give 576 to 59,000", self.mtu))?;
 
         let machines = self.fleet.as_ref().map_or(1, |fleet| fleet.machines.len());

@@ -8,7 +8,7 @@ use statite_membrane::{Bundle, Program};
 use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
 
-use crate::copy::Supplies;
+use crate::copy::Dependencies;
 use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
@@ -21,16 +21,16 @@ pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
 
 /// From this host's disk, or else from the first of `peers` that has it. Either way it is on the disk afterwards.
 pub(crate) fn find(
-    supplies: &Supplies,
+    dependencies: &Dependencies,
     hash: BundleHash,
     peers: impl Iterator<Item = HostId>,
 ) -> Result<Bundle, String> {
-    if let Some(bundle) = read(&supplies.bundles, &hash) {
+    if let Some(bundle) = read(&dependencies.bundles, &hash) {
         return Ok(bundle);
     }
     let mut failures = String::new();
     for peer in peers {
-        match supplies.courier.fetch_bundle(hash, peer) {
+        match dependencies.transfer_manager.fetch_bundle(hash, peer) {
             Ok(bytes) => return Bundle::decode(bytes).map_err(|error| error.to_string()),
             Err(error) => failures += &format!("; {peer}: {error}"),
         }
@@ -39,7 +39,7 @@ pub(crate) fn find(
 }
 
 pub(crate) struct BundleKeeper {
-    supplies: Arc<Supplies>,
+    dependencies: Arc<Dependencies>,
     /// A member asks for one bundle at a time, and for another only when an operator does.
     worker: Worker,
     kept_for: Duration,
@@ -47,19 +47,24 @@ pub(crate) struct BundleKeeper {
 }
 
 impl BundleKeeper {
-    pub fn new(supplies: Arc<Supplies>, kept_for: Duration, spawner: &Spawner) -> Self {
-        let mut keeper =
-            Self { supplies, worker: Worker::new("bundles", spawner), kept_for, sweep_at: Instant::now() };
+    pub fn new(dependencies: Arc<Dependencies>, kept_for: Duration, spawner: &Spawner) -> Self {
+        let mut keeper = Self {
+            dependencies,
+            worker: Worker::new("bundles", spawner),
+            kept_for,
+            sweep_at: Instant::now(),
+        };
         keeper.sweep_at += keeper.interval();
         keeper
     }
 
     pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {
-        let supplies = self.supplies.clone();
+        let dependencies = self.dependencies.clone();
         self.worker.run(move || {
-            let compile = |found| Program::load(&found, supplies.engine).map_err(|error| error.to_string());
-            let outcome = find(&supplies, bundle, peers.into_iter()).and_then(compile).map(drop);
-            supplies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
+            let compile =
+                |found| Program::load(&found, dependencies.engine).map_err(|error| error.to_string());
+            let outcome = find(&dependencies, bundle, peers.into_iter()).and_then(compile).map(drop);
+            dependencies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
         });
     }
 
@@ -71,7 +76,7 @@ impl BundleKeeper {
         if self.worker.backlog() > 0 {
             return;
         }
-        let (bundles, in_use, kept_for) = (self.supplies.bundles.clone(), in_use(), self.kept_for);
+        let (bundles, in_use, kept_for) = (self.dependencies.bundles.clone(), in_use(), self.kept_for);
         self.worker.run(move || match bundles.sweep(now, &in_use, kept_for) {
             Ok(deleted) => deleted.into_iter().map(blake3::Hash::from).for_each(|bundle| {
                 tracing::info!(%bundle, "deleted a bundle that nothing uses");

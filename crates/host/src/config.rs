@@ -11,6 +11,8 @@ pub use statite_membrane::Engine;
 use statite_protocol::{self as protocol, Settings};
 use statite_sky::{CellId, HostId, ProcessId};
 
+use crate::warn_of_renamed_keys;
+
 /// What one host needs besides the cluster file. Relative paths start at this file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,11 +33,13 @@ pub struct HostConfig {
     /// Pool unwanted files with the hosts whose directories lie beside these, in one named `scrapyard`.
     /// They hold old sessions' bytes, so those hosts must all be of this cluster.
     #[serde(default)]
-    pub share_scrap: bool,
+    #[serde(alias = "share_scrap")]
+    pub share_file_pool: bool,
     /// How much of those files is kept to be overwritten, which stalls a disk less than freeing them.
     /// Hosts that share a pool share this too. Zero keeps none.
-    #[serde(default = "default_scrap_mib")]
-    pub scrap_mib: u64,
+    #[serde(default = "default_file_pool_mib")]
+    #[serde(alias = "scrap_mib")]
+    pub file_pool_mib: u64,
     /// The most of apps' memory that is given back to the system in a second. The default is no limit.
     /// Set it on a virtual machine that stalls when memory is freed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -119,7 +123,8 @@ pub struct Tuning {
     /// How long a sync that no client is waiting for may wait to be shared.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
-    pub sync_patience: Duration,
+    #[serde(alias = "sync_patience")]
+    pub longest_sync_delay: Duration,
     pub catch_up: CatchUp,
     /// How much of each log's end is kept in memory.
     pub log_cache_kib: usize,
@@ -154,8 +159,8 @@ pub enum ConfigError {
     Syntax { path: PathBuf, cause: Box<toml::de::Error> },
 }
 
-fn default_scrap_mib() -> u64 {
-    statite_store::Settings::default().scrap_bytes >> 20
+fn default_file_pool_mib() -> u64 {
+    statite_store::Settings::default().file_pool_bytes >> 20
 }
 
 fn default_keep_bundles() -> Duration {
@@ -176,8 +181,8 @@ impl HostConfig {
             credentials,
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
-            share_scrap: false,
-            scrap_mib: default_scrap_mib(),
+            share_file_pool: false,
+            file_pool_mib: default_file_pool_mib(),
             release_mib_s: None,
             engine: Engine::default(),
             drain_time: default_drain_time(),
@@ -193,6 +198,7 @@ impl HostConfig {
             fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
+        warn_of_renamed_keys(path.display(), &toml::from_str(&text).unwrap_or_default());
         let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
         for relative in [cluster, credentials, log_directory, base_directory] {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
@@ -232,7 +238,7 @@ impl Tuning {
             prompt_within: self.prompt_within,
             gather_interval: self.gather_interval,
             replay_interval: self.replay_interval,
-            sync_patience: self.sync_patience,
+            longest_sync_delay: self.longest_sync_delay,
             catch_up: match self.catch_up {
                 CatchUp::Replay => protocol::CatchUp::Replay,
                 CatchUp::Pages => protocol::CatchUp::Pages,
@@ -255,7 +261,7 @@ impl Default for Tuning {
             prompt_within: usual.prompt_within,
             gather_interval: usual.gather_interval,
             replay_interval: usual.replay_interval,
-            sync_patience: usual.sync_patience,
+            longest_sync_delay: usual.longest_sync_delay,
             catch_up: match usual.catch_up {
                 protocol::CatchUp::Replay => CatchUp::Replay,
                 protocol::CatchUp::Pages => CatchUp::Pages,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use statite_admin::Happening;
+use statite_admin::FeedEvent;
 use statite_protocol::{Notice, SessionId};
 use statite_store::{Disk, RealDisk};
 
@@ -44,7 +44,7 @@ pub trait Environment: Send + Sync {
     fn observe(&self, _session: SessionId, _notice: &Notice) {}
 
     /// What operators are told of a session besides its notices and its log. Called on any thread.
-    fn explain(&self, _session: SessionId, _what: &Happening) {}
+    fn explain(&self, _session: SessionId, _what: &FeedEvent) {}
 
     /// A line that an app logged while this host was its source. Called on the copy's thread.
     fn app_log(&self, _session: SessionId, _line: &str) {}

@@ -11,18 +11,18 @@ use rustix::thread::{Pid, gettid};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use statite_cluster::{Cluster, Configuration, FileError, Unusable};
-use statite_courier::Courier;
 use statite_net::{BindError, Config, Endpoint, Identity, Invalid, Plane, Shared};
 use statite_protocol::{Driver, HostId, Input};
 use statite_sky::{CellId, ProcessId};
 use statite_store::{LogEvent, Store, StoreError};
 use statite_sys::{Slices, prefer};
+use statite_transfer::TransferManager;
 
+use crate::admin_handler::AdminHandler;
 use crate::bundles::BundleKeeper;
 use crate::clock::Clock;
 use crate::configuration::{Configurator, Gossip, Stored, read_credential};
-use crate::copy::{Copies, Donors, Supplies};
-use crate::desk::Desk;
+use crate::copy::{Copies, Dependencies, Donors};
 use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
 use crate::monitor::{Monitor, Sources};
@@ -32,7 +32,7 @@ use crate::siblings::Siblings;
 use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
 use crate::transfers::Transfers;
-use crate::{Environment, HostConfig, directories, machine, usher};
+use crate::{Environment, HostConfig, core_affinity, directories, machine};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
@@ -63,7 +63,7 @@ pub enum HostError {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
-    Courier(#[from] statite_courier::StartError),
+    TransferManager(#[from] statite_transfer::StartError),
     /// Going on would leave a gap in the log. Stopping is a fault like any other.
     #[error("the host had to stop: {0}")]
     Log(#[from] statite_store::Refused),
@@ -126,8 +126,8 @@ impl Host {
             &log_directory,
             &base_directory,
             statite_store::Settings {
-                shares_scrap: config.share_scrap,
-                scrap_bytes: config.scrap_mib.saturating_mul(1 << 20),
+                shares_file_pool: config.share_file_pool,
+                file_pool_bytes: config.file_pool_mib.saturating_mul(1 << 20),
                 ..Default::default()
             },
             forward_to(mailbox.clone()),
@@ -141,9 +141,11 @@ impl Host {
         let cells = cluster.file.book.cells();
         let configurator = Configurator::new(cluster, net, credential, config, remembered, mailbox.clone());
         let donors = Arc::new(Donors::new(id, configurator.cluster()));
-        let pacing = statite_courier::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
+        let pacing =
+            statite_transfer::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
         let (log, bases, bundles) = (Arc::new(store.log), store.bases, store.bundles);
-        let courier = Courier::start(id, bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
+        let transfer_manager =
+            TransferManager::start(id, bulk, pacing, bases.clone(), bundles.clone(), donors.clone())?;
         let (spawner, telemetry) = (Spawner::start()?, Arc::new(Telemetry::new(environment.clone(), clock)));
         let monitor = |address| {
             let sources =
@@ -151,21 +153,27 @@ impl Host {
             Monitor::start(address, sources, &spawner).map_err(|cause| HostError::Metrics { address, cause })
         };
         let monitor = config.bind.metrics.map(monitor).transpose()?;
-        let supplies = Arc::new(Supplies {
+        let dependencies = Arc::new(Dependencies {
             host: id,
             engine: config.engine,
             environment,
             bases: bases.clone(),
             bundles: bundles.clone(),
-            courier: courier.clone(),
+            transfer_manager: transfer_manager.clone(),
             telemetry: telemetry.clone(),
             mailbox: mailbox.clone(),
         });
         let live = Live {
             driver: Driver::new(id, settings, rand::random(), stored, clock.now()),
-            bundles: BundleKeeper::new(supplies.clone(), config.keep_unused_bundles, &spawner),
-            copies: Copies::new(supplies, donors, &spawner),
-            transfers: Transfers::new(courier, bases.clone(), telemetry.clone(), mailbox.clone(), &spawner),
+            bundles: BundleKeeper::new(dependencies.clone(), config.keep_unused_bundles, &spawner),
+            copies: Copies::new(dependencies, donors, &spawner),
+            transfers: Transfers::new(
+                transfer_manager,
+                bases.clone(),
+                telemetry.clone(),
+                mailbox.clone(),
+                &spawner,
+            ),
             callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),
             planner: Planner::new(
                 &configurator.cluster(),
@@ -177,7 +185,7 @@ impl Host {
             gossip: Gossip::new(process, configurator.clone(), mailbox.clone(), &spawner),
             configurator: configurator.clone(),
             early_calls: Vec::new(),
-            desk: Desk::new(
+            admin_handler: AdminHandler::new(
                 configurator.clone(),
                 log.clone(),
                 bases.clone(),
@@ -237,7 +245,7 @@ impl Host {
             signals.next();
             stopper.stop();
         })?;
-        usher::start(self.live_id)?;
+        core_affinity::start(self.live_id)?;
         self.wait().inspect(|()| tracing::info!("stopped"))
     }
 

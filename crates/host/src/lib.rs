@@ -7,22 +7,23 @@
 //! |---|---|
 //! | two pools, for every `copy` | Build instances of the app, and run or replay their turns |
 //! | the store's | Sync the log that all sessions share |
-//! | the courier's, and two for `transfers` | Move bases, pages and bundles over the bulk socket; save and delete bases |
-//! | the `desk`'s | Serves those calls of operators that need the disk |
+//! | the transfer manager's, and two for `transfers` | Move bases, pages and bundles over the bulk socket; save and delete bases |
+//! | the `admin_handler`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |
-//! | `usher` | Finds the live thread a core of its own |
+//! | `core_affinity` | Finds the live thread a core of its own |
 //!
 //! A host knows nothing of emulation. All that it takes from its machine is an [`Environment`].
 
+mod admin_handler;
 pub mod archive;
 mod bundles;
 mod clock;
 pub mod config;
 mod configuration;
 mod copy;
-mod desk;
+mod core_affinity;
 mod directories;
 mod environment;
 mod host;
@@ -31,15 +32,16 @@ mod machine;
 mod mail;
 mod monitor;
 mod planner;
+mod renamed_keys;
 mod service;
 mod siblings;
 mod telemetry;
 mod threads;
 mod transfers;
-mod usher;
 
 pub use config::HostConfig;
+pub use core_affinity::keep_off_live_cores;
 pub use environment::{Environment, RealEnvironment};
 pub use host::{Host, HostError, Stopper};
+pub use renamed_keys::warn_of_renamed_keys;
 pub use siblings::Siblings;
-pub use usher::keep_off_live_cores;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use statite_net::{Peer, Waker};
-use statite_protocol::{Charter, Input};
+use statite_protocol::{Input, SessionSpec};
 
-use crate::telemetry::Vitals;
+use crate::telemetry::LiveStats;
 
 pub(crate) enum Mail {
     Input(Input),
@@ -24,7 +24,7 @@ pub(crate) enum Mail {
     /// A restored session's first base is on disk, and the operator waits for it to be founded.
     Uploaded {
         by: Peer,
-        charter: Box<Charter>,
+        spec: Box<SessionSpec>,
     },
     /// A new version of the configuration is in force on the sockets.
     Reconfigured,
@@ -35,7 +35,7 @@ pub(crate) enum Mail {
         to: Peer,
         offer: Vec<u8>,
     },
-    Examine(Sender<Vitals>),
+    Examine(Sender<LiveStats>),
     /// Hand every session on, and stop when that is done or the time is up.
     LeaveWithin(Duration),
 }

@@ -11,11 +11,11 @@ use statite_sky::ProcessId;
 use statite_store::Log;
 
 use crate::mail::{Mail, Mailbox};
-use crate::telemetry::{Telemetry, Vitals, complaint};
+use crate::telemetry::{LiveStats, Telemetry, complaint};
 use crate::threads::Spawner;
 
 /// How long a request waits for its turn, and then for the live thread.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Few, since they take descriptors that the log needs.
 const MAX_CONNECTIONS: usize = 32;
 const METRICS: &str = "text/plain; version=0.0.4";
@@ -52,7 +52,7 @@ impl Drop for Monitor {
 }
 
 fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
-    let response = match sources.try_lock_for(PATIENCE) {
+    let response = match sources.try_lock_for(TIMEOUT) {
         Some(sources) => page(&request, &sources),
         None => Response::text(
             StatusCode::SERVICE_UNAVAILABLE,
@@ -65,11 +65,11 @@ fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
 fn page(request: &Request, sources: &Sources) -> Response {
     match [request.method(), request.path()] {
         ["GET", "/metrics"] => {
-            let (vitals, log_bytes) = (examine(sources), sources.log.disk_bytes());
+            let (live_stats, log_bytes) = (examine(sources), sources.log.disk_bytes());
             Response::new(
                 StatusCode::OK,
                 METRICS,
-                sources.telemetry.metrics.render(sources.process, vitals.as_ref(), log_bytes),
+                sources.telemetry.metrics.render(sources.process, live_stats.as_ref(), log_bytes),
             )
         }
         ["GET", "/health"] => match complaint(examine(sources).as_ref()) {
@@ -80,8 +80,8 @@ fn page(request: &Request, sources: &Sources) -> Response {
     }
 }
 
-fn examine(sources: &Sources) -> Option<Vitals> {
-    let (reply, vitals) = crossbeam_channel::bounded(1);
+fn examine(sources: &Sources) -> Option<LiveStats> {
+    let (reply, live_stats) = crossbeam_channel::bounded(1);
     sources.mailbox.post(Mail::Examine(reply));
-    vitals.recv_timeout(PATIENCE).ok()
+    live_stats.recv_timeout(TIMEOUT).ok()
 }

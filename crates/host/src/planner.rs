@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use statite_admin::{Candidate, Happening};
+use statite_admin::{Candidate, FeedEvent};
 use statite_cluster::Cluster;
 use statite_protocol::{Input, SessionId};
 use statite_sky::{CellId, HostId, SiteName, Situation, Sky, SkyTime};
@@ -64,7 +64,7 @@ impl Planner {
                 advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
             {
                 let candidates = candidates(sky, &situation, now + next.after);
-                telemetry.explain(session, Happening::Weighed { chosen: next.to, candidates });
+                telemetry.explain(session, FeedEvent::Weighed { chosen: next.to, candidates });
             }
             mailbox.input(Input::Advice { session, advice: Box::new(advice) });
         });

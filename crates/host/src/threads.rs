@@ -21,7 +21,7 @@ impl Spawner {
     pub fn start() -> io::Result<Self> {
         // Bounded by the sessions on this host, each of which has a few threads.
         let (sender, requests) = crossbeam_channel::unbounded();
-        let run = move || requests.iter().for_each(|(name, body)| spawn_patiently(name, body));
+        let run = move || requests.iter().for_each(|(name, body)| spawn_with_retries(name, body));
         thread::Builder::new().name("spawner".into()).spawn(run)?;
         Ok(Self(sender))
     }
@@ -31,7 +31,7 @@ impl Spawner {
     }
 }
 
-fn spawn_patiently(name: &'static str, body: Job) {
+fn spawn_with_retries(name: &'static str, body: Job) {
     // A failed start drops its closure, so the body waits outside it.
     let body = Arc::new(Mutex::new(Some(body)));
     loop {

@@ -5,11 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded};
-use statite_admin::Happening;
-use statite_courier::{Courier, Fetched, Transfer};
+use statite_admin::FeedEvent;
 use statite_protocol::{Fetch, Input, Position, SessionId, TransferId};
 use statite_store::Bases;
 use statite_sys::{Slices, prefer};
+use statite_transfer::{Fetched, Transfer, TransferManager};
 
 use crate::copy::Cutter;
 use crate::mail::Mailbox;
@@ -19,7 +19,7 @@ use crate::threads::{Spawner, Worker};
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(crate) struct Transfers {
-    courier: Courier,
+    transfer_manager: TransferManager,
     bases: Bases,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -38,7 +38,7 @@ struct Fetching {
 
 impl Transfers {
     pub fn new(
-        courier: Courier,
+        transfer_manager: TransferManager,
         bases: Bases,
         telemetry: Arc<Telemetry>,
         mailbox: Mailbox,
@@ -46,7 +46,7 @@ impl Transfers {
     ) -> Self {
         let (keeper, saver) = (Worker::new("keeper", spawner), Worker::new("saver", spawner));
         Self {
-            courier,
+            transfer_manager,
             bases,
             telemetry,
             mailbox,
@@ -68,12 +68,12 @@ impl Transfers {
                 outcome.inspect_err(|error| tracing::info!(%session, %donor, %error, "fetched no base"));
             report(fetched.as_ref().ok().map(|fetched| fetched.position));
             if let Ok(fetched) = fetched {
-                telemetry.explain(session, Happening::Fetched { donor });
+                telemetry.explain(session, FeedEvent::Fetched { donor });
                 let _ = deliver.send(fetched);
             }
         };
-        let (report, courier) = (self.reporter(session, id), self.courier.clone());
-        self.keeper.run(move || match courier.fetch_base(session, donor, within, done) {
+        let (report, transfer_manager) = (self.reporter(session, id), self.transfer_manager.clone());
+        self.keeper.run(move || match transfer_manager.fetch_base(session, donor, within, done) {
             Ok(started) => _ = transfer.set(started),
             Err(error) => {
                 tracing::warn!(%session, %error, "cannot start fetching a base");

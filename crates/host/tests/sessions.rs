@@ -96,7 +96,7 @@ fn a_draining_host_stops_once_no_crew_needs_it() {
 }
 
 #[test]
-fn a_projection_that_is_far_behind_leaps_to_the_right_state() {
+fn a_projection_that_is_far_behind_delta_syncs_to_the_right_state() {
     let mut fleet = Fleet::start_with(still_sky(3), |config| config.protocol.catch_up = CatchUp::Pages);
     let laggard = HostId(fleet.configs.iter().find(|config| config.engine == Engine::Pulley).unwrap().id);
     let mut technician = fleet.open_session_with(|settings| settings.compute_us = 1.0);
@@ -105,11 +105,12 @@ fn a_projection_that_is_far_behind_leaps_to_the_right_state() {
     drop(fleet.take(laggard));
     technician.work_until("there is a backlog", |me| me.outputs.len() > 3000);
     fleet.watcher.notices.lock().clear();
-    // A quick processor would replay the whole backlog before the copy had been measured, and rightly make no leap.
+    // A quick processor would replay the whole backlog before the copy had been measured, and rightly make no delta sync.
     fleet.watcher.least_turn_times.lock().push((laggard, Duration::from_micros(400)));
     fleet.boot(laggard);
-    technician
-        .work_until("it leaps", |_| fleet.has_noticed(|notice| matches!(notice, Notice::Leaping { .. })));
+    technician.work_until("it delta-syncs", |_| {
+        fleet.has_noticed(|notice| matches!(notice, Notice::DeltaSyncing { .. }))
+    });
     fleet.watcher.least_turn_times.lock().clear();
 
     fleet.settled();

@@ -7,7 +7,7 @@ use std::path::Path;
 use crossbeam_channel::{Receiver, Sender, TrySendError, bounded};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use statite_admin::Happening;
+use statite_admin::FeedEvent;
 use statite_check::{Handover, Spread, Violation};
 use statite_protocol::wire::Refusal;
 use statite_protocol::{ClientId, HostId, Notice, SessionId};
@@ -86,7 +86,7 @@ pub enum Event {
     Explained {
         host: HostId,
         id: SessionId,
-        what: Happening,
+        what: FeedEvent,
     },
     AppLog {
         host: HostId,

@@ -16,11 +16,11 @@ use statite_sky::Sky;
 
 use crate::bare_path::Probe;
 use crate::clock::Clock;
-use crate::cluster::{Blueprint, Testbed};
+use crate::cluster::{ClusterSpec, Testbed};
 use crate::error::{Doing, Error};
 use crate::feed::{EVENTS_FILE, Event, Feed, Stage, Stamped};
 use crate::fleet::{Fleet, Layout, Meeting, Milestone, Place};
-use crate::hearsay::Hearsay;
+use crate::host_reports::HostReports;
 use crate::load::Period;
 use crate::report::{Evidence, Report, Share};
 use crate::scenario::{Fault, Kind, Scenario, SessionPlan};
@@ -41,8 +41,8 @@ pub struct Options {
     /// Also keep the clients' raw record, which is large.
     pub record: bool,
     /// Ways in for callers other than the lab: at a site, or with `None` on a wire that reaches
-    /// every host. See [`Lab::door`].
-    pub doors: Vec<Option<SiteId>>,
+    /// every host. See [`Lab::gateway`].
+    pub gateways: Vec<Option<SiteId>>,
     /// The machines that share the run, if this is not the only one. See [`Lab::run_share`].
     pub place: Option<Place>,
     /// Where the scenario's load is above 1, as a dry run's setup computes it.
@@ -80,7 +80,7 @@ impl Options {
             program,
             out: out.into(),
             record: false,
-            doors: Vec::new(),
+            gateways: Vec::new(),
             place: None,
             overloads: Vec::new(),
         })
@@ -112,24 +112,24 @@ impl Lab {
         let rejoins = meeting.missed.is_some();
         let (clock, period) = (meeting.clock, Arc::new(Period::new()));
         let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE), rejoins).doing(options.writing())?);
-        let hearsay = Arc::new(Hearsay::new(clock, feed.clone()));
-        let fleet = Fleet::start(meeting, hearsay.clone(), period.clone())?;
+        let host_reports = Arc::new(HostReports::new(clock, feed.clone()));
+        let fleet = Fleet::start(meeting, host_reports.clone(), period.clone())?;
         let probe = Probe::start(&fleet, &scenario)?;
         if !rejoins {
             fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
         }
 
-        let testbed = Testbed::start(&Blueprint {
+        let testbed = Testbed::start(&ClusterSpec {
             scenario: &scenario,
             sky: sky.clone(),
             clock,
             fleet: fleet.clone(),
             terminals: terminals(&fleet, &plans),
-            doors: options.doors.clone(),
+            gateways: options.gateways.clone(),
             program: &options.program,
             output: &out.join("hosts"),
         })?;
-        let sink = Sink::start(fleet.place.listen_at(fleet.place.sink()), clock, hearsay.clone())
+        let sink = Sink::start(fleet.place.listen_at(fleet.place.sink()), clock, host_reports.clone())
             .doing("start the sink")?;
         let bundle = statite_reference::bundle(&sink.url(fleet.place.sink().ip()))
             .doing("bundle the reference app")?;
@@ -158,7 +158,7 @@ impl Lab {
             fleet,
             sessions,
             period,
-            hearsay,
+            host_reports,
             feed,
             records,
         };
@@ -174,9 +174,9 @@ impl Lab {
         (&self.world.testbed.cluster, &self.world.testbed.key)
     }
 
-    /// The address that any number of callers bind to use this one of [`Options::doors`].
-    pub fn door(&self, index: usize) -> SocketAddr {
-        self.world.testbed.emulator.door(index)
+    /// The address that any number of callers bind to use this one of [`Options::gateways`].
+    pub fn gateway(&self, index: usize) -> SocketAddr {
+        self.world.testbed.emulator.gateway(index)
     }
 
     /// Creates the sessions, offers the load, fires the faults, and writes the report.

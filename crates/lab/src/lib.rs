@@ -1,7 +1,7 @@
 //! The lab runs a [`Scenario`](scenario::Scenario) on real processes and judges it from outside.
 //!
 //! [`Lab::start`] builds a `cluster`: keys, the link emulator, and one process for each host, with a
-//! [`Rig`] inside it as its machine. [`Lab::run`] then creates the sessions and follows `run`:
+//! [`FaultInjector`] inside it as its machine. [`Lab::run`] then creates the sessions and follows `run`:
 //!
 //! | Threads | Work |
 //! |---|---|
@@ -11,7 +11,7 @@
 //! | the `sink`'s | Answer effects |
 //! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
 //! | one for each session that opens or closes meanwhile (`lifetime`) | Act as its operator |
-//! | one for each host | Pass what the host says of itself to `hearsay`, by which faults are aimed |
+//! | one for each host | Pass what the host says of itself to `host_reports`, by which faults are aimed |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
 //!
 //! On several machines each has a lab like this one, and the `fleet` keeps them in step. The `bare_path` then
@@ -26,10 +26,11 @@ mod clock;
 mod cluster;
 mod cores;
 mod error;
+mod fault_injector;
 mod faults;
 pub mod feed;
 mod fleet;
-mod hearsay;
+mod host_reports;
 mod lab;
 mod lifetime;
 mod load;
@@ -37,7 +38,6 @@ mod machine_load;
 mod meter;
 mod preflight;
 pub mod report;
-mod rig;
 mod roles;
 mod run;
 pub mod scenario;
@@ -50,7 +50,7 @@ mod world;
 pub use clock::Clock;
 pub use cluster::Usage;
 pub use error::Error;
+pub use fault_injector::{FaultInjector, Processor};
 pub use faults::FaultRecord;
 pub use fleet::{Place, Secret};
 pub use lab::{Handle, Lab, Options};
-pub use rig::{Processor, Rig};

@@ -36,11 +36,13 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
     let hosts = world.testbed.hosts.values();
     let usages: Vec<_> = hosts.clone().map(|host| host.usage()).collect();
     second.usage = usages.iter().copied().chain(world.testbed.forwarders.iter().map(|it| it.usage())).sum();
-    second.usage.scrap_bytes = hosts.clone().next().map_or(0, |host| host.disk.scrap_bytes());
-    let with_scrap = 1.0 + second.usage.scrap_bytes as f64 / second.usage.disk_bytes.max(1) as f64;
+    second.usage.file_pool_bytes = hosts.clone().next().map_or(0, |host| host.disk.file_pool_bytes());
+    let with_pooled_files = 1.0 + second.usage.file_pool_bytes as f64 / second.usage.disk_bytes.max(1) as f64;
     for (host, usage) in hosts.clone().zip(usages).filter(|(host, _)| host.copies() > 0) {
-        let now =
-            ProcessPeak { disk_bytes: (usage.disk_bytes as f64 * with_scrap) as u64, copies: host.copies() };
+        let now = ProcessPeak {
+            disk_bytes: (usage.disk_bytes as f64 * with_pooled_files) as u64,
+            copies: host.copies(),
+        };
         let peak = peaks.entry(host.id).or_insert(now);
         (peak.disk_bytes, peak.copies) = (peak.disk_bytes.max(now.disk_bytes), peak.copies.max(now.copies));
     }
@@ -59,8 +61,16 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
 
 impl Second {
     pub fn usage_at(&self, at_s: f64) -> statite_check::Usage {
-        let crate::Usage { cpu_s, memory_bytes, disk_bytes, scrap_bytes, open_files } = self.usage;
+        let crate::Usage { cpu_s, memory_bytes, disk_bytes, file_pool_bytes, open_files } = self.usage;
         let link_bytes = self.live_bytes + self.bulk_bytes;
-        statite_check::Usage { at_s, link_bytes, cpu_s, memory_bytes, disk_bytes, scrap_bytes, open_files }
+        statite_check::Usage {
+            at_s,
+            link_bytes,
+            cpu_s,
+            memory_bytes,
+            disk_bytes,
+            file_pool_bytes,
+            open_files,
+        }
     }
 }

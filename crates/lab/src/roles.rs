@@ -23,7 +23,7 @@ impl Roles {
             voters: founders.to_vec(),
             outgoing: Vec::new(),
             learners: Vec::new(),
-            refounded: Term(0),
+            reformed: Term(0),
             gaps: Vec::new(),
         });
     }

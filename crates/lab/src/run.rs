@@ -27,11 +27,11 @@ use crate::{load, meter, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long past the time allowed for setting up a session may take to answer.
-const WARM_UP_PATIENCE: Duration = Duration::from_secs(30);
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The threads that attend to the sessions.
 #[derive(Default)]
-struct Attendants<'scope> {
+struct SessionThreads<'scope> {
     offering: Vec<ScopedJoinHandle<'scope, Result<Distribution, Error>>>,
     checking: Vec<ScopedJoinHandle<'scope, Result<Findings, Error>>>,
     operating: Vec<ScopedJoinHandle<'scope, LifetimeRecord>>,
@@ -43,10 +43,10 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     let (over, mut evidence) = (Latch::default(), Evidence::default());
     let checkers: Vec<_> = world.sessions.iter().map(|_| SharedChecker::default()).collect();
     thread::scope(|scope| {
-        let mut attendants = Attendants::default();
-        let loaded = attendants
+        let mut session_threads = SessionThreads::default();
+        let loaded = session_threads
             .start(scope, world, &checkers)
-            .and_then(|()| warm_up(world, &attendants))
+            .and_then(|()| warm_up(world, &session_threads))
             .map(|start| {
                 let period = (start, world.period.end());
                 let over = &over;
@@ -59,13 +59,13 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
             Ok(()) => world.feed.publish(Event::Stage { stage: Stage::Draining }),
             Err(_) => world.period.stop(SkyTime::ZERO),
         }
-        for offering in attendants.offering {
+        for offering in session_threads.offering {
             evidence.load_lateness.merge(&joined(offering)?);
         }
-        for checking in attendants.checking {
+        for checking in session_threads.checking {
             evidence.findings.merge(joined(checking)?);
         }
-        evidence.lifetimes.extend(attendants.operating.into_iter().map(joined));
+        evidence.lifetimes.extend(session_threads.operating.into_iter().map(joined));
         loaded
     })?;
 
@@ -92,7 +92,7 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.compute_us = world.sessions.iter().map(compute).collect();
     evidence.overloads.clone_from(&world.limits.overloads);
     evidence.links = world.testbed.emulator.record();
-    evidence.problems.append(&mut world.hearsay.crashes.lock());
+    evidence.problems.append(&mut world.host_reports.crashes.lock());
     Ok(evidence)
 }
 
@@ -110,7 +110,7 @@ fn measure_after_late_close(world: &World, evidence: &mut Evidence) {
     }
 }
 
-impl<'scope> Attendants<'scope> {
+impl<'scope> SessionThreads<'scope> {
     /// A checker ends only when its session's load does, so the load's threads start first.
     fn start<'world>(
         &mut self,
@@ -150,18 +150,21 @@ fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
 }
 
 /// Waits until every session that is open from the start answers, and fixes when the load starts.
-fn warm_up(world: &World, attendants: &Attendants) -> Result<SkyTime, Error> {
+fn warm_up(world: &World, session_threads: &SessionThreads) -> Result<SkyTime, Error> {
     let clock = world.testbed.clock;
-    for (session, checking) in
-        world.sessions.iter().zip(&attendants.checking).filter(|(it, _)| it.plan.lifetime.opens.is_none())
+    for (session, checking) in world
+        .sessions
+        .iter()
+        .zip(&session_threads.checking)
+        .filter(|(it, _)| it.plan.lifetime.opens.is_none())
     {
         while !(session.gauges.welcomed.load(Relaxed) && session.gauges.checking.load(Relaxed)) {
             // A checker also ends when its session's clients give up.
             let gave_up = checking.is_finished();
-            let crash = world.hearsay.crashes.lock().first().cloned();
+            let crash = world.host_reports.crashes.lock().first().cloned();
             if world.period.was_stopped() {
                 return Err(Error::Interrupted);
-            } else if gave_up || crash.is_some() || clock.now() > WARM_UP_PATIENCE {
+            } else if gave_up || crash.is_some() || clock.now() > WARM_UP_TIMEOUT {
                 let cause = crash.as_deref().unwrap_or(match session.gauges.welcomed.load(Relaxed) {
                     true => "its reference run has not started; this machine is too busy",
                     false => "it does not answer; see events.jsonl and hosts/",

@@ -16,20 +16,20 @@ use statite_protocol::{Digest, MAX_PAYLOAD, Seq, SessionId, Term};
 use statite_sky::ProcessId;
 
 use crate::clock::Clock;
-use crate::hearsay::Hearsay;
+use crate::host_reports::HostReports;
 use crate::load::Journal;
 
 const MAX_CONNECTIONS: usize = 8192;
 
 pub(crate) struct Sink {
-    books: Arc<Books>,
+    books: Arc<SinkState>,
     port: u16,
     stopper: Stopper,
 }
 
-struct Books {
+struct SinkState {
     clock: Clock,
-    hearsay: Arc<Hearsay>,
+    host_reports: Arc<HostReports>,
     accounts: Mutex<BTreeMap<SessionId, Account>>,
     /// Each with the number of requests that it has harmed.
     cuts: Mutex<BTreeMap<usize, (Cut, u64)>>,
@@ -52,8 +52,9 @@ pub(crate) struct Cut {
 }
 
 impl Sink {
-    pub fn start(address: SocketAddr, clock: Clock, hearsay: Arc<Hearsay>) -> io::Result<Self> {
-        let books = Arc::new(Books { clock, hearsay, accounts: Mutex::default(), cuts: Mutex::default() });
+    pub fn start(address: SocketAddr, clock: Clock, host_reports: Arc<HostReports>) -> io::Result<Self> {
+        let books =
+            Arc::new(SinkState { clock, host_reports, accounts: Mutex::default(), cuts: Mutex::default() });
         let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
         let sink = Self { books: books.clone(), port: server.address().port(), stopper: server.stopper() };
         thread::Builder::new()
@@ -88,7 +89,7 @@ impl Drop for Sink {
     }
 }
 
-impl Books {
+impl SinkState {
     fn converse(&self, first: Request) -> io::Result<()> {
         let mut next = Some(first);
         while let Some(request) = next.take() {
@@ -108,7 +109,7 @@ impl Books {
         };
         let term = header(request, "statite-term").map(Term);
         // Every host calls from the same address, but a term has only one source.
-        let caller = self.hearsay.story(session, |story| {
+        let caller = self.host_reports.story(session, |story| {
             let source = term.and_then(|term| story.sources.get(&term).copied()).or(story.roles.source);
             source.map(|host| host.in_cell(story.cell))
         });

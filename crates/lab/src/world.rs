@@ -20,7 +20,7 @@ use crate::cluster::Testbed;
 use crate::error::{Doing, Error};
 use crate::feed::{Event, Feed};
 use crate::fleet::Fleet;
-use crate::hearsay::Hearsay;
+use crate::host_reports::HostReports;
 use crate::load::{Gauges, Journal, Period, Presence, app_settings};
 use crate::scenario::{Scenario, SessionPlan};
 use crate::sink::Sink;
@@ -39,7 +39,7 @@ pub(crate) struct World {
     /// Those whose clients are on this machine.
     pub sessions: Vec<Session>,
     pub period: Arc<Period>,
-    pub hearsay: Arc<Hearsay>,
+    pub host_reports: Arc<HostReports>,
     pub feed: Arc<Feed>,
     /// The directory for raw records, if they are wanted.
     pub records: Option<PathBuf>,
@@ -110,10 +110,10 @@ impl World {
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
         };
         let mut operator = self.operator.lock();
-        let charter = operator.create(&new).doing(format_args!("create session {}", plan.name))?;
+        let spec = operator.create(&new).doing(format_args!("create session {}", plan.name))?;
 
-        let (id, cell) = (charter.id(), operator.cell());
-        self.fleet.created(number, id, cell, charter.founders);
+        let (id, cell) = (spec.id(), operator.cell());
+        self.fleet.created(number, id, cell, spec.founders);
         self.sink.open_account(id, session.journal.clone());
         self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
         session.home.get_or_init(|| (id, cell));

@@ -14,12 +14,12 @@ pub(crate) const PULSE: u64 = u64::MAX;
 pub(crate) const PULSE_INTERVAL: u64 = 1_000_000_000;
 
 /// This copy's estimate of the session's clock. It is not part of the state.
-pub(crate) struct Pace {
+pub(crate) struct ClockEstimate {
     reading: u64,
     at: Instant,
 }
 
-impl Pace {
+impl ClockEstimate {
     pub fn starting_at(reading: u64) -> Self {
         Self { reading, at: Instant::now() }
     }

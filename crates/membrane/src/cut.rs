@@ -52,9 +52,9 @@ pub enum Finish {
 impl Cut {
     /// Has the first round overwrite an image that is no longer wanted, which is much cheaper than
     /// touching fresh memory. It copies every byte, so none of the old ones survives.
-    pub fn overwrite(&mut self, scrap: Image) {
+    pub fn overwrite(&mut self, spare: Image) {
         assert_eq!(self.rounds, 0, "the cut has its memory already");
-        self.copy = Some(scrap.memory);
+        self.copy = Some(spare.memory);
     }
 
     /// One round of copying, for any thread but the app's. The first takes all of memory.

@@ -10,7 +10,7 @@ use wasmtime::{Memory, ResourceLimiter};
 use crate::{
     Bindings, Bundle, Capability, LogLevel,
     abi::Declined,
-    clock::Pace,
+    clock::ClockEstimate,
     command::{Written, unwind::Phase},
     failure::Failure,
     limits,
@@ -22,7 +22,7 @@ use crate::{
 pub(crate) struct Membrane {
     pub bundle: Bundle,
     pub state: State,
-    pub pace: Pace,
+    pub clock_estimate: ClockEstimate,
     pub tape: Tape,
     pub turn: Turn,
     /// Set as soon as the store exists.
@@ -62,7 +62,7 @@ impl Membrane {
     pub fn new(bundle: Bundle, state: State, bindings: Box<dyn Bindings>) -> Self {
         Self {
             bundle,
-            pace: Pace::starting_at(state.clock),
+            clock_estimate: ClockEstimate::starting_at(state.clock),
             state,
             tape: Tape::default(),
             turn: Turn::default(),
@@ -77,7 +77,7 @@ impl Membrane {
     /// Trades what belongs to the host and not to the app's state, with an instance that this one replaces.
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
-        std::mem::swap(&mut self.pace, &mut other.pace);
+        std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);
     }
 
     /// The bundle with this hash, from the host.
@@ -98,7 +98,7 @@ impl Membrane {
     }
 
     pub fn clock(&mut self) -> Result<u64, Failure> {
-        let reading = self.tape.number(Kind::Clock, || self.pace.now().max(self.state.clock))?;
+        let reading = self.tape.number(Kind::Clock, || self.clock_estimate.now().max(self.state.clock))?;
         if reading < self.state.clock {
             return Err(Failure::Diverged("the recorded monotonic clock went back"));
         }
@@ -108,7 +108,7 @@ impl Membrane {
 
     pub fn advance_clock(&mut self, reached: u64) {
         self.state.clock = self.state.clock.max(reached);
-        self.pace.observe(reached);
+        self.clock_estimate.observe(reached);
     }
 
     /// Nanoseconds since 1970.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Bindings, Capability, Cut, Finish, Image, ImageError, PAGE, Program, SystemBindings,
-    clock::{PULSE, PULSE_INTERVAL, Pace},
+    clock::{ClockEstimate, PULSE, PULSE_INTERVAL},
     command::Process,
     cut::Cuts,
     failure::{Failure, explain},
@@ -242,7 +242,7 @@ fn admit(membrane: &mut Membrane, event: &Event) -> Result<bool, Failure> {
         return Err(Failure::OutOfOrder);
     }
     match *event {
-        Event::Start { .. } => membrane.pace = Pace::starting_at(0),
+        Event::Start { .. } => membrane.clock_estimate = ClockEstimate::starting_at(0),
         Event::Timer { id: PULSE } => return membrane.clock().map(|_| false),
         Event::Timer { id } => match state.timers.clear(id) {
             Some(deadline) => membrane.advance_clock(deadline),
@@ -321,7 +321,7 @@ impl App for Wasm {
         let pulse = (state.clock.saturating_add(PULSE_INTERVAL), PULSE);
         let pulse = (state.started && membrane.grants(Capability::Clock)).then_some(pulse);
         let (deadline, id) = state.timers.earliest().into_iter().chain(pulse).min()?;
-        Some((id, membrane.pace.until(deadline)))
+        Some((id, membrane.clock_estimate.until(deadline)))
     }
 
     /// Each sweep is the header, and then memory from the bottom up.

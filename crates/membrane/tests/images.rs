@@ -64,10 +64,10 @@ fn a_cut_sees_every_kind_of_write_even_across_a_page_boundary() {
 fn a_cut_into_another_image_keeps_none_of_its_bytes() {
     let mut wasm = started(&app("", "(memory 2)", ""), Engine::default());
     for wasm_pages in [1, 2, 5] {
-        let mut scrap = Image::blank(b"another session".to_vec(), wasm_pages << 16).unwrap();
-        scrap.memory_mut().fill(0xee);
+        let mut spare = Image::blank(b"another session".to_vec(), wasm_pages << 16).unwrap();
+        spare.memory_mut().fill(0xee);
         let mut cut = wasm.begin_cut();
-        cut.overwrite(scrap);
+        cut.overwrite(spare);
         assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm), "over {wasm_pages} pages");
     }
 }
@@ -136,7 +136,7 @@ fn cuts_that_overlap_or_are_abandoned_do_not_disturb_each_other() {
     }
 }
 
-/// A leap replaces an instance, and the cut that it overtook then comes to the new one.
+/// A delta sync replaces an instance, and the cut that it overtook then comes to the new one.
 #[test]
 fn a_cut_that_another_instance_began_is_turned_down() {
     let mut before = started(&scribbler(), Engine::Cranelift);
@@ -158,7 +158,7 @@ fn a_cut_outlives_its_app() {
 }
 
 #[test]
-fn a_copy_leaps_forwards_or_back_on_the_pages_that_differ() {
+fn a_delta_sync_takes_a_copy_forwards_or_back_on_the_pages_that_differ() {
     for (own_turns, donor_turns) in [(10, 120), (120, 10)] {
         let after = |turns| {
             let mut wasm = started(&scribbler(), Engine::Winch);
@@ -174,9 +174,9 @@ fn a_copy_leaps_forwards_or_back_on_the_pages_that_differ() {
                 image.memory_mut()[number * PAGE..][..PAGE].copy_from_slice(page);
             }
         }
-        let mut leapt = Wasm::restore(donor.program(), image, Box::new(SystemBindings::default())).unwrap();
-        assert_eq!(said(&mut leapt, 5), said(&mut donor, 5));
-        assert_eq!(state_hash(&leapt), state_hash(&donor));
+        let mut synced = Wasm::restore(donor.program(), image, Box::new(SystemBindings::default())).unwrap();
+        assert_eq!(said(&mut synced, 5), said(&mut donor, 5));
+        assert_eq!(state_hash(&synced), state_hash(&donor));
     }
 }
 

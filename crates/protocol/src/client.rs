@@ -144,7 +144,7 @@ pub struct Client {
     /// Whether inputs were waiting for service when last polled.
     waiting: bool,
     /// The most hopeful thing that a host which does not serve the session has lately said.
-    rumour: Option<(Reason, Time)>,
+    refusal_hint: Option<(Reason, Time)>,
     refusal: Option<Refusal>,
     /// See [`Hello::behind`].
     behind: bool,
@@ -197,7 +197,7 @@ impl Client {
             hello_at: now,
             send_at: now,
             waiting: false,
-            rumour: None,
+            refusal_hint: None,
             refusal: None,
             behind: false,
             heard_at: now,
@@ -317,7 +317,7 @@ impl Client {
         }
         if now >= self.refuse_at() {
             self.outage = None;
-            let reason = match &self.rumour {
+            let reason = match &self.refusal_hint {
                 _ if self.in_range.is_empty() => Reason::NoHostInRange,
                 Some((reason, at)) if now.since(*at) < COMPLAIN_AFTER => reason.clone(),
                 _ => Reason::Unreachable,
@@ -390,7 +390,7 @@ impl Client {
         }
         if emit.term > self.term {
             (self.term, self.source) = (emit.term, Some(from));
-            self.rumour.take_if(|(reason, _)| matches!(reason, Reason::Disputed { .. }));
+            self.refusal_hint.take_if(|(reason, _)| matches!(reason, Reason::Disputed { .. }));
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
 
@@ -484,8 +484,8 @@ impl Client {
         };
         let outranked =
             |(old, at): &(Reason, Time)| hope(old) > hope(&reason) && now.since(*at) < SEARCH_AFTER;
-        if !self.rumour.as_ref().is_some_and(outranked) {
-            self.rumour = Some((reason, now));
+        if !self.refusal_hint.as_ref().is_some_and(outranked) {
+            self.refusal_hint = Some((reason, now));
         }
     }
 
@@ -523,7 +523,7 @@ impl Client {
         self.hello_at = now + HELLO_INTERVAL;
         let searching = self.is_searching(now);
         // Moving the session would not help a client that its source has turned away.
-        let is_turned_away = matches!(&self.rumour, Some((Reason::TooManyClients | Reason::Suspended(_) | Reason::Overloaded, at)) if now.since(*at) < COMPLAIN_AFTER);
+        let is_turned_away = matches!(&self.refusal_hint, Some((Reason::TooManyClients | Reason::Suspended(_) | Reason::Overloaded, at)) if now.since(*at) < COMPLAIN_AFTER);
         let hello = Hello {
             holder: self.holder,
             fresh: self.fresh && self.source.is_none(),

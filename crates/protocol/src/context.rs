@@ -8,7 +8,7 @@ use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
-    Action, Blueprint, ClientId, CopyId, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
+    Action, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
     Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
 };
 
@@ -17,12 +17,12 @@ use crate::{
 const FORWARDING_LIFE: Duration = Duration::from_millis(250);
 
 /// For a write that no commit depends on.
-const LONGEST_PATIENCE: Duration = Duration::from_millis(20);
+const LONGEST_SYNC_DELAY: Duration = Duration::from_millis(20);
 
 /// What a session needs of its copy and its bases. The driver turns these into actions.
 pub(crate) enum Need {
     /// A live copy, in place of any that the session has here. It reports `Ready` or `Failed`.
-    Build(Blueprint),
+    Build(CopySpec),
     Order {
         session: SessionId,
         copy: CopyId,
@@ -56,8 +56,8 @@ pub(crate) struct Host {
     actions: Vec<Action>,
     pub needs: Vec<Need>,
     writes: Vec<(SessionId, Write)>,
-    /// The least patience of any write in the open batch; `None` while there is nothing to submit.
-    patience: Option<Duration>,
+    /// The shortest `longest_delay` of any write in the open batch; `None` while there is nothing to submit.
+    longest_delay: Option<Duration>,
     ticket: Ticket,
 }
 
@@ -80,7 +80,7 @@ impl Host {
             actions,
             needs: Vec::new(),
             writes,
-            patience: None,
+            longest_delay: None,
             ticket: Ticket(1),
         }
     }
@@ -112,9 +112,9 @@ impl Host {
 
     /// Hands over everything to be done, with the writes of all sessions as one batch.
     pub fn drain(&mut self, out: &mut Vec<Action>) {
-        if let Some(patience) = self.patience.take() {
+        if let Some(longest_delay) = self.longest_delay.take() {
             out.push(Action::Write {
-                patience,
+                longest_delay,
                 ticket: self.ticket,
                 writes: std::mem::take(&mut self.writes),
             });
@@ -182,7 +182,7 @@ impl Context<'_> {
     /// Returns the ticket that will say when the write is on disk.
     pub fn write(&mut self, write: Write) -> Ticket {
         self.host.writes.push((self.session, write));
-        self.sync_within(LONGEST_PATIENCE);
+        self.sync_within(LONGEST_SYNC_DELAY);
         self.host.ticket
     }
 
@@ -191,8 +191,9 @@ impl Context<'_> {
         ticket == self.host.ticket
     }
 
-    pub fn sync_within(&mut self, patience: Duration) {
-        self.host.patience = Some(self.host.patience.map_or(patience, |earlier| earlier.min(patience)));
+    pub fn sync_within(&mut self, longest_delay: Duration) {
+        self.host.longest_delay =
+            Some(self.host.longest_delay.map_or(longest_delay, |earlier| earlier.min(longest_delay)));
     }
 
     /// Books the next `span` for sending old log to a follower, and returns when it begins.

@@ -10,7 +10,7 @@ const MOST_GAPS: usize = 16;
 
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct SessionSpec {
     pub name: String,
     pub site: SiteName,
     /// The BLAKE3 hash of the app's bundle.
@@ -23,7 +23,7 @@ pub struct Charter {
     pub ancestors: Vec<Ancestor>,
 }
 
-impl Charter {
+impl SessionSpec {
     /// The identity covers the founders, so a creation that is retried with others makes another
     /// session, never a second crew for this one.
     pub fn id(&self) -> SessionId {
@@ -54,25 +54,26 @@ pub struct Crew {
     pub outgoing: Vec<MemberId>,
     pub learners: Vec<MemberId>,
     /// The term in which the session was last recovered from disks; zero if it never was.
-    pub refounded: Term,
+    #[serde(alias = "refounded")]
+    pub reformed: Term,
     /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
     /// Nothing between the two is in this crew's log.
     pub gaps: Vec<(Position, Term)>,
 }
 
 impl Crew {
-    pub(crate) fn founding(charter: &Charter) -> Self {
+    pub(crate) fn founding(spec: &SessionSpec) -> Self {
         Self {
             since: Position::GENESIS,
-            voters: charter.founders.to_vec(),
+            voters: spec.founders.to_vec(),
             outgoing: Vec::new(),
             learners: Vec::new(),
-            refounded: Term(0),
+            reformed: Term(0),
             gaps: Vec::new(),
         }
     }
 
-    /// The joint crew in which `learner` takes the seat of `voter`.
+    /// The joint crew in which `learner` takes the place of `voter`.
     pub(crate) fn swapping(&self, voter: MemberId, learner: MemberId) -> Self {
         let mut next = Self { outgoing: self.voters.clone(), ..self.clone() };
         next.voters.retain(|&member| member != voter);
@@ -157,12 +158,12 @@ impl Crew {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{at, charter, crew, joint_crew, member, members, restarted};
+    use crate::fixtures::{at, crew, joint_crew, member, members, restarted, spec};
 
     #[test]
     fn other_founders_make_another_session() {
-        let retried = Charter { founders: [member(0), member(1), restarted(2)], ..charter() };
-        assert_ne!(retried.id(), charter().id());
+        let retried = SessionSpec { founders: [member(0), member(1), restarted(2)], ..spec() };
+        assert_ne!(retried.id(), spec().id());
     }
 
     #[test]

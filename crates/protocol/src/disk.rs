@@ -24,15 +24,15 @@ pub enum EntryKind {
 /// A change to a session's stored state. Writes must become durable in the order given.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
-    /// Replaces the session's papers, which are opaque to the store. Always a session's first write.
-    Papers(Bytes),
+    /// Replaces the session's metadata, which is opaque to the store. Always a session's first write.
+    Metadata(Bytes),
     /// Consecutive entries. They replace whatever the log holds from the first one's index on.
     Append(Vec<Entry>),
     /// Drops the whole log. The next entry follows this position.
     Restart(Position),
     /// Drops the entries up to and including this position.
     Trim(Position),
-    /// Drops papers and log, and keeps this tombstone until the session has papers again.
+    /// Drops metadata and log, and keeps this tombstone until the session has metadata again.
     Retire(Bytes),
 }
 
@@ -43,7 +43,7 @@ pub struct Ticket(pub u64);
 /// What a starting host finds of one session. It may be current, old or cut short.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Stored {
-    Member { session: SessionId, papers: Bytes, log: StoredLog, bases: Vec<Position> },
+    Member { session: SessionId, metadata: Bytes, log: StoredLog, bases: Vec<Position> },
     Retired { session: SessionId, tombstone: Bytes },
 }
 
@@ -51,7 +51,7 @@ impl Stored {
     /// The version of the format that it was written in, if this build cannot read that. A host must not start then,
     /// or it would take the session for one that its disk has lost.
     pub fn foreign_version(&self) -> Option<u8> {
-        let (Self::Member { papers: record, .. } | Self::Retired { tombstone: record, .. }) = self;
+        let (Self::Member { metadata: record, .. } | Self::Retired { tombstone: record, .. }) = self;
         record.first().copied().filter(|&version| version != wire::VERSION)
     }
 }

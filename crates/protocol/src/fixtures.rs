@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::{
-    Charter, Crew, Entry, EntryKind, HostId, Index, MemberId, Position, StoredLog, Term, Time, wire,
+    Crew, Entry, EntryKind, HostId, Index, MemberId, Position, SessionSpec, StoredLog, Term, Time, wire,
 };
 
 pub fn ms(milliseconds: u64) -> Time {
@@ -31,8 +31,8 @@ pub fn members(hosts: &[u32]) -> Vec<MemberId> {
 }
 
 /// Founded on hosts 0, 1 and 2.
-pub fn charter() -> Charter {
-    Charter {
+pub fn spec() -> SessionSpec {
+    SessionSpec {
         name: "test".into(),
         site: "farm".parse().unwrap(),
         bundle: [0; 32],
@@ -43,7 +43,7 @@ pub fn charter() -> Charter {
 }
 
 pub fn crew(since: Position, voters: &[u32]) -> Crew {
-    Crew { since, voters: members(voters), ..Crew::founding(&charter()) }
+    Crew { since, voters: members(voters), ..Crew::founding(&spec()) }
 }
 
 /// Host 3 is replacing host 2.

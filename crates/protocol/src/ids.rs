@@ -64,9 +64,9 @@ counter! {
 impl Term {
     /// A term far past this one. Terms are never synced, so after a recovery any of those that
     /// follow closely on a known one may have been used already.
-    pub(crate) fn leap(self, random: u64) -> Self {
-        const LEAP: u64 = 1_000_000;
-        self + (LEAP + random % LEAP)
+    pub(crate) fn jump(self, random: u64) -> Self {
+        const JUMP: u64 = 1_000_000;
+        self + (JUMP + random % JUMP)
     }
 }
 
@@ -90,7 +90,7 @@ impl fmt::Display for Position {
     }
 }
 
-/// The hash of a session's [`Charter`](crate::Charter).
+/// The hash of a session's [`SessionSpec`](crate::SessionSpec).
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
 

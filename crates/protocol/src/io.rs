@@ -9,8 +9,8 @@ use statite_sky::{Advice, HostId, SiteName, Situation};
 
 use crate::wire::{ClientMessage, Duty, HostMessage, PeerMessage};
 use crate::{
-    Batch, BundleHash, Charter, ClientId, Cores, Crew, Digest, Divergence, Effect, Ending, Entry, Index,
-    Ledger, Outcome, Position, Ran, Seq, SessionId, Speed, Term, Ticket, Time, Write,
+    Batch, BundleHash, ClientId, Cores, Crew, Digest, Divergence, Effect, Ending, Entry, Index, Ledger,
+    Outcome, Position, Ran, Seq, SessionId, SessionSpec, Speed, Term, Ticket, Time, Write,
 };
 
 /// Something that happened. The sender of a message has been authenticated.
@@ -95,9 +95,9 @@ pub enum Action {
         message: HostMessage,
         not_after: Time,
     },
-    /// The sync may wait `patience` for other writes to share it. An empty batch hurries earlier ones.
+    /// The sync may wait `longest_delay` for other writes to share it. An empty batch hurries earlier ones.
     Write {
-        patience: Duration,
+        longest_delay: Duration,
         ticket: Ticket,
         writes: Vec<(SessionId, Write)>,
     },
@@ -108,7 +108,7 @@ pub enum Action {
         max_bytes: usize,
     },
     /// Make a live copy, as job 0 of a new [`Runner`](crate::Runner). The session has no other here.
-    Build(Blueprint),
+    Build(CopySpec),
     /// Give the session's copy its next job.
     Order {
         session: SessionId,
@@ -185,10 +185,10 @@ pub struct Fetch {
 
 /// How to make a live copy.
 #[derive(Debug)]
-pub struct Blueprint {
+pub struct CopySpec {
     pub session: SessionId,
     pub copy: CopyId,
-    pub charter: Arc<Charter>,
+    pub spec: Arc<SessionSpec>,
     pub from: Origin,
     /// The version that a fetched base will most likely be of. Only the base itself can say.
     pub bundle: BundleHash,
@@ -229,7 +229,7 @@ pub enum Order {
     Replay { entries: Vec<Entry>, eager: bool },
     /// Jump to `donor`'s state by fetching the pages that differ. Reports `Ready`, with the old
     /// position if nothing was changed, or `Failed` if the copy was left half patched.
-    Leap { donor: HostId },
+    DeltaSync { donor: HostId },
 }
 
 #[derive(Debug)]
@@ -307,7 +307,7 @@ pub enum Notice {
     },
     PassedOver {
         host: HostId,
-        why: Shunned,
+        why: Exclusion,
     },
     /// The source proposed this crew.
     CrewProposed(Crew),
@@ -319,7 +319,8 @@ pub enum Notice {
         donor: HostId,
         within: Duration,
     },
-    Leaping {
+    #[serde(alias = "Leaping")]
+    DeltaSyncing {
         donor: HostId,
         behind: Duration,
     },
@@ -336,7 +337,8 @@ pub enum Notice {
     Paused(bool),
     /// This host gave up its identity, because the crew has lost its majority.
     Sealed,
-    Refounded {
+    #[serde(alias = "Refounded")]
+    Reformed {
         term: Term,
         log: Position,
     },
@@ -370,7 +372,7 @@ pub enum MoveCause {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Shunned {
+pub enum Exclusion {
     Declined,
     Silent,
     /// Its log has stopped growing.

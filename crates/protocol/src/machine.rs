@@ -87,7 +87,7 @@ pub struct Divergence {
 
 /// Everything in a base besides the app's own state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Bookmark {
+pub struct BaseMetadata {
     pub position: Position,
     pub ledger: Ledger,
     turns: u64,
@@ -138,7 +138,7 @@ fn event_to_retry(note: &Note) -> Option<Event> {
     Some(failure.event.clone()).filter(|event| !matches!(event, Event::Timer { .. }))
 }
 
-impl Bookmark {
+impl BaseMetadata {
     fn forget_attempt(&mut self, event: &Event) {
         self.attempts.retain(|&(subject, ..)| subject != Subject::of(event));
     }
@@ -151,7 +151,7 @@ impl Bookmark {
 pub struct Machine<A> {
     pub app: A,
     /// Must be replaced whenever the app's state is, and never otherwise.
-    pub bookmark: Bookmark,
+    pub base_metadata: BaseMetadata,
     emitted: Vec<Emission>,
     /// The last batch left events over, or ended in a turn that did not finish.
     stopped_short: bool,
@@ -159,10 +159,10 @@ pub struct Machine<A> {
 }
 
 impl<A: App> Machine<A> {
-    /// A fresh instance goes with the default bookmark.
-    pub fn new(app: A, bookmark: Bookmark) -> Self {
-        let undo = Undo::after_failure_at(bookmark.ledger.last_failure());
-        Self { app, bookmark, emitted: Vec::new(), stopped_short: false, undo }
+    /// A fresh instance goes with the default base metadata.
+    pub fn new(app: A, base_metadata: BaseMetadata) -> Self {
+        let undo = Undo::after_failure_at(base_metadata.ledger.last_failure());
+        Self { app, base_metadata, emitted: Vec::new(), stopped_short: false, undo }
     }
 
     /// Runs the timers that are due and then the batch's events.
@@ -172,7 +172,7 @@ impl<A: App> Machine<A> {
     pub fn run(&mut self, batch: Batch) -> Ran {
         let Batch { position, host, upgrade, events, mut notes, most_bytes, sent_ahead, .. } = batch;
         self.note_expiries(&mut notes);
-        self.undo.expire(&mut self.app, self.bookmark.ledger.uptime);
+        self.undo.expire(&mut self.app, self.base_metadata.ledger.uptime);
         let may_run = !(sent_ahead && self.stopped_short);
         let mut events = events.into_iter();
         let mut outcome = Outcome { position, ..Outcome::default() };
@@ -185,7 +185,7 @@ impl<A: App> Machine<A> {
             match self.upgrade(bundle, &mut tape, &mut outcome) {
                 Ok(()) => {
                     turns.push((Event::Upgrade { bundle }, tape.len() as u32));
-                    marks.push(self.bookmark.mark());
+                    marks.push(self.base_metadata.mark());
                 }
                 Err(trap) => {
                     notes.insert(0, Note::UpgradeFailed { bundle: bundle.into(), why: trap.why.into() })
@@ -203,7 +203,7 @@ impl<A: App> Machine<A> {
                     None => break,
                 },
             };
-            if turns.is_empty() && self.bookmark.ledger.started {
+            if turns.is_empty() && self.base_metadata.ledger.started {
                 self.undo.prepare(&mut self.app);
             }
             let tape_start = tape.len();
@@ -214,11 +214,12 @@ impl<A: App> Machine<A> {
             }
             self.finish_turn(&event, &mut outcome);
             turns.push((event, (tape.len() - tape_start) as u32));
-            marks.push(self.bookmark.mark());
+            marks.push(self.base_metadata.mark());
         }
 
         self.finish_entry(&notes, &mut outcome);
-        let recording = Recording { turns, tape: tape.into(), notes, marks, digest: self.bookmark.digest };
+        let recording =
+            Recording { turns, tape: tape.into(), notes, marks, digest: self.base_metadata.digest };
         let data = wire::encode(&recording);
         self.undo.on_entry(&data);
         let unfinished = outcome.unfinished_turn();
@@ -244,7 +245,7 @@ impl<A: App> Machine<A> {
     }
 
     fn note_expiries(&self, notes: &mut Vec<Note>) {
-        let ledger = &self.bookmark.ledger;
+        let ledger = &self.base_metadata.ledger;
         if notes.iter().any(|note| matches!(note, Note::Served { .. }))
             && let Some(latest) = ledger.uptime.checked_sub(self.app.policy().client_expiry)
         {
@@ -255,7 +256,7 @@ impl<A: App> Machine<A> {
     /// The app is blamed only for what every host would see, or two hosts have seen. A session carries on
     /// without an input, whose client can be told, but not without any other event.
     fn judge(&self, host: HostId, event: Event, tape: Vec<u8>, trap: Trap) -> Note {
-        let Bookmark { attempts, ledger, .. } = &self.bookmark;
+        let BaseMetadata { attempts, ledger, .. } = &self.base_metadata;
         let this = (Subject::of(&event), contents(&event));
         let failed_elsewhere =
             attempts.iter().any(|&(subject, digest, by)| (subject, digest) == this && by != host);
@@ -273,12 +274,12 @@ impl<A: App> Machine<A> {
     /// Replays the entry that follows this copy's position.
     pub fn replay(&mut self, entry: &Entry) -> Result<Outcome, Divergence> {
         let diverged = |why: String| Divergence { position: entry.position, why, is_hosts_fault: false };
-        if entry.position.index != self.bookmark.position.index.next() {
-            return Err(diverged(format!("the entry does not follow {}", self.bookmark.position)));
+        if entry.position.index != self.base_metadata.position.index.next() {
+            return Err(diverged(format!("the entry does not follow {}", self.base_metadata.position)));
         }
         let mut outcome = Outcome { position: entry.position, ..Outcome::default() };
         if entry.kind == EntryKind::Crew || entry.data.is_empty() {
-            self.bookmark.position = entry.position;
+            self.base_metadata.position = entry.position;
             return Ok(outcome);
         }
 
@@ -289,21 +290,21 @@ impl<A: App> Machine<A> {
         for (number, (event, length)) in recording.turns.iter().enumerate() {
             let own =
                 tape.split_off(..*length as usize).ok_or_else(|| diverged("the tape is short".into()))?;
-            let turn = self.bookmark.turns + 1;
+            let turn = self.base_metadata.turns + 1;
             let differs = |how: &str| diverged(format!("turn {turn} ({event}): {how}"));
             self.app.replay(event, own, &mut self.emitted).map_err(|trap| Divergence {
                 is_hosts_fault: trap.depends_on_host && matches!(event, Event::Upgrade { .. }),
                 ..differs(&trap.why)
             })?;
             self.finish_turn(event, &mut outcome);
-            if recording.marks.get(number) != Some(&self.bookmark.mark()) {
+            if recording.marks.get(number) != Some(&self.base_metadata.mark()) {
                 return Err(differs("its outputs, effects or sampled state are not the source's"));
             }
         }
         self.finish_entry(&recording.notes, &mut outcome);
 
-        if self.bookmark.digest != recording.digest {
-            let (ours, theirs) = (self.bookmark.digest, recording.digest);
+        if self.base_metadata.digest != recording.digest {
+            let (ours, theirs) = (self.base_metadata.digest, recording.digest);
             return Err(diverged(format!("the digest is {ours}, but the source recorded {theirs}")));
         }
         Ok(outcome)
@@ -314,7 +315,7 @@ impl<A: App> Machine<A> {
         outcome.turns += 1;
         self.use_up(event, outcome);
 
-        let Bookmark { digest, turns, .. } = &mut self.bookmark;
+        let BaseMetadata { digest, turns, .. } = &mut self.base_metadata;
 
         for emission in self.emitted.drain(..) {
             let (addressed, payload) = match &emission {
@@ -339,7 +340,7 @@ impl<A: App> Machine<A> {
     }
 
     fn use_up(&mut self, event: &Event, outcome: &mut Outcome) {
-        self.bookmark.forget_attempt(event);
+        self.base_metadata.forget_attempt(event);
         outcome.steps.extend(match event {
             Event::Start { .. } => Some(Step::Started),
             Event::Joined { client } => Some(Step::Joined(*client)),
@@ -355,12 +356,12 @@ impl<A: App> Machine<A> {
             note.discarded_event().into_iter().for_each(|event| self.app.discard(&event));
             match note {
                 Note::Failed { failure, .. } if matches!(failure.event, Event::Start { .. }) => {
-                    self.bookmark.forget_attempt(&failure.event)
+                    self.base_metadata.forget_attempt(&failure.event)
                 }
                 Note::Failed { failure, .. } => self.use_up(&failure.event, outcome),
                 Note::Attempted { failure, host } => {
-                    self.bookmark.forget_attempt(&failure.event);
-                    let attempts = &mut self.bookmark.attempts;
+                    self.base_metadata.forget_attempt(&failure.event);
+                    let attempts = &mut self.base_metadata.attempts;
                     attempts.drain(..attempts.len().saturating_sub(ATTEMPTS_REMEMBERED - 1));
                     attempts.push((Subject::of(&failure.event), contents(&failure.event), *host));
                 }
@@ -368,10 +369,10 @@ impl<A: App> Machine<A> {
             }
             outcome.steps.push(Step::Note(note.clone()));
         }
-        self.bookmark.ledger.apply(outcome);
-        self.bookmark.position = outcome.position;
-        if outcome.unfinished_turn().is_some() && self.bookmark.ledger.started {
-            self.undo.failed_at = Some(self.bookmark.ledger.uptime);
+        self.base_metadata.ledger.apply(outcome);
+        self.base_metadata.position = outcome.position;
+        if outcome.unfinished_turn().is_some() && self.base_metadata.ledger.started {
+            self.undo.failed_at = Some(self.base_metadata.ledger.uptime);
         }
     }
 }

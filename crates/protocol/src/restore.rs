@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bookmark, Charter, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, Step, Tenure, Term,
+    BaseMetadata, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, SessionSpec, Step, Tenure, Term,
 };
 
 /// A session whose state another has taken over.
@@ -45,14 +45,14 @@ impl Position {
     pub const RESTORED: Self = Self { term: Term(1), index: Index(1) };
 }
 
-impl Charter {
+impl SessionSpec {
     /// The position just before the session's first entry.
     pub fn start(&self) -> Position {
         if self.ancestors.is_empty() { Position::GENESIS } else { Position::RESTORED }
     }
 }
 
-impl Bookmark {
+impl BaseMetadata {
     /// What a restored session keeps: the app's progress and its unanswered effects. Clients' streams
     /// stay behind, since a client may have seen more of them than was saved. It waits to be made the owner.
     #[must_use]
@@ -113,7 +113,7 @@ mod tests {
     fn the_services_digest_covers_only_the_restored_sessions_own_effects() {
         let made = |body: &'static str| Step::Effect(Effect { path: "/".into(), body: body.into() }.into());
         let apply = |ledger: &mut Ledger, steps| ledger.apply(&Outcome { steps, ..Outcome::default() });
-        let mut saved = Bookmark::default();
+        let mut saved = BaseMetadata::default();
         apply(&mut saved.ledger, vec![made("answered"), Step::Answered, made("inherited")]);
         let mut ledger = saved.into_restored().ledger;
         assert_eq!(ledger.effect(Seq(2)).unwrap().body, "inherited");

@@ -31,7 +31,7 @@ pub struct Settings {
     /// How long entries gather before a projection replays them, unless a fence is near.
     pub replay_interval: Duration,
     /// How long a sync that no client is waiting for may wait to be shared.
-    pub sync_patience: Duration,
+    pub longest_sync_delay: Duration,
     pub catch_up: CatchUp,
     /// How much of the log's end is kept in memory. The rest is read from disk when needed.
     pub log_cache_bytes: usize,
@@ -61,7 +61,7 @@ impl Default for Settings {
             prompt_within: Duration::from_millis(5),
             gather_interval: Duration::from_millis(5),
             replay_interval: Duration::from_millis(10),
-            sync_patience: Duration::from_millis(3),
+            longest_sync_delay: Duration::from_millis(3),
             catch_up: CatchUp::Either,
             log_cache_bytes: 2 << 20,
             least_log_bytes: 16 << 20,

@@ -13,7 +13,7 @@ use statite_protocol::{App, ClientId, Emission, Event, Seq};
 
 use crate::{Kind, Output, Settings};
 
-/// How far one witness may be ahead of another: many minutes of the reference load.
+/// How far one observer may be ahead of another: many minutes of the reference load.
 const MOST_WAITING: usize = 4 << 20;
 /// One turn in this many is timed. It is prime, so as not to keep step with the kinds of input.
 const TIMED_EVERY: u64 = 31;
@@ -86,7 +86,7 @@ impl<T: PartialEq> Pair<T> {
 }
 
 #[derive(Default)]
-struct Witness {
+struct Observer {
     joined: bool,
     outputs: Pair<Bytes>,
 }
@@ -95,7 +95,7 @@ struct Witness {
 pub struct Reference {
     app: Wasm,
     turns: u64,
-    clients: BTreeMap<ClientId, Witness>,
+    clients: BTreeMap<ClientId, Observer>,
     effects: Pair<Bytes>,
     /// Here it is the app that saw, and the sink that says what to expect.
     answers: Pair<(u16, Bytes)>,
@@ -169,7 +169,7 @@ impl Reference {
 
     /// The tally so far.
     pub fn finish(&self) -> Result<Verified, Mismatch> {
-        let outputs = || self.clients.values().map(|witness| &witness.outputs);
+        let outputs = || self.clients.values().map(|observer| &observer.outputs);
         let waiting = outputs().map(|pair| pair.seen.len()).sum::<usize>();
         // With no turn missing, an effect that the reference run has not emitted was never emitted.
         if waiting == 0 && self.final_digest.is_some() && !self.effects.seen.is_empty() {
@@ -189,7 +189,7 @@ impl Reference {
     /// Compares all the outputs that can be, and finds one from the turn that must run next.
     fn evidence_of_next_turn(&mut self) -> Result<Option<Bytes>, Mismatch> {
         let mut evidence = None;
-        for (&client, Witness { outputs, .. }) in &mut self.clients {
+        for (&client, Observer { outputs, .. }) in &mut self.clients {
             outputs.settle().map_err(|seen| Mismatch::Output { client, turn: parsed(seen).turn })?;
             if outputs.waiting() > MOST_WAITING {
                 return Err(Mismatch::Stalled(self.turns + 1));
@@ -243,9 +243,9 @@ impl Reference {
                     {
                         self.final_digest = Some(evidence.digest);
                     }
-                    for (&client, witness) in &mut self.clients {
-                        if witness.joined && to.is_none_or(|to| to == client) {
-                            witness.outputs.expected.push_back(payload.clone());
+                    for (&client, observer) in &mut self.clients {
+                        if observer.joined && to.is_none_or(|to| to == client) {
+                            observer.outputs.expected.push_back(payload.clone());
                         }
                     }
                 }

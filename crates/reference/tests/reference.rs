@@ -89,7 +89,7 @@ impl Story {
         answers
     }
 
-    /// Witnesses report one after another, which is as far out of step as they can be.
+    /// Observers report one after another, which is as far out of step as they can be.
     fn verify(&self, settings: &Settings) -> Result<Verified, Mismatch> {
         let mut reference = Reference::new(&bundle(), settings)?;
         for client in [1, 0] {

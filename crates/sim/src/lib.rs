@@ -1,6 +1,6 @@
 //! A whole cluster in one thread: the production [`Driver`](statite_protocol::Driver),
 //! [`Client`](statite_protocol::Client) and [`Machine`](statite_protocol::Machine) under a virtual
-//! clock, network, disk and courier.
+//! clock, network, disk and transfers.
 //!
 //! A seed decides everything: the sky, the load, the settings, the faults, and what clients, the app
 //! and the operator get up to (a [`Plan`]), and then every delay.
@@ -30,7 +30,7 @@ mod world;
 pub use agenda::{Agenda, Alarm};
 pub use forger::Channel;
 pub use incidents::Incidents;
-pub use plan::{Plan, Weather};
+pub use plan::{Intensity, Plan};
 pub use report::{Promise, Report, Tally, Violation};
 pub use sweep::{Sweep, sweep, sweep_plans};
 pub use trace::{Detail, Trace};

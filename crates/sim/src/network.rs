@@ -75,7 +75,7 @@ pub enum Topic {
     Fence,
     Duties,
     Joining,
-    Enquiries,
+    RecoveryProbes,
     Other,
 }
 
@@ -86,11 +86,13 @@ impl Topic {
                 MemberMessage::Raft(raft) if raft.entries.is_empty() => Self::Control,
                 MemberMessage::Raft(_) | MemberMessage::Relay(_) => Self::Entries,
                 MemberMessage::Fence(_) => Self::Fence,
-                MemberMessage::Brief(_) | MemberMessage::Report(_) => Self::Duties,
-                MemberMessage::Seated => Self::Joining,
+                MemberMessage::Directive(_) | MemberMessage::Report(_) => Self::Duties,
+                MemberMessage::Joined => Self::Joining,
                 _ => Self::Other,
             },
-            PeerBody::Enquire(_) | PeerBody::Standing(_) | PeerBody::Release { .. } => Self::Enquiries,
+            PeerBody::RecoveryProbe(_) | PeerBody::ProbeReply(_) | PeerBody::Release { .. } => {
+                Self::RecoveryProbes
+            }
             PeerBody::Forwarded(_) => Self::Entries,
             PeerBody::Bookings(_) => Self::Other,
             _ => Self::Joining,

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Resume, Role, SessionStatus, State};
-use statite_protocol::{Charter, HostId, MemberId, Needs, SessionId};
+use statite_protocol::{HostId, MemberId, Needs, SessionId, SessionSpec};
 
 use crate::incidents::Operator;
 use crate::network::SITE;
-use crate::plan::Finale;
+use crate::plan::PlannedEnd;
 use crate::report::{Checked, Promise};
 use crate::trace::tell;
 use crate::world::World;
@@ -23,7 +23,10 @@ impl Survey {
     pub fn source(&self) -> Option<&(HostId, SessionStatus)> {
         let leads = |(_, status): &&(HostId, SessionStatus)| matches!(status.role, Role::Source { .. });
         let all = self.0.iter().map(|(_, status)| status);
-        self.0.iter().filter(leads).max_by_key(|(_, status)| (!status.is_revived(all.clone()), status.term))
+        self.0
+            .iter()
+            .filter(leads)
+            .max_by_key(|(_, status)| (!status.is_stale_crew(all.clone()), status.term))
     }
 
     pub fn voters(&self) -> Vec<HostId> {
@@ -41,7 +44,7 @@ impl Survey {
             let Some((_, status)) = self.0.iter().find(|(host, _)| *host == voter.host()) else {
                 return false;
             };
-            let follows = status.role != Role::Remnant && status.term == source.term;
+            let follows = status.role != Role::Recovered && status.term == source.term;
             let current = source.committed.beyond(status.committed) < 50;
             let hot = status.lag.is_some();
             follows && current && hot && status.crew.since == source.crew.since && status.base.is_some()
@@ -71,8 +74,8 @@ impl World {
         Ok(Some(response))
     }
 
-    /// Gets identities from three hosts and draws up the charter.
-    pub(crate) fn draw_charter(&mut self, number: usize) -> Checked<Charter> {
+    /// Gets identities from three hosts and makes the session spec.
+    pub(crate) fn draw_spec(&mut self, number: usize) -> Checked<SessionSpec> {
         let crew = self.sky.first_crew(SITE, self.dice.bits(), &[], self.agenda.now());
         let mut founders = Vec::new();
         for host in crew.into_iter().flatten() {
@@ -85,7 +88,7 @@ impl World {
         let Ok(founders) = founders.try_into() else {
             return Promise::Progress.broken("three hosts would not take a new session".into());
         };
-        Ok(Charter {
+        Ok(SessionSpec {
             ancestors: Vec::new(),
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
@@ -145,11 +148,11 @@ impl World {
         survey.source().and_then(|(source, status)| Some((*source, status.state.clone()?)))
     }
 
-    pub(crate) fn begin_finale(&mut self, finale: Finale) {
+    pub(crate) fn begin_planned_end(&mut self, planned_end: PlannedEnd) {
         let session = &mut self.sessions[0];
-        session.finale = Some(finale);
-        session.closes = (finale == Finale::Close).then_some((Duration::ZERO, false));
-        self.terminals[session.first_terminal].poisons = finale == Finale::Trap;
+        session.planned_end = Some(planned_end);
+        session.closes = (planned_end == PlannedEnd::Close).then_some((Duration::ZERO, false));
+        self.terminals[session.first_terminal].poisons = planned_end == PlannedEnd::Trap;
     }
 
     /// Closes or resumes a session. An operator whose request dies with the source asks again, so this is
@@ -190,7 +193,7 @@ impl World {
         match state {
             State::Suspended { .. } => Some(Resume::default()),
             State::Disputed(dispute) => Some(accept_loss(dispute.clients.keys().copied().collect())),
-            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_witnesses(number))) => {
+            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_anyone_to_confirm(number))) => {
                 Some(accept_loss(Vec::new()))
             }
             _ => None,

@@ -14,7 +14,7 @@ use crate::incidents::Incidents;
 
 /// How hard a run is, and so what may be demanded of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Weather {
+pub enum Intensity {
     /// Handovers and operator's moves only.
     Calm,
     /// One fault at a time. Service must resume within two seconds, and the crew must be repaired.
@@ -27,7 +27,7 @@ pub enum Weather {
 
 /// How the operator or the app ends a session, once the faults are half over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Finale {
+pub enum PlannedEnd {
     Close,
     Trap,
 }
@@ -35,7 +35,7 @@ pub enum Finale {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
-    pub weather: Weather,
+    pub intensity: Intensity,
     /// For how long faults and moves are begun.
     pub span: Duration,
     pub sky: SkyConfig,
@@ -64,7 +64,7 @@ pub struct Plan {
     pub encodes: bool,
     /// Followers are advised to get their entries by way of other hosts.
     pub relays_logs: bool,
-    pub finale: Option<Finale>,
+    pub planned_end: Option<PlannedEnd>,
     pub incidents: Incidents,
     /// The oracle forgets old history, so that a run of any length has a flat size.
     pub forgets: bool,
@@ -79,7 +79,7 @@ impl Plan {
     /// The same seed's plan, with every two hosts one short hop apart.
     pub fn with_near_hosts(seed: u64) -> Self {
         let plan = Self::without_incidents(seed);
-        match plan.finale {
+        match plan.planned_end {
             Some(_) => plan,
             None => Self { incidents: Incidents::draw(&plan), ..plan },
         }
@@ -87,11 +87,11 @@ impl Plan {
 
     /// The same seed's sky, load and faults, with clients and an app that behave themselves, and near hosts.
     pub fn without_incidents(seed: u64) -> Self {
-        use Weather::{Calm, Disaster, Single, Storm};
+        use Intensity::{Calm, Disaster, Single, Storm};
         let mut dice = Dice::new(seed);
-        let weather =
+        let intensity =
             dice.pick(&[Calm, Single, Single, Single, Storm, Storm, Storm, Storm, Disaster, Disaster]);
-        let rough = weather >= Storm;
+        let rough = intensity >= Storm;
         let (sky, always_standby) = draw_sky(&mut dice, rough);
         let datagram_bytes = dice.pick(&[200, 1380]);
         let input_gap = ms(dice.pick(&[10, 40, 80, 80, 150, 700]));
@@ -100,7 +100,7 @@ impl Plan {
         Self {
             seed,
             relays_logs: seed % 5 == 4,
-            weather,
+            intensity,
             span: ms(dice.number(4_000..=12_000)),
             sky,
             always_standby,
@@ -115,7 +115,7 @@ impl Plan {
                 },
                 gather_interval: us(dice.pick(&[0, 5_000, 5_000, 20_000])),
                 replay_interval: ms(dice.pick(&[0, 10, 10])),
-                sync_patience: ms(if dice.percent(50) { 3 } else { 0 }),
+                longest_sync_delay: ms(if dice.percent(50) { 3 } else { 0 }),
                 catch_up: dice.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),
                 log_cache_bytes: dice.pick(&[300, 5_000, 2 << 20]),
                 least_log_bytes: dice.pick(&[1_000, 10_000, 16 << 20]),
@@ -143,9 +143,9 @@ impl Plan {
             ground_loss_percent: dice.pick(&[0, 0, 1, if rough { 10 } else { 2 }]),
             laser_loss_percent: if rough { dice.pick(&[0, 0, 0, 1, 5]) } else { 0 },
             move_gap: dice.pick(&[None, Some(ms(700)), Some(ms(3_000))]),
-            sink_keeps_position: weather == Disaster || dice.percent(80),
+            sink_keeps_position: intensity == Disaster || dice.percent(80),
             encodes: dice.percent(10),
-            finale: dice.percent(6).then(|| dice.pick(&[Finale::Close, Finale::Trap])),
+            planned_end: dice.percent(6).then(|| dice.pick(&[PlannedEnd::Close, PlannedEnd::Trap])),
             incidents: Incidents::default(),
             forgets: false,
         }
@@ -162,7 +162,7 @@ impl Plan {
             ..Train::default()
         };
         Self {
-            weather: Weather::Calm,
+            intensity: Intensity::Calm,
             span: Duration::from_secs(u32::MAX.into()),
             sky: SkyConfig { speedup: 40.0, train: Some(train), ..empty_sky() },
             always_standby: true,
@@ -181,7 +181,7 @@ impl Plan {
             laser_loss_percent: 0,
             move_gap: None,
             encodes: true,
-            finale: None,
+            planned_end: None,
             forgets: true,
             ..Self::without_incidents(seed)
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use statite_protocol::Digest;
 
-use crate::plan::Weather;
+use crate::plan::Intensity;
 
 /// What a check stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +96,7 @@ impl fmt::Display for Tally {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     pub seed: u64,
-    pub weather: Weather,
+    pub intensity: Intensity,
     /// Simulated time until the end, or until the violation.
     pub elapsed: Duration,
     /// A hash of every event's time and of everything that clients were given.
@@ -112,14 +112,14 @@ pub(crate) fn command(seed: u64) -> String {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, weather, fingerprint, .. } = self;
+        let Self { seed, intensity, fingerprint, .. } = self;
         let seconds = self.elapsed.as_secs_f64();
         match &self.violation {
-            None => write!(f, "seed {seed} ({weather:?}) passed: {seconds:.1} s, trace {fingerprint}"),
+            None => write!(f, "seed {seed} ({intensity:?}) passed: {seconds:.1} s, trace {fingerprint}"),
             Some(violation) => {
                 write!(
                     f,
-                    "seed {seed} ({weather:?}) failed at {seconds:.6} s: {violation}\n  repeat it with: {}",
+                    "seed {seed} ({intensity:?}) failed at {seconds:.6} s: {violation}\n  repeat it with: {}",
                     command(*seed)
                 )
             }

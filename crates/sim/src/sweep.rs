@@ -71,13 +71,13 @@ fn name_seed_on_panic() {
 }
 
 fn run_guarded(plan: Plan) -> Report {
-    let Plan { seed, weather, .. } = plan;
+    let Plan { seed, intensity, .. } = plan;
     RUNNING.set(Some(seed));
     panic::catch_unwind(|| World::new(plan, Trace::off()).finish()).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Report {
             seed,
-            weather,
+            intensity,
             elapsed: Duration::ZERO,
             fingerprint: Default::default(),
             tally: Tally::default(),

@@ -161,7 +161,7 @@ pub enum LogPath {
 /// A handover to a successor that is far away in the mesh.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Crossing {
-    /// A host near the successor, which takes the third seat at the fence.
+    /// A host near the successor, which takes the third slot at the fence.
     pub voter: Option<HostId>,
     /// The site's forwarder is a quicker way to the successor than the mesh.
     pub via_site: bool,

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::Geometry;
-use crate::hosts::{HostClass, Roster};
+use crate::hosts::{HostClass, HostTable};
 use crate::orbital::{ElementSets, Orbital, Shell};
 use crate::placement::FarHandovers;
 use crate::site_name::BadSiteName;
@@ -125,8 +125,8 @@ impl SkyConfig {
                 return Err(ConfigError::new("passes", problem));
             }
         };
-        let roster = Roster::new(geometry.host_count(), &self.classes, &self.passes)?;
-        Ok(Sky::new(self, names, roster, geometry))
+        let host_table = HostTable::new(geometry.host_count(), &self.classes, &self.passes)?;
+        Ok(Sky::new(self, names, host_table, geometry))
     }
 
     /// Replaces the name of a file of element sets, relative to `directory`, with its contents. The

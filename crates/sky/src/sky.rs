@@ -7,7 +7,7 @@ use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
 use crate::busy::BusyShares;
 use crate::config::SkyConfig;
 use crate::geometry::{Geometry, Pass, Span};
-use crate::hosts::{HostTraits, Roster};
+use crate::hosts::{HostTable, HostTraits};
 use crate::placement::{FarHandovers, Planner, Timetables, Timing};
 use crate::routing::{Link, Route};
 use crate::site_name::SiteName;
@@ -25,7 +25,7 @@ pub struct Window {
 /// The shared ephemeris. A host or site that does not exist is never in range and never reachable.
 pub struct Sky {
     sites: Vec<SiteName>,
-    roster: Roster,
+    host_table: HostTable,
     ground_bits_per_second: u64,
     pub(crate) geometry: Box<dyn Geometry>,
     pub(crate) timing: Timing,
@@ -45,13 +45,13 @@ impl Sky {
     pub(crate) fn new(
         config: &SkyConfig,
         sites: Vec<SiteName>,
-        roster: Roster,
+        host_table: HostTable,
         geometry: Box<dyn Geometry>,
     ) -> Self {
         Self {
             timetables: Timetables::new(sites.len(), config),
             sites,
-            roster,
+            host_table,
             ground_bits_per_second: (config.ground_mbit * 1e6) as u64,
             geometry,
             timing: Timing::new(config.speedup, config.start_s),
@@ -109,7 +109,7 @@ impl Sky {
 
     /// The speed and engine that the scenario gives a host.
     pub fn traits(&self, host: HostId) -> HostTraits {
-        self.roster.traits(host)
+        self.host_table.traits(host)
     }
 
     /// The failure domain of a host.

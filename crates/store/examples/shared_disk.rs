@@ -1,6 +1,6 @@
 //! Times log syncs while several hosts share one disk, alone and beside each kind of heavy work.
 //!
-//!     cargo run --release -p statite-store --example shared_disk -- DIRECTORY [HOSTS] [PATIENCE_MICROSECONDS]
+//!     cargo run --release -p statite-store --example shared_disk -- DIRECTORY [HOSTS] [DELAY_MICROSECONDS]
 
 use std::path::Path;
 use std::sync::Arc;
@@ -34,26 +34,26 @@ impl Host {
         };
         let (store, _) =
             Store::open(Arc::new(RealDisk), directory, directory, Settings::default(), report).unwrap();
-        store.log.submit(Ticket(0), vec![(SESSION, Write::Papers(Bytes::new()))], Duration::ZERO).unwrap();
+        store.log.submit(Ticket(0), vec![(SESSION, Write::Metadata(Bytes::new()))], Duration::ZERO).unwrap();
         synced.recv().unwrap();
         Self { store, synced, submitted: 0 }
     }
 
-    fn append(&mut self, data: Bytes, patience: Duration) {
+    fn append(&mut self, data: Bytes, longest_delay: Duration) {
         self.submitted += 1;
         let entry = Entry { position: position(self.submitted), kind: EntryKind::Turns, data };
         self.store
             .log
-            .submit(Ticket(self.submitted), vec![(SESSION, Write::Append(vec![entry]))], patience)
+            .submit(Ticket(self.submitted), vec![(SESSION, Write::Append(vec![entry]))], longest_delay)
             .unwrap();
     }
 
     /// Appends a kilobyte every millisecond, and returns how long each took to become durable.
-    fn load(&mut self, patience: Duration, stop: &AtomicBool) -> Vec<Duration> {
+    fn load(&mut self, longest_delay: Duration, stop: &AtomicBool) -> Vec<Duration> {
         let (first, start, mut times) = (self.submitted + 1, Instant::now(), Vec::new());
         while !stop.load(Relaxed) {
             times.push(Instant::now());
-            self.append(Bytes::from_static(&[7; 950]), patience);
+            self.append(Bytes::from_static(&[7; 950]), longest_delay);
             sleep((Duration::from_millis(1) * times.len() as u32).saturating_sub(start.elapsed()));
         }
         let mut latencies = Vec::new();
@@ -74,11 +74,11 @@ fn processor_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
-fn beside(name: &str, hosts: &mut [Host], patience: Duration, work: impl FnOnce()) {
+fn beside(name: &str, hosts: &mut [Host], longest_delay: Duration, work: impl FnOnce()) {
     let (stop, start, before) = (&AtomicBool::new(false), Instant::now(), processor_time());
     let mut all: Vec<_> = std::thread::scope(|scope| {
         let loads: Vec<_> =
-            hosts.iter_mut().map(|host| scope.spawn(move || host.load(patience, stop))).collect();
+            hosts.iter_mut().map(|host| scope.spawn(move || host.load(longest_delay, stop))).collect();
         work();
         stop.store(true, Relaxed);
         loads.into_iter().flat_map(|load| load.join().unwrap()).collect()

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::disk::{Disk, Draft, FileReader, Haste, Pace};
+use crate::disk::{Disk, Draft, FileReader, Haste, WritePacer};
 
 pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
 
@@ -17,14 +17,14 @@ pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
 pub struct Bundles {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
-    pace: Pace,
+    pacer: WritePacer,
     /// Held throughout a sweep, so a bundle that has just been stored or read is never the one being deleted.
     unused_since: Arc<Mutex<BTreeMap<[u8; 32], Instant>>>,
 }
 
 impl Bundles {
-    pub(crate) fn new(disk: Arc<dyn Disk>, directory: &Path, pace: Pace) -> Self {
-        Self { disk, directory: directory.to_owned(), pace, unused_since: Arc::default() }
+    pub(crate) fn new(disk: Arc<dyn Disk>, directory: &Path, pacer: WritePacer) -> Self {
+        Self { disk, directory: directory.to_owned(), pacer, unused_since: Arc::default() }
     }
 
     /// Stores a bundle durably, replacing a damaged copy if there is one, and returns its hash.
@@ -35,7 +35,7 @@ impl Bundles {
         }
         let hash = blake3::hash(bundle).into();
         self.unused_since.lock().remove(&hash);
-        let mut draft = Draft::create(&*self.disk, &self.directory, self.pace.clone(), Haste::default())?;
+        let mut draft = Draft::create(&*self.disk, &self.directory, self.pacer.clone(), Haste::default())?;
         (draft.write_all(&(bundle.len() as u64).to_le_bytes()))
             .and_then(|()| draft.write_all(bundle))
             .and_then(|()| draft.publish(&*self.disk, &self.path(&hash)))

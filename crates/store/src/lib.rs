@@ -1,6 +1,6 @@
 //! A host's disk: one write-ahead log for all its sessions, base files and bundles.
 //!
-//! The store knows nothing of what entries, papers and pages mean. It promises that what it
+//! The store knows nothing of what entries, metadata and pages mean. It promises that what it
 //! reports as durable survives power loss, and that what it hands back was once handed to it.
 
 mod base;
@@ -16,8 +16,8 @@ use statite_protocol::Stored;
 
 pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
-use disk::Pace;
-pub use disk::{Disk, File, FileReader, Haste, MemoryDisk, RealDisk, Scrapyard};
+use disk::WritePacer;
+pub use disk::{Disk, File, FilePool, FileReader, Haste, MemoryDisk, RealDisk};
 pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
 
 #[derive(Clone, Copy, Debug)]
@@ -27,9 +27,9 @@ pub struct Settings {
     /// The most that bases are written at, all together.
     pub base_bytes_per_second: u64,
     /// Whether unwanted files are pooled with those of stores in neighbouring directories.
-    pub shares_scrap: bool,
+    pub shares_file_pool: bool,
     /// How much of them is kept to be overwritten, in each pool.
-    pub scrap_bytes: u64,
+    pub file_pool_bytes: u64,
 }
 
 impl Default for Settings {
@@ -37,8 +37,8 @@ impl Default for Settings {
         Self {
             segment_bytes: 4 << 20,
             base_bytes_per_second: 400 << 20,
-            shares_scrap: false,
-            scrap_bytes: 2 << 30,
+            shares_file_pool: false,
+            file_pool_bytes: 2 << 30,
         }
     }
 }
@@ -61,17 +61,17 @@ impl Store {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        let yard_for = |home: &Path| Scrapyard::open(disk.clone(), home, settings).at(home);
-        let log_yard = yard_for(log_directory)?;
-        let base_yard =
-            if base_directory == log_directory { log_yard.clone() } else { yard_for(base_directory)? };
+        let pool_for = |home: &Path| FilePool::open(disk.clone(), home, settings).at(home);
+        let log_pool = pool_for(log_directory)?;
+        let base_pool =
+            if base_directory == log_directory { log_pool.clone() } else { pool_for(base_directory)? };
         for directory in [log_directory, base_directory] {
             make_files_private(&*disk, directory).at(directory)?;
         }
-        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, log_yard, Box::new(report))?;
-        let pace = Pace::new(settings.base_bytes_per_second);
-        let bases = Bases::open(disk.clone(), base_directory, pace.clone(), base_yard).at(base_directory)?;
-        let bundles = Bundles::new(disk, base_directory, pace);
+        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, log_pool, Box::new(report))?;
+        let pacer = WritePacer::new(settings.base_bytes_per_second);
+        let bases = Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool).at(base_directory)?;
+        let bundles = Bundles::new(disk, base_directory, pacer);
 
         for (of, position) in bases.list().at(base_directory)? {
             let owner = stored.iter_mut().find_map(|stored| match stored {
@@ -80,7 +80,7 @@ impl Store {
             });
             match owner {
                 Some(positions) => positions.push(position),
-                // Its session retired or left no papers, so nothing would ever delete it.
+                // Its session retired or left no metadata, so nothing would ever delete it.
                 None => bases.remove(of, position).at(base_directory)?,
             }
         }
@@ -93,7 +93,7 @@ fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     let is_ours = |path: &PathBuf| {
         path.extension().is_some_and(|it| ["base", "bundle", "draft", "scrap"].iter().any(|ours| it == *ours))
     };
-    // Scrap may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
+    // Pooled files may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
     disk.list(directory)?.into_iter().filter(is_ours).for_each(|path| drop(disk.open(&path)));
     Ok(())
 }

@@ -10,20 +10,20 @@ use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
 use statite_protocol::{Index, Position, SessionId, Stored, Term, Ticket, Write};
 use statite_store::{
-    BaseReader, BaseWriter, CHUNK, Disk, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Scrapyard, Settings,
+    BaseReader, BaseWriter, CHUNK, Disk, FilePool, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Settings,
     Store,
 };
 
 const SESSION: SessionId = SessionId([1; 16]);
 const POSITION: Position = Position { term: Term(3), index: Index(77) };
 
-/// Opens a store in one directory, and gives the session papers so that its bases are kept.
+/// Opens a store in one directory, and gives the session metadata so that its bases are kept.
 fn open(disk: impl Disk + 'static, directory: &Path) -> (Store, Vec<Stored>) {
     let (sender, events) = crossbeam_channel::unbounded();
     let settings = Settings { segment_bytes: 8 << 10, ..Settings::default() };
     let opened = Store::open(Arc::new(disk), directory, directory, settings, move |e| drop(sender.send(e)));
     let (store, found) = opened.unwrap();
-    store.log.submit(Ticket(1), vec![(SESSION, Write::Papers("papers".into()))], Duration::ZERO).unwrap();
+    store.log.submit(Ticket(1), vec![(SESSION, Write::Metadata("header".into()))], Duration::ZERO).unwrap();
     assert!(matches!(events.recv(), Ok(LogEvent::Synced(_))));
     (store, found)
 }
@@ -65,18 +65,18 @@ fn files(disk: &dyn Disk, directory: &Path, extension: &str) -> Vec<PathBuf> {
     paths.into_iter().filter(|path| path.extension().is_some_and(|own| own == extension)).collect()
 }
 
-fn has_scrap(disk: &dyn Disk, directory: &Path) -> bool {
+fn has_pooled_files(disk: &dyn Disk, directory: &Path) -> bool {
     !files(disk, directory, "scrap").is_empty()
 }
 
 /// A roomy disk, from which a base with another position than [`POSITION`] has just been deleted.
-fn with_scrap(pages: usize) -> (MemoryDisk, Store) {
+fn with_pooled_files(pages: usize) -> (MemoryDisk, Store) {
     let (disk, (preamble, memory)) = (MemoryDisk::default(), state(1, pages));
     disk.claim_room(u64::MAX);
     let ((store, _), position) = (open(disk.clone(), Path::new("d")), Position { term: Term(1), ..POSITION });
     store.bases.save(&Preamble { position, ..preamble }, &memory).unwrap();
     store.bases.remove(SESSION, position).unwrap();
-    eventually(|| has_scrap(&disk, Path::new("d")));
+    eventually(|| has_pooled_files(&disk, Path::new("d")));
     (disk, store)
 }
 
@@ -129,7 +129,7 @@ fn pages_that_are_mostly_noise_are_still_packed() {
 }
 
 #[test]
-fn a_base_whose_session_has_no_papers_is_cleared_away() {
+fn a_base_whose_session_has_no_metadata_is_cleared_away() {
     let disk = MemoryDisk::default();
     let ((preamble, memory), (store, _)) = (state(1, 4), open(disk.clone(), Path::new("d")));
     store.bases.save(&Preamble { session: SessionId([2; 16]), ..preamble }, &memory).unwrap();
@@ -138,7 +138,7 @@ fn a_base_whose_session_has_no_papers_is_cleared_away() {
 
 #[test]
 fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
-    let (disk, store) = with_scrap(300);
+    let (disk, store) = with_pooled_files(300);
     let (preamble, memory) = state(2, 300);
     let memory = vec![7; memory.len()];
     assert!(disk.used_bytes() > 100 << 10);
@@ -148,8 +148,8 @@ fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
 }
 
 #[test]
-fn a_small_base_leaves_large_scrap_which_goes_when_room_is_short() {
-    let (disk, store) = with_scrap(300);
+fn a_small_base_leaves_a_large_pooled_file_which_goes_when_room_is_short() {
+    let (disk, store) = with_pooled_files(300);
     let (preamble, memory) = state(2, 2);
     store.bases.save(&preamble, &memory).unwrap();
     assert!(disk.used_bytes() > 100 << 10);
@@ -159,11 +159,11 @@ fn a_small_base_leaves_large_scrap_which_goes_when_room_is_short() {
 }
 
 #[test]
-fn scrap_is_kept_only_up_to_its_limit() {
+fn the_pool_is_kept_within_its_limit() {
     let (disk, home, (preamble, memory)) = (MemoryDisk::default(), Path::new("d"), state(1, 300));
     disk.claim_room(u64::MAX);
-    let scrap_bytes = encode(&preamble, &memory).len() as u64 * 5 / 2;
-    let settings = Settings { scrap_bytes, ..Settings::default() };
+    let file_pool_bytes = encode(&preamble, &memory).len() as u64 * 5 / 2;
+    let settings = Settings { file_pool_bytes, ..Settings::default() };
     let (store, _) = Store::open(Arc::new(disk.clone()), home, home, settings, drop).unwrap();
     for term in 1..=5 {
         let position = Position { term: Term(term), ..POSITION };
@@ -188,7 +188,7 @@ fn a_base_that_a_backup_links_to_is_never_changed() {
     assert!(BaseReader::begin(kept).and_then(decode).unwrap() == base);
 }
 
-/// Its thread has outlived a store, and the next one has scrapped the draft that it is still writing.
+/// Its thread has outlived a store, and the next one has recycled the draft that it is still writing.
 #[test]
 fn a_file_that_somebody_is_still_writing_is_not_reused() {
     let directory = tempfile::tempdir().unwrap();
@@ -205,11 +205,11 @@ fn a_file_that_somebody_is_still_writing_is_not_reused() {
 
 /// A segment of one log becomes a segment of another, and a base another's base.
 #[test]
-fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
-    let (disk, yard) = (MemoryDisk::default(), Path::new("all/scrapyard"));
+fn neighbours_overwrite_each_others_pooled_files_and_inherit_nothing() {
+    let (disk, pool) = (MemoryDisk::default(), Path::new("all/scrapyard"));
     disk.claim_room(u64::MAX);
     let start = |disk: &MemoryDisk, home: &str| {
-        let settings = Settings { segment_bytes: 8 << 10, shares_scrap: true, ..Settings::default() };
+        let settings = Settings { segment_bytes: 8 << 10, shares_file_pool: true, ..Settings::default() };
         let (sender, events) = crossbeam_channel::unbounded();
         let report = move |event| drop(sender.send(event));
         let (store, found) =
@@ -217,7 +217,7 @@ fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
         let enrol = move |store: &Store, session| {
             store
                 .log
-                .submit(Ticket(1), vec![(session, Write::Papers("papers".into()))], Duration::ZERO)
+                .submit(Ticket(1), vec![(session, Write::Metadata("header".into()))], Duration::ZERO)
                 .unwrap();
             assert!(matches!(events.recv(), Ok(LogEvent::Synced(_))));
         };
@@ -227,8 +227,8 @@ fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
     (0..40).for_each(|n| enrol(&first, SessionId([n + 2; 16])));
     first.bases.save(&old.0, &old.1).unwrap();
     drop(first);
-    let shared = Settings { shares_scrap: true, ..Settings::default() };
-    let scrapyard = Scrapyard::open(Arc::new(disk.clone()), Path::new("all/first"), shared).unwrap();
+    let shared = Settings { shares_file_pool: true, ..Settings::default() };
+    let file_pool = FilePool::open(Arc::new(disk.clone()), Path::new("all/first"), shared).unwrap();
     for path in
         &[files(&disk, Path::new("all/first"), "log"), files(&disk, Path::new("all/first"), "base")].concat()
     {
@@ -236,16 +236,16 @@ fn neighbours_overwrite_each_others_scrap_and_inherit_nothing() {
         if file.size().unwrap() < 8 << 10 {
             file.write_at((8 << 10) - 512, &[0; 512]).and_then(|()| file.sync()).unwrap();
         }
-        scrapyard.put(path).unwrap();
+        file_pool.put(path).unwrap();
     }
     eventually(|| disk.list(Path::new("all/first")).unwrap().is_empty());
-    let scrapped = files(&disk, yard, "scrap").len();
+    let pooled = files(&disk, pool, "scrap").len();
 
     let (new, (second, _, enrol)) = (state(2, 300), start(&disk, "all/second"));
     second.bases.save(&new.0, &new.1).unwrap();
     enrol(&second, SESSION);
     eventually(|| files(&disk, Path::new("all/second"), "log").len() > 1);
-    assert!(files(&disk, yard, "scrap").len() <= scrapped - 2, "a base and a segment were not both taken");
+    assert!(files(&disk, pool, "scrap").len() <= pooled - 2, "a base and a segment were not both taken");
     for seed in 0..16 {
         let (store, found, _) = start(&disk.after_power_loss(seed), "all/second");
         assert!(matches!(&found[..], [Stored::Member { session: SESSION, .. }]));
@@ -272,7 +272,7 @@ proptest! {
 
     #[test]
     fn power_loss_while_a_base_overwrites_another_leaves_neither_half_made(seed: u64, changes in 0..12_u64) {
-        let ((disk, store), (preamble, memory)) = (with_scrap(200), state(seed, 200));
+        let ((disk, store), (preamble, memory)) = (with_pooled_files(200), state(seed, 200));
         disk.fail_after(changes);
         let saved = store.bases.save(&preamble, &memory);
 

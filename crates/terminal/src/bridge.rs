@@ -17,7 +17,7 @@ use tungstenite::{Message, WebSocket};
 
 use crate::Shared;
 use crate::messages::{self, Code, Fault, FromHeadset, Resume, ToHeadset};
-use crate::seats::Seat;
+use crate::registry::Registration;
 
 /// How much unacknowledged input a headset may have here. The limit is the headset's to keep, because
 /// ceasing to read would also hold back the confirmations that a congested session may be waiting for.
@@ -66,7 +66,7 @@ struct Bridge<'a> {
     socket: &'a mut Socket,
     shared: &'a Shared,
     driver: Driver,
-    seat: Arc<Seat>,
+    registration: Arc<Registration>,
     next_input: Seq,
     digest: Digest,
     warned: bool,
@@ -104,8 +104,8 @@ impl<'a> Bridge<'a> {
             _ => Code::BadToken.because(error),
         })?;
 
-        let seat =
-            shared.seats.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
+        let registration =
+            shared.registry.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
 
         let (session, client) = (SessionId(grant.session).to_string(), grant.client);
         tracing::info!(session, client, "opened");
@@ -117,7 +117,7 @@ impl<'a> Bridge<'a> {
             socket,
             shared,
             driver,
-            seat,
+            registration,
             next_input,
             digest,
             warned: false,
@@ -135,7 +135,7 @@ impl<'a> Bridge<'a> {
     }
 
     fn turn(&mut self) -> Result<(), End> {
-        if self.seat.is_displaced() {
+        if self.registration.is_displaced() {
             return Err(Code::Displaced.because("another connection has opened with this token").into());
         }
         self.driver.receive();

@@ -10,7 +10,7 @@ mod forwarder;
 mod http;
 mod messages;
 mod origin;
-mod seats;
+mod registry;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -22,7 +22,7 @@ use statite_protocol::SiteName;
 
 pub use crate::forwarder::{Forwarder, ForwarderError};
 pub use crate::origin::{BadOrigin, Origin};
-use crate::seats::Seats;
+use crate::registry::Registry;
 
 /// Connections that have not shown a good token yet. Beyond this, each new one closes an earlier one.
 const MAX_WITHOUT_TOKEN: usize = 256;
@@ -54,7 +54,7 @@ pub struct Terminal {
 struct Shared {
     cluster: Cluster,
     settings: Settings,
-    seats: Seats,
+    registry: Registry,
 }
 
 impl Terminal {
@@ -62,7 +62,7 @@ impl Terminal {
         let address = settings.listen;
         let server = TcpListener::bind(address).and_then(|listener| Server::new(listener, MAX_WITHOUT_TOKEN));
         let server = server.map_err(|cause| ListenError { address, cause })?;
-        Ok(Self { server, shared: Shared { cluster, settings, seats: Seats::default() } })
+        Ok(Self { server, shared: Shared { cluster, settings, registry: Registry::default() } })
     }
 
     pub fn address(&self) -> SocketAddr {

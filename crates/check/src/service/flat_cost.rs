@@ -27,7 +27,8 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Besides that, in files that wait to be overwritten.
     #[serde(default)]
-    pub scrap_bytes: u64,
+    #[serde(alias = "scrap_bytes")]
+    pub file_pool_bytes: u64,
     pub open_files: u64,
 }
 
@@ -76,9 +77,9 @@ pub(crate) fn measure(handovers: &[Handover], sessions: usize, least: usize, usa
         link_bytes: spent(|usage| usage.link_bytes as f64),
         cpu: spent(|usage| usage.cpu_s),
         memory: held(|usage| usage.memory_bytes),
-        // Scrap could hide a growth of what is in use, and could grow by itself.
+        // The file pool could hide a growth of what is in use, and could grow by itself.
         disk: held(|usage| usage.disk_bytes)
-            .zip(held(|usage| usage.disk_bytes + usage.scrap_bytes))
+            .zip(held(|usage| usage.disk_bytes + usage.file_pool_bytes))
             .map(|(a, b)| a.max(b)),
         open_files: held(|usage| usage.open_files),
         pause_p95_ms: pause::spread(&late[1..]).p95.zip(pause::spread(&early[1..]).p95).map(|(l, e)| l - e),

@@ -222,7 +222,7 @@ fn cost_grows_over_a_long_haul() {
             cpu_s: n as f64,
             memory_bytes: 900,
             disk_bytes: 900,
-            scrap_bytes: 900,
+            file_pool_bytes: 900,
             open_files: 900,
         };
         let mut findings = findings.clone();
@@ -238,7 +238,7 @@ fn cost_grows_over_a_long_haul() {
         |usage| usage.cpu_s += usage.at_s.powi(2) / 1e3,
         |usage| usage.memory_bytes += usage.at_s as u64,
         |usage| usage.disk_bytes += usage.at_s as u64,
-        |usage| usage.scrap_bytes += 2 * usage.at_s as u64,
+        |usage| usage.file_pool_bytes += 2 * usage.at_s as u64,
         |usage| usage.open_files += usage.at_s as u64,
     ];
     leaks.into_iter().for_each(|leak| assert_breaks(&judged(leak, 311), &[FlatCost]));

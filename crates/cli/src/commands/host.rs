@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_host::{Host, HostConfig, RealEnvironment};
-use statite_lab::Rig;
+use statite_lab::FaultInjector;
 
 use statite_protocol::wire::Role;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -51,7 +51,7 @@ pub struct Args {
     log: Targets,
     /// Take the machine's faults from the lab at standard input
     #[arg(long, hide = true)]
-    rig: bool,
+    fault_injector: bool,
     #[command(subcommand)]
     action: Option<Action>,
 }
@@ -100,9 +100,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         None => {
             let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
             let _flushed_on_drop = start_logging(args.log_format, args.log);
-            let rig = args.rig.then(Rig::attach).transpose().into_diagnostic()?;
-            let host = match &rig {
-                Some(rig) => Host::start(&config, rig.clone()).inspect(|_| rig.listening()),
+            let fault_injector =
+                args.fault_injector.then(FaultInjector::attach).transpose().into_diagnostic()?;
+            let host = match &fault_injector {
+                Some(fault_injector) => {
+                    Host::start(&config, fault_injector.clone()).inspect(|_| fault_injector.listening())
+                }
                 None => Host::start(&config, Arc::new(RealEnvironment)),
             };
             host.and_then(Host::serve).into_diagnostic()?;
@@ -146,7 +149,7 @@ fn drain(args: &Drain) -> Result<ExitCode> {
         for status in operator.status_of(&processes) {
             sessions.extend(status.into_diagnostic()?.sessions);
         }
-        sessions.retain(|held| held.role != Role::Remnant && !held.is_closed());
+        sessions.retain(|held| held.role != Role::Recovered && !held.is_closed());
         if sessions.is_empty() || Instant::now() >= give_up {
             break sessions;
         }

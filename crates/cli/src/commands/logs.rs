@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Happening, Reader, Record, Survey, Topic};
+use statite_admin::{FeedEvent, Reader, Record, Survey, Topic};
 use statite_protocol::HostId;
 
 use crate::operator_args::OperatorArgs;
@@ -72,14 +72,14 @@ fn line(survey: &Survey, host: HostId, record: &Record, as_json: bool) -> String
         .find(|held| held.session == record.session);
     let name = held.map_or(&session[..8], |held| &held.name);
     match (&record.what, as_json) {
-        (Happening::Logged { level, line }, true) => {
+        (FeedEvent::Logged { level, line }, true) => {
             json!({ "at": at, "host": host, "session": session, "level": level, "line": line }).to_string()
         }
         (what, true) => json!({ "at": at, "host": host, "session": session, "what": what }).to_string(),
-        (Happening::Logged { level, line }, false) => {
+        (FeedEvent::Logged { level, line }, false) => {
             printable(&format!("{at} {name} {host} {level:5} {line}"))
         }
-        (Happening::Notice(notice), false) => printable(&format!("{at} {name} {host} {notice:?}")),
+        (FeedEvent::Notice(notice), false) => printable(&format!("{at} {name} {host} {notice:?}")),
         (what, false) => printable(&format!("{at} {name} {host} {what:?}")),
     }
 }

@@ -1,15 +1,15 @@
 //! The console: one page that shows a lab, live from a small server or afterwards as `report.html`.
 //!
-//! A [`Chronicle`](chronicle::Chronicle) folds the lab's events into a [`View`](view::View), which
+//! A [`ViewBuilder`](view_builder::ViewBuilder) folds the lab's events into a [`View`](view::View), which
 //! is all that the page knows. Its source is in `console/`, at the top of the repository.
 
-mod chronicle;
 mod cost;
 mod page;
 mod report;
 mod scene;
 mod server;
 mod view;
+mod view_builder;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -21,9 +21,9 @@ use parking_lot::Mutex;
 use statite_admin::Operator;
 use statite_lab::Lab;
 
-use self::chronicle::Chronicle;
 pub use self::report::write_report;
 use self::server::Server;
+use self::view_builder::ViewBuilder;
 
 const USUAL_PORT: u16 = 7200;
 /// How many seconds, handovers and faults a live console remembers.
@@ -67,25 +67,25 @@ impl Console {
     /// names of those that the lab did not create.
     pub fn serve(self, name: &str, lab: &Lab, operator: Option<Operator>) -> Result<()> {
         let lab = lab.handle();
-        let chronicle = Arc::new(Mutex::new(Chronicle::new(name, &lab.scenario, &lab.sky, KEPT)));
-        let (events, following) = (lab.subscribe(), chronicle.clone());
+        let view_builder = Arc::new(Mutex::new(ViewBuilder::new(name, &lab.scenario, &lab.sky, KEPT)));
+        let (events, following) = (lab.subscribe(), view_builder.clone());
         thread::spawn(move || events.iter().for_each(|event| following.lock().note(event)));
         if let Some(operator) = operator {
-            let chronicle = chronicle.clone();
-            thread::spawn(move || ask_hosts(operator, &chronicle));
+            let view_builder = view_builder.clone();
+            thread::spawn(move || ask_hosts(operator, &view_builder));
         }
-        Server::start(self.listener, lab, chronicle)
+        Server::start(self.listener, lab, view_builder)
     }
 }
 
-fn ask_hosts(mut operator: Operator, chronicle: &Mutex<Chronicle>) {
+fn ask_hosts(mut operator: Operator, view_builder: &Mutex<ViewBuilder>) {
     loop {
         thread::sleep(ASK_EVERY);
-        let crews = chronicle.lock().crews();
+        let crews = view_builder.lock().crews();
         for session in operator.survey_of(&crews).sessions() {
-            chronicle.lock().note_state(&session);
+            view_builder.lock().note_state(&session);
             if let Some(site) = operator.cluster().sky.site_named(&session.status().site) {
-                chronicle.lock().introduce(session.id(), &session.status().name, site);
+                view_builder.lock().introduce(session.id(), &session.status().name, site);
             }
         }
     }

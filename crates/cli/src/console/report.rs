@@ -18,8 +18,8 @@ use statite_lab::scenario::Scenario;
 use statite_protocol::{HostId, SiteId, Term};
 use statite_sky::Sky;
 
-use super::chronicle::Chronicle;
 use super::view::{Moment, View};
+use super::view_builder::ViewBuilder;
 use super::{cost, page};
 
 const MOST_MOMENTS: usize = 1200;
@@ -75,9 +75,10 @@ fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
     let sky = scenario.sky.build().into_diagnostic()?;
     let plans: Vec<_> = scenario.session_plans(&sky).into_iter().map(|plan| (plan.name, plan.site)).collect();
 
-    let (chronicle, seconds) = replay(report["name"].as_str().unwrap_or_default(), &scenario, &sky, machines);
+    let (view_builder, seconds) =
+        replay(report["name"].as_str().unwrap_or_default(), &scenario, &sky, machines);
     let mut handovers = if_present(&out.join(Report::HANDOVERS), read_handovers)?;
-    add_stories(&mut handovers, &plans, &chronicle);
+    add_stories(&mut handovers, &plans, &view_builder);
     let Evidence { findings, .. } = if_present(&out.join(Evidence::FILE), read_json)?;
     let view = View {
         seconds,
@@ -86,7 +87,7 @@ fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
         // The page takes these from `handovers`, which is the checkers' last word.
         pauses: Vec::new(),
         stories: Vec::new(),
-        ..chronicle.view()
+        ..view_builder.view()
     };
     Ok(Finished { view, plans, handovers })
 }
@@ -119,11 +120,11 @@ fn replay(
     scenario: &Scenario,
     sky: &Sky,
     machines: &[impl AsRef<Path>],
-) -> (Chronicle, Vec<Moment>) {
-    let chronicle = || Chronicle::new(name, scenario, sky, usize::MAX);
+) -> (ViewBuilder, Vec<Moment>) {
+    let view_builder = || ViewBuilder::new(name, scenario, sky, usize::MAX);
     let (mut events, mut series) = (Vec::new(), Vec::new());
     for directory in machines {
-        let mut own = chronicle();
+        let mut own = view_builder();
         for stamped in read_events(directory.as_ref()) {
             match stamped.event {
                 Event::Second(_) => own.note(stamped),
@@ -134,14 +135,14 @@ fn replay(
         series.push(own.view().seconds);
     }
     events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-    let mut whole = chronicle();
+    let mut whole = view_builder();
     events.into_iter().for_each(|event| whole.note(event));
     (whole, thin(merge(series)))
 }
 
-fn add_stories(handovers: &mut [Row], plans: &[(String, SiteId)], chronicle: &Chronicle) {
+fn add_stories(handovers: &mut [Row], plans: &[(String, SiteId)], view_builder: &ViewBuilder) {
     let mut stories: BTreeMap<_, _> =
-        chronicle.stories().map(|it| ((it.session, it.term), it.told)).collect();
+        view_builder.stories().map(|it| ((it.session, it.term), it.told)).collect();
     for planned in [true, false] {
         for row in handovers.iter_mut().filter(|row| row.planned == planned).take(MOST_STORIES) {
             row.story =

@@ -9,13 +9,13 @@ use miette::{Result, miette};
 use parking_lot::Mutex;
 use statite_http::{Request, Response, StatusCode, is_address_or_localhost};
 use statite_lab::Handle;
-use statite_lab::scenario::{Aftermath, Fault, Kind, Target};
+use statite_lab::scenario::{DiskAfterKill, Fault, Kind, Target};
 use statite_protocol::{HostId, SiteId};
 
-use super::chronicle::Chronicle;
 use super::page;
 use super::scene::Scene;
 use super::view::{Live, View};
+use super::view_builder::ViewBuilder;
 
 const DOWN_FOR: Duration = Duration::from_secs(3);
 /// A page of another origin cannot set a header of its own without our consent.
@@ -26,18 +26,18 @@ const MAX_CONNECTIONS: usize = 64;
 pub struct Server {
     on_loopback: bool,
     lab: Handle,
-    chronicle: Arc<Mutex<Chronicle>>,
-    /// The chronicle hears of a kill a moment after it was asked for.
+    view_builder: Arc<Mutex<ViewBuilder>>,
+    /// The view builder hears of a kill a moment after it was asked for.
     last_kill: Mutex<Option<Instant>>,
 }
 
 impl Server {
     /// Serves on a thread of its own until the process ends.
-    pub fn start(listener: TcpListener, lab: Handle, chronicle: Arc<Mutex<Chronicle>>) -> Result<()> {
+    pub fn start(listener: TcpListener, lab: Handle, view_builder: Arc<Mutex<ViewBuilder>>) -> Result<()> {
         let http = statite_http::Server::new(listener, MAX_CONNECTIONS)
             .map_err(|error| miette!("cannot start the console: {error}"))?;
         let on_loopback = http.address().ip().is_loopback();
-        let server = Self { on_loopback, lab, chronicle, last_kill: Mutex::default() };
+        let server = Self { on_loopback, lab, view_builder, last_kill: Mutex::default() };
         let respond = move |request: Request| {
             let response = server.answer(&request);
             request.respond(response.with_headers(HEADERS))
@@ -77,16 +77,17 @@ impl Server {
 
     fn view(&self, site: Option<SiteId>) -> View {
         let last_kill = *self.last_kill.lock();
-        let (now, victim, chronicle) = (self.lab.clock.now(), self.victim(last_kill), self.chronicle.lock());
-        let (view, down) = (chronicle.view(), chronicle.down());
-        drop(chronicle);
+        let (now, victim, view_builder) =
+            (self.lab.clock.now(), self.victim(last_kill), self.view_builder.lock());
+        let (view, down) = (view_builder.view(), view_builder.down());
+        drop(view_builder);
         let site = site.or_else(|| view.sessions.iter().find_map(|session| session.site)).unwrap_or_default();
         let scene = Scene::of(&self.lab.sky, site, now);
         View { live: Some(Live { now_s: now.as_secs_f64(), down, victim, scene }), ..view }
     }
 
     fn victim(&self, last_kill: Option<Instant>) -> Option<HostId> {
-        let victim = self.chronicle.lock().victim(self.lab.clock.now().as_secs_f64());
+        let victim = self.view_builder.lock().victim(self.lab.clock.now().as_secs_f64());
         victim.filter(|_| last_kill.is_none_or(|at| at.elapsed() > DOWN_FOR))
     }
 
@@ -95,7 +96,8 @@ impl Server {
         let mut last_kill = self.last_kill.lock();
         let host =
             self.victim(*last_kill).ok_or("No host can be killed now: wait until the last fault is over.")?;
-        let fault = Fault::new(Kind::Kill { disk: Aftermath::Emptied }, Target::Host(host.0), Some(DOWN_FOR));
+        let fault =
+            Fault::new(Kind::Kill { disk: DiskAfterKill::Emptied }, Target::Host(host.0), Some(DOWN_FOR));
         self.lab.inject(fault).map_err(|error| error.to_string())?;
         *last_kill = Some(Instant::now());
         Ok(host)

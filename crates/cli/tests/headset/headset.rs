@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use statite_reference::{Kind, Output};
 use tungstenite::{Message, WebSocket};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Connection(WebSocket<TcpStream>);
 
@@ -15,7 +15,7 @@ impl Connection {
     pub fn open(terminal: SocketAddr, token: &str, resume: Value) -> Self {
         let stream = TcpStream::connect(terminal).unwrap();
         stream.set_nodelay(true).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         let mut this = Self(tungstenite::client(format!("ws://{terminal}/v1/session"), stream).unwrap().0);
         this.control(json!({ "type": "open", "token": token, "resume": resume }));
         this
@@ -31,7 +31,7 @@ impl Connection {
 
     /// Skips to the next output, and returns its payload.
     pub fn output(&mut self) -> Vec<u8> {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         loop {
             assert!(Instant::now() < give_up, "no output came");
             if let Message::Binary(frame) = self.0.read().unwrap_or_else(|error| panic!("no output: {error}"))
@@ -43,7 +43,7 @@ impl Connection {
 
     /// Skips to the next control message of this type.
     pub fn expect(&mut self, kind: &str) -> Value {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         loop {
             assert!(Instant::now() < give_up, "no `{kind}` came");
             if let Message::Text(text) = self.0.read().unwrap_or_else(|error| panic!("no `{kind}`: {error}"))
@@ -124,7 +124,7 @@ impl Headset {
 
     /// Reads until `done`, keeping `in_flight` inputs unacknowledged.
     pub fn work(&mut self, in_flight: u64, mut done: impl FnMut(&Self) -> bool) {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         while !done(self) {
             assert!(Instant::now() < give_up, "stuck at input {} on {:?}", self.acknowledged, self.hosts);
             self.send(in_flight.saturating_sub(self.sent - self.acknowledged));

@@ -80,22 +80,22 @@ fn a_failed_timer_is_replayed_from_a_later_base_and_only_one_copy_of_the_session
 #[test]
 fn a_close_succeeds_only_once_the_service_has_every_effect_unless_it_is_forced() {
     let (mut fleet, service) = (Fleet::start(), Service::start());
-    let [patient, forced] = ["patient", "forced"].map(|name| fleet.create_probe(name, &service));
+    let [graceful, forced] = ["graceful", "forced"].map(|name| fleet.create_probe(name, &service));
     service.fail_with(Some(503));
-    let clients = [&patient, &forced].map(|id| fleet.client(id, 0));
+    let clients = [&graceful, &forced].map(|id| fleet.client(id, 0));
     clients.iter().for_each(|client| _ = client.ask("EEE"));
 
-    let said = fleet.failure(1, "session close patient --wait 1s");
+    let said = fleet.failure(1, "session close graceful --wait 1s");
     assert!(said.contains("is not closed"), "{said}");
-    assert!(fleet.await_state("patient", "closing").contains("service to answer 3 effects"));
-    fleet.json("session save patient --out saved");
+    assert!(fleet.await_state("graceful", "closing").contains("service to answer 3 effects"));
+    fleet.json("session save graceful --out saved");
     assert!(fleet.failure(2, "session restore copy --from saved").contains("is closing"));
-    assert!(fleet.failure(2, "session resume patient").contains("it is closing"));
+    assert!(fleet.failure(2, "session resume graceful").contains("it is closing"));
     assert!(fleet.text("session close forced --force").contains("3 unanswered effects"));
 
-    let source = fleet.crew("patient")[0];
+    let source = fleet.crew("graceful")[0];
     fleet.restart(source);
     service.fail_with(None);
-    assert_eq!(fleet.json("session close patient --wait 60s")["closed"], true);
-    assert_eq!(service.applied(&patient), [1, 2, 3]);
+    assert_eq!(fleet.json("session close graceful --wait 60s")["closed"], true);
+    assert_eq!(service.applied(&graceful), [1, 2, 3]);
 }

@@ -146,7 +146,7 @@ impl Fleet {
             let shown = self.show(session);
             let holders = shown["holders"].as_array().map_or(&[][..], Vec::as_slice);
             crew = holders.iter().map(|it| it["host"].as_u64().unwrap() as u32).collect();
-            let is_ready = |it: &Value| it["role"] != "remnant" && !it["base"].is_null();
+            let is_ready = |it: &Value| it["role"] != "recovered" && !it["base"].is_null();
             crew.len() == 3 && holders.iter().all(is_ready) && !shown["source"].is_null()
         });
         crew.try_into().unwrap()

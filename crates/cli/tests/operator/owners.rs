@@ -108,11 +108,11 @@ fn a_restore_that_was_cut_short_runs_nothing_and_can_be_repeated_or_finished() {
     let mut operator = Operator::new(&cluster, credential, None).unwrap();
     let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
     let [named, ..] = ["named", "abandoned", "finished"].map(|name| {
-        let charter = state.restore(&mut operator, name, SiteId(0)).unwrap();
+        let spec = state.restore(&mut operator, name, SiteId(0)).unwrap();
         fleet.await_state(name, "restoring");
-        charter.id()
+        spec.id()
     });
-    let (session, owner) = (state.saved.charter.id(), Owner { epoch: 1, session: named });
+    let (session, owner) = (state.saved.spec.id(), Owner { epoch: 1, session: named });
     let first_voter = HostId(crew.into_iter().min().unwrap());
     eventually("the tombstone takes it", || {
         operator.call(first_voter, &Call::Node(Request::StoreOwner { session, owner })).is_ok()

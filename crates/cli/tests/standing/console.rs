@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use crate::keyboard::{Keyboard, PATIENCE};
+use crate::keyboard::{Keyboard, TIMEOUT};
 
 #[test]
 fn the_console_answers_beside_idle_connections_and_refuses_other_sites() {
@@ -13,7 +13,7 @@ fn the_console_answers_beside_idle_connections_and_refuses_other_sites() {
     let console = announcement.split("http://").nth(1).unwrap().trim_end_matches(['/', '.']);
     let send = |request: &str| {
         let mut stream = TcpStream::connect(console).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.write_all(request.as_bytes()).unwrap();
         stream
     };

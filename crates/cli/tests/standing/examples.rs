@@ -9,7 +9,7 @@ use jpeg_encoder::{ColorType, Encoder};
 use serde_json::{Value, json};
 use statite_client::{ClientEvent, Cluster, Options, Session};
 
-use crate::keyboard::{Keyboard, PATIENCE, Running};
+use crate::keyboard::{Keyboard, Running, TIMEOUT};
 
 struct Job {
     session: Session,
@@ -43,7 +43,7 @@ impl Job {
     fn ask_text(&mut self, payload: impl Into<Vec<u8>>) -> String {
         self.session.send(payload.into()).unwrap();
         loop {
-            match self.session.next_event_within(PATIENCE).expect("the session has gone silent") {
+            match self.session.next_event_within(TIMEOUT).expect("the session has gone silent") {
                 ClientEvent::Output { payload, .. } => return String::from_utf8(payload.into()).unwrap(),
                 ClientEvent::Moved { host, .. } => self.hosts.push(host.to_string()),
                 _ => {}
@@ -64,7 +64,7 @@ impl Job {
     fn endure(&mut self, mut work: impl FnMut(&mut Self)) {
         let (began, mut killed_after) = (Instant::now(), None);
         while killed_after.is_none_or(|moves| self.hosts.len() < moves + 2) {
-            assert!(began.elapsed() < 3 * PATIENCE, "it was only ever on {:?}", self.hosts);
+            assert!(began.elapsed() < 3 * TIMEOUT, "it was only ever on {:?}", self.hosts);
             work(self);
             if killed_after.is_none() && self.hosts.len() >= 3 && self.kill_source() {
                 killed_after = Some(self.hosts.len());

@@ -14,7 +14,7 @@ use std::{fs, thread};
 
 use statite_client::{ClientEvent, Cluster, Options, Session};
 
-use self::keyboard::{Keyboard, PATIENCE, REPOSITORY};
+use self::keyboard::{Keyboard, REPOSITORY, TIMEOUT};
 
 #[test]
 fn up_serves_many_clients_and_operators_at_once_and_leaves_no_key_behind() {
@@ -32,7 +32,7 @@ fn up_serves_many_clients_and_operators_at_once_and_leaves_no_key_behind() {
             let token = keyboard.run(&format!("statite token {} --client {client}", created["id"]));
             let session = Session::open(&cluster, token.trim().parse().unwrap(), Options::default()).unwrap();
             scope.spawn(move || {
-                let events = std::iter::from_fn(|| session.next_event_within(PATIENCE));
+                let events = std::iter::from_fn(|| session.next_event_within(TIMEOUT));
                 let moves = events.filter(|event| matches!(event, ClientEvent::Moved { .. }));
                 assert_eq!(moves.take(2).count(), 2, "client {client} did not follow a move");
             });
@@ -57,7 +57,7 @@ fn the_console_says_what_a_suspended_session_waits_for() {
     fs::write(keyboard.directory().join("statite.toml"), "name = 'bad'\nmodule = 'bad.wasm'").unwrap();
     keyboard.run("statite session create job --cluster fleet/cluster.toml");
 
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + TIMEOUT;
     let halt = loop {
         let mut stream = TcpStream::connect(address).unwrap();
         write!(stream, "GET /view HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, Blueprint, Bookmark, CopyId, CopyReport, Emission, Entry, Event, Input, Job, JobReport, Machine,
+    App, BaseMetadata, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Input, Job, JobReport, Machine,
     Order, Origin, Runner, SessionId, Trap, Usage,
 };
 
@@ -41,7 +41,7 @@ impl App for Counter {
 /// All that is in a base.
 #[derive(Clone, Default)]
 pub(crate) struct Snapshot {
-    pub bookmark: Bookmark,
+    pub base_metadata: BaseMetadata,
     pub turns: u64,
 }
 
@@ -63,7 +63,7 @@ impl LiveCopy {
     pub fn state(&self) -> Option<Snapshot> {
         self.runner
             .machine()
-            .map(|machine| Snapshot { bookmark: machine.bookmark.clone(), turns: machine.app.0 })
+            .map(|machine| Snapshot { base_metadata: machine.base_metadata.clone(), turns: machine.app.0 })
     }
 }
 
@@ -76,7 +76,7 @@ impl Process {
         self.disk.bases.keys().any(|&(of, _)| of == session)
     }
 
-    pub(super) fn build(&mut self, outside: &mut Outside, Blueprint { session, copy, from, .. }: Blueprint) {
+    pub(super) fn build(&mut self, outside: &mut Outside, CopySpec { session, copy, from, .. }: CopySpec) {
         let live = LiveCopy {
             id: copy,
             runner: Runner::new(session, copy),
@@ -99,7 +99,7 @@ impl Process {
         self.later(outside, takes, HostEvent::Built { session, copy, from: from.map(Box::new) });
     }
 
-    /// Ends a build or a leap.
+    /// Ends a build or a delta sync.
     pub(super) fn on_built(
         &mut self,
         outside: &mut Outside,
@@ -110,7 +110,7 @@ impl Process {
         let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.id == id) else { return };
         let Some(job) = copy.waits_in.take() else { return };
         copy.awaits_fetch = false;
-        let machine = from.map(|from| Machine::new(Counter(from.turns), from.bookmark));
+        let machine = from.map(|from| Machine::new(Counter(from.turns), from.base_metadata));
         let report = copy.runner.install(job, machine.ok_or_else(|| "its state did not arrive".into()));
         self.report(outside, report);
         self.work(outside, session);
@@ -160,7 +160,7 @@ impl Process {
                     }
                     copy.runner.replay(job, entries.iter(), usage)
                 }
-                Order::Leap { donor } => {
+                Order::DeltaSync { donor } => {
                     let Some(turns) = copy.runner.machine().map(|machine| machine.app.0) else { continue };
                     copy.waits_in = Some(job);
                     let copy = copy.id;

@@ -16,7 +16,7 @@ impl Disk {
     pub fn write(&mut self, session: SessionId, write: Write) {
         let log = self.logs.entry(session).or_default();
         match write {
-            Write::Papers(_) => {}
+            Write::Metadata(_) => {}
             Write::Append(entries) => {
                 let Some(first) = entries.first().map(|entry| entry.position.index) else { return };
                 while log.pop_back_if(|entry| entry.position.index >= first).is_some() {}

@@ -1,4 +1,4 @@
-//! Sending bases and changed pages: the courier's own [`Shipments`], over the virtual network.
+//! Sending bases and changed pages: the transfer manager's own [`Shipments`], over the virtual network.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, TryRecvError};
-use statite_courier::Settings;
-use statite_courier::donating::{
-    Message, PIECE, Packed, Shipments, Stripe, ToDonor, TransferId, Transport, Want, Worker,
-};
 use statite_lab::scenario::Scenario;
 use statite_protocol::SessionId;
 use statite_sim::Alarm;
 use statite_sky::{HostId, Link, ProcessId, Route};
+use statite_transfer::Settings;
+use statite_transfer::donating::{
+    Message, PIECE, Packed, Shipments, Stripe, ToDonor, TransferId, Transport, Want, Worker,
+};
 
 use super::copy::{LiveCopy, Snapshot};
 use super::{HostEvent, Process};
@@ -24,8 +24,8 @@ use crate::world::{Event, Outside};
 
 /// What a transfer's bytes would have said. It exists while the receiver waits.
 #[derive(Default)]
-pub(crate) struct Cargo {
-    /// For a leap, the turns that the receiver has run.
+pub(crate) struct Payload {
+    /// For a delta sync, the turns that the receiver has run.
     pub receiver_turns: Option<u64>,
     /// What the donor cut, and how many bytes that takes.
     pub cut: Option<(Snapshot, u64)>,
@@ -88,7 +88,7 @@ impl Process {
 
 pub(super) fn send(outside: &mut Outside, from: ProcessId, to: HostId, message: Message) {
     let event =
-        Event::Host { to: to.in_cell(from.cell), life: None, event: HostEvent::Courier(from.host, message) };
+        Event::Host { to: to.in_cell(from.cell), life: None, event: HostEvent::Transfer(from.host, message) };
     outside.network.send_alone(&mut outside.agenda, from, to, HEADERS, event);
 }
 
@@ -136,16 +136,16 @@ impl Transport for Socket<'_, '_> {
     }
 
     fn start(&mut self, id: TransferId, want: Want, _: Receiver<Bytes>) -> Result<Packer, String> {
-        let (Want::Base(session) | Want::Leap(session)) = want else {
+        let (Want::Base(session) | Want::DeltaSync(session)) = want else {
             return Err("it has no bundles".into());
         };
         let cut = self.copies.get(&session).and_then(LiveCopy::cut).ok_or("it has no live copy")?;
         let costs = &self.outside.setup.sessions[self.outside.numbers[&session]].costs;
-        let cargo = self.outside.cargo.get_mut(&id).ok_or("the receiver has given up")?;
-        let changed = cargo.receiver_turns.map(|theirs| costs.changed_bytes(cut.turns.abs_diff(theirs)));
+        let payload = self.outside.payloads.get_mut(&id).ok_or("the receiver has given up")?;
+        let changed = payload.receiver_turns.map(|theirs| costs.changed_bytes(cut.turns.abs_diff(theirs)));
         let state_bytes = costs.state_bytes_after(cut.turns);
         let bytes = changed.unwrap_or(costs.base_bytes_after(cut.turns)).max(1);
-        cargo.cut = Some((cut, bytes));
+        payload.cut = Some((cut, bytes));
 
         let has_cut = Rc::<Cell<bool>>::default();
         let event =

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_courier::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
 use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
+use statite_transfer::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
 
 use super::Process;
 use super::copy::{LiveCopy, Snapshot};
-use super::donor::{Cargo, send};
+use super::donor::{Payload, send};
 use crate::host::HostEvent;
 use crate::world::Outside;
 
@@ -18,7 +18,7 @@ const CREDIT_STEP: u64 = 2 << 20;
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Base(statite_protocol::TransferId),
-    Leap(CopyId),
+    DeltaSync(CopyId),
 }
 
 pub(super) struct Incoming {
@@ -49,7 +49,7 @@ impl Process {
         transfer: statite_protocol::TransferId,
         fetch: Fetch,
     ) {
-        self.ask(outside, fetch, Purpose::Base(transfer), Cargo::default());
+        self.ask(outside, fetch, Purpose::Base(transfer), Payload::default());
     }
 
     pub(super) fn fetch_pages(
@@ -61,13 +61,18 @@ impl Process {
         turns: u64,
     ) {
         let fetch = Fetch { session, donor, within: Duration::ZERO, vital: false };
-        self.ask(outside, fetch, Purpose::Leap(copy), Cargo { receiver_turns: Some(turns), cut: None });
+        self.ask(
+            outside,
+            fetch,
+            Purpose::DeltaSync(copy),
+            Payload { receiver_turns: Some(turns), cut: None },
+        );
     }
 
-    fn ask(&mut self, outside: &mut Outside, fetch: Fetch, purpose: Purpose, cargo: Cargo) {
+    fn ask(&mut self, outside: &mut Outside, fetch: Fetch, purpose: Purpose, payload: Payload) {
         let (Fetch { session, donor, within, vital }, now) = (fetch, outside.now());
         let id = TransferId(outside.random.u64(..));
-        outside.cargo.insert(id, cargo);
+        outside.payloads.insert(id, payload);
         self.fetches.insert(
             id,
             Incoming {
@@ -81,7 +86,8 @@ impl Process {
                 heard: now,
             },
         );
-        let want = if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::Leap(session) };
+        let want =
+            if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::DeltaSync(session) };
         send(outside, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
         self.later(outside, PULSE, HostEvent::Pulse(id));
     }
@@ -121,7 +127,7 @@ impl Process {
         send(outside, self.id, donor, Message::Donor(waiting));
     }
 
-    pub(super) fn on_courier(&mut self, outside: &mut Outside, from: HostId, message: Message) {
+    pub(super) fn on_transfer_message(&mut self, outside: &mut Outside, from: HostId, message: Message) {
         match message {
             Message::Donor(request) => self.on_request(outside, from, request),
             Message::Probe(number) => send(outside, self.id, from, Message::Donor(ToDonor::Echo(number))),
@@ -158,7 +164,7 @@ impl Process {
             return;
         };
         send(outside, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
-        let cut = outside.cargo.remove(&id).and_then(|cargo| cargo.cut);
+        let cut = outside.payloads.remove(&id).and_then(|payload| payload.cut);
         let arrived = cut.filter(|_| is_whole).map(|(state, _)| state);
         let copy = self.copies.get(&session);
         match purpose {
@@ -174,8 +180,8 @@ impl Process {
                 self.store(outside, session, transfer, arrived.clone());
                 waiting.into_iter().for_each(|copy| self.on_built(outside, session, copy, arrived.clone()));
             }
-            // A leap that fails part of the way leaves the copy half patched.
-            Purpose::Leap(id) => {
+            // A delta sync that fails part of the way leaves the copy half patched.
+            Purpose::DeltaSync(id) => {
                 let state = arrived.or_else(|| copy.filter(|_| received == 0).and_then(LiveCopy::state));
                 self.on_built(outside, session, id, state);
             }
@@ -189,13 +195,13 @@ impl Process {
         transfer: statite_protocol::TransferId,
         base: Option<Snapshot>,
     ) {
-        let position = base.as_ref().map(|base| base.bookmark.position);
-        self.disk.bases.extend(base.map(|base| ((session, base.bookmark.position), base)));
+        let position = base.as_ref().map(|base| base.base_metadata.position);
+        self.disk.bases.extend(base.map(|base| ((session, base.base_metadata.position), base)));
         self.answer(outside, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
     }
 }
 
 /// The size of a transfer, once its donor has cut it.
 fn whole_bytes(outside: &Outside, id: TransferId) -> Option<u64> {
-    Some(outside.cargo.get(&id)?.cut.as_ref()?.1)
+    Some(outside.payloads.get(&id)?.cut.as_ref()?.1)
 }

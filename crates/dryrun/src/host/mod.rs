@@ -11,18 +11,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_courier::donating::{Message, Stripe, TransferId};
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
 use statite_protocol::{Action, Call, CopyId, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
 use statite_sim::Alarm;
 use statite_sky::{HostId, ProcessId, Situation};
+use statite_transfer::donating::{Message, Stripe, TransferId};
 
 use self::copy::{LiveCopy, Snapshot};
 use self::disk::Disk;
-pub(crate) use self::donor::Cargo;
 use self::donor::Donor;
+pub(crate) use self::donor::Payload;
 use self::fetch::Incoming;
 use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
 use crate::network::StreamId;
@@ -49,8 +49,8 @@ pub(crate) enum HostEvent {
         transfer: statite_protocol::TransferId,
         base: Option<Box<Snapshot>>,
     },
-    /// The rest are the courier's.
-    Courier(HostId, Message),
+    /// The rest are the transfer manager's.
+    Transfer(HostId, Message),
     Piece {
         id: TransferId,
         bytes: u64,
@@ -122,7 +122,7 @@ impl Process {
             HostEvent::Saved { session, transfer, base } => {
                 self.store(outside, session, transfer, base.map(|it| *it))
             }
-            HostEvent::Courier(from, message) => self.on_courier(outside, from, message),
+            HostEvent::Transfer(from, message) => self.on_transfer_message(outside, from, message),
             HostEvent::Piece { id, bytes } => self.on_piece(outside, id, bytes),
             HostEvent::Stripe(stripe, piece) if stripe.receiver != self.id.host => {
                 self.pass_on(outside, stripe, piece)
@@ -192,7 +192,7 @@ impl Process {
                 let entries = self.disk.read(session, from, max_bytes);
                 self.answer(outside, SYNC, Input::LogRead { session, from, entries });
             }
-            Action::Build(blueprint) => self.build(outside, blueprint),
+            Action::Build(copy_spec) => self.build(outside, copy_spec),
             Action::Order { session, job } => self.order(outside, session, job),
             Action::DropCopy { session } => self.drop_copy(outside, session),
             Action::FetchBase(transfer, fetch) => self.fetch_base(outside, transfer, fetch),

@@ -10,7 +10,7 @@
 
 mod beacon;
 mod offset;
-mod pace;
+mod pacer;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -25,7 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::beacon::Beacons;
 pub(crate) use self::beacon::{Call, Load, PERIOD};
 use self::offset::Offset;
-use self::pace::Pace;
+use self::pacer::TrunkPacer;
 use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
 use crate::clock::{Clock, Nanos, SECOND, nanos};
 use crate::port::roomy_socket;
@@ -54,7 +54,7 @@ pub(crate) struct Trunks {
     /// By machine, then by lane. Lanes share nothing, so bulk never holds a lock that live needs.
     trunks: Vec<[Trunk; 2]>,
     /// By machine.
-    paces: Vec<Pace>,
+    pacers: Vec<TrunkPacer>,
     beacons: Mutex<Beacons>,
 }
 
@@ -92,12 +92,12 @@ impl Trunks {
         };
         let trunks = fleet.machines.iter().map(|_| Default::default()).collect();
         let muted = AtomicBool::new(fleet.muted);
-        let paces = fleet.machines.iter().map(|_| Pace::default()).collect();
+        let pacers = fleet.machines.iter().map(|_| TrunkPacer::default()).collect();
         let mut is_ground = vec![true; fleet.machines.len()];
         fleet.host_machines.iter().for_each(|&machine| is_ground[machine] = false);
         terminals.iter().filter(|it| it.site.is_some()).for_each(|it| is_ground[it.machine] = true);
         let beacons = Mutex::new(Beacons::new(fleet.this, is_ground));
-        Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, paces, fleet, beacons })
+        Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, pacers, fleet, beacons })
     }
 
     pub fn linger(&self) -> Nanos {
@@ -106,7 +106,7 @@ impl Trunks {
 
     /// Returns when a train may be shipped, or `None` if the way to that machine is too full for it.
     pub fn book(&self, machine: usize, lane: Lane, train: &Train, now: Nanos) -> Option<Nanos> {
-        self.paces[machine].book(lane, train.bytes.len() as u64, self.fleet.pair_bytes_per_second, now)
+        self.pacers[machine].book(lane, train.bytes.len() as u64, self.fleet.pair_bytes_per_second, now)
     }
 
     /// Returns the number of a datagram that this opened. The caller must [`flush`](Self::flush) it in time.

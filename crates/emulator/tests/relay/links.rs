@@ -155,11 +155,11 @@ fn a_wrong_setting_is_named() {
 }
 
 #[test]
-fn sockets_behind_one_door_each_get_their_own_answers_however_many_come_and_go() {
-    let emulator = start(&sky(), Settings { doors: vec![None], ..settings() });
-    let (host, regular) = (Socket::live(&emulator, 0), Socket::behind_door(&emulator, 0));
+fn sockets_behind_one_gateway_each_get_their_own_answers_however_many_come_and_go() {
+    let emulator = start(&sky(), Settings { gateways: vec![None], ..settings() });
+    let (host, regular) = (Socket::live(&emulator, 0), Socket::behind_gateway(&emulator, 0));
     for number in 1..=200 {
-        let visitor = Socket::behind_door(&emulator, 0);
+        let visitor = Socket::behind_gateway(&emulator, 0);
         regular.send(0, [0]);
         visitor.send(0, [number]);
         for (number, from) in [host.next(), host.next()] {

@@ -8,7 +8,7 @@ use statite_emulator::{Addresses, Emulator, Lane, Settings, Terminal, TerminalId
 use statite_sky::{CellId, HostId, SiteId, SkyConfig, WrittenPass};
 
 /// Long enough that a packet which has not come will not.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(300);
 
 pub fn ms(count: u64) -> Duration {
@@ -59,8 +59,8 @@ impl Socket {
         Self::bind(emulator, emulator.addresses().bind_terminal(TerminalId(terminal)), Lane::Live)
     }
 
-    pub fn behind_door(emulator: &Emulator, door: usize) -> Self {
-        Self::bind(emulator, emulator.door(door), Lane::Live)
+    pub fn behind_gateway(emulator: &Emulator, gateway: usize) -> Self {
+        Self::bind(emulator, emulator.gateway(gateway), Lane::Live)
     }
 
     fn bind(emulator: &Emulator, address: SocketAddr, lane: Lane) -> Self {
@@ -88,7 +88,7 @@ impl Socket {
     }
 
     pub fn next(&self) -> (u8, SocketAddr) {
-        self.within(PATIENCE).expect("a packet was due")
+        self.within(TIMEOUT).expect("a packet was due")
     }
 
     pub fn take(&self, count: usize) -> Vec<u8> {
@@ -113,7 +113,7 @@ impl Socket {
 pub fn next_stamped(socket: &Socket, state: &quinn_udp::UdpSocketState) -> (u8, std::time::SystemTime) {
     let (mut packet, mut meta, began) = ([0; 2000], [quinn_udp::RecvMeta::default()], Instant::now());
     while state.recv((&socket.udp).into(), &mut [std::io::IoSliceMut::new(&mut packet)], &mut meta).is_err() {
-        assert!(began.elapsed() < PATIENCE, "a packet was due");
+        assert!(began.elapsed() < TIMEOUT, "a packet was due");
         std::thread::sleep(ms(1));
     }
     (packet[0], std::time::UNIX_EPOCH + meta[0].timestamp.unwrap())

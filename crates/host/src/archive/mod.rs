@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
-use statite_protocol::{BundleHash, Charter, Divergence, HostId, Position, wire};
+use statite_protocol::{BundleHash, Divergence, HostId, Position, SessionSpec, wire};
 
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
@@ -52,7 +52,7 @@ pub enum ArchiveError {
 /// What was saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
-    pub charter: Charter,
+    pub spec: SessionSpec,
     /// Where the log came from.
     pub host: HostId,
     pub base: Position,

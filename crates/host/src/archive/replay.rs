@@ -3,13 +3,13 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
-use statite_courier::Base;
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
 use statite_protocol::{
-    Bookmark, BundleHash, Charter, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position,
-    Suspension, wire,
+    BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position,
+    SessionSpec, Suspension, wire,
 };
 use statite_store::BaseReader;
+use statite_transfer::Base;
 
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
 use crate::copy::{bundle_of, restore};
@@ -56,7 +56,7 @@ impl Archive {
             failed_turns.push(turn);
             Ok(())
         })?;
-        let through = machine.bookmark.position;
+        let through = machine.base_metadata.position;
         let image = machine.app.into_image().map_err(app_error)?;
         let state = Digest::default().chain(image.header()).chain(image.memory());
         Ok(Replayed { from: saved.base, through, turns, state, divergence, failed_turns })
@@ -71,7 +71,7 @@ impl Archive {
     ) -> Result<Run, ArchiveError> {
         let mut machine = self.load(saved, engine)?;
         // A suspended session goes on moving, so its base may be newer than the failure. No turn has run since.
-        if let Some(Suspension { position, failure }) = machine.bookmark.ledger.suspension.clone() {
+        if let Some(Suspension { position, failure }) = machine.base_metadata.ledger.suspension.clone() {
             let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here: None };
             on_failure(&machine.app, turn)?;
         }
@@ -87,7 +87,7 @@ impl Archive {
                 failed_turn(&outcome).map_or(Ok(()), |turn| on_failure(&machine.app, turn))?;
             }
         }
-        let reached = machine.bookmark.position;
+        let reached = machine.base_metadata.position;
         if reached != saved.through {
             return Err(self.damaged(LOG, format!("it ends at {reached}, not at {}", saved.through)));
         }
@@ -95,26 +95,29 @@ impl Archive {
     }
 
     fn load(&self, saved: &Saved, engine: Engine) -> Result<Machine<Wasm>, ArchiveError> {
-        let bundle = self.bundle(BUNDLE, self.base_bundle(&saved.charter, saved.base)?)?;
+        let bundle = self.bundle(BUNDLE, self.base_bundle(&saved.spec, saved.base)?)?;
         let program = Program::load(&bundle, engine).map_err(app_error)?;
         let bindings = Box::new(SavedBundles(self.clone()));
         if saved.base == Position::GENESIS {
-            return Ok(Machine::new(Wasm::new(&program, bindings).map_err(app_error)?, Bookmark::default()));
+            return Ok(Machine::new(
+                Wasm::new(&program, bindings).map_err(app_error)?,
+                BaseMetadata::default(),
+            ));
         }
         let base = BaseReader::begin(self.open(BASE)?).and_then(Base::read);
         let base = base.map_err(|problem| self.damaged(BASE, problem))?;
-        restore(base, saved.charter.bundle, |_| Ok(program), bindings)
+        restore(base, saved.spec.bundle, |_| Ok(program), bindings)
             .map_err(|problem| self.damaged(BASE, problem))
     }
 
-    pub(super) fn base_bundle(&self, charter: &Charter, base: Position) -> Result<BundleHash, ArchiveError> {
+    pub(super) fn base_bundle(&self, spec: &SessionSpec, base: Position) -> Result<BundleHash, ArchiveError> {
         if base == Position::GENESIS {
-            return Ok(charter.bundle);
+            return Ok(spec.bundle);
         }
         let reader = BaseReader::begin(self.open(BASE)?).map_err(|problem| self.damaged(BASE, problem))?;
-        let bookmark =
+        let base_metadata =
             wire::decode(&reader.preamble().ledger).map_err(|problem| self.damaged(BASE, problem))?;
-        Ok(bundle_of(&bookmark, charter.bundle))
+        Ok(bundle_of(&base_metadata, spec.bundle))
     }
 
     fn bundle(&self, name: &str, hash: BundleHash) -> Result<Bundle, ArchiveError> {

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
-use statite_courier::Base;
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, Charter, Ledger, Needs, SiteId, wire};
+use statite_protocol::{Ancestor, Ledger, Needs, SessionSpec, SiteId, wire};
+use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
 use super::{Archive, ArchiveError, Saved};
@@ -25,10 +25,12 @@ impl Archive {
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }
-        let (ledger, bookmark) = (machine.bookmark.ledger.clone(), machine.bookmark.into_restored());
+        let (ledger, base_metadata) =
+            (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
         let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
-        let first_base = Base { position: bookmark.position, ledger: wire::encode(&bookmark), image };
+        let first_base =
+            Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
         Ok(SavedState { saved, ledger, bundle, first_base })
     }
 }
@@ -40,8 +42,8 @@ impl SavedState {
         operator: &mut Operator,
         name: &str,
         site: SiteId,
-    ) -> Result<Charter, OperatorError> {
-        let original = &self.saved.charter;
+    ) -> Result<SessionSpec, OperatorError> {
+        let original = &self.saved.spec;
         let parent = Ancestor { session: original.id(), effects: self.ledger.effects.last() };
         let ancestors: Vec<_> = original.ancestors.iter().copied().chain([parent]).collect();
         let new = NewSession {

@@ -76,15 +76,15 @@ impl Archive {
 
     fn copy(&self, operator: &mut Operator, plan: Plan, holders: &[HostId]) -> Result<Saved, ArchiveError> {
         let Plan { session, base, log_host: host, through, confirmed, .. } = plan;
-        let Trace::Held { charter, .. } = operator.inspect(host, session)? else {
+        let Trace::Held { spec, .. } = operator.inspect(host, session)? else {
             return Err(ArchiveError::Changed(host));
         };
         self.copy_base(operator, plan)?;
         let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
-        let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&charter, base)?)]).collect();
+        let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]).collect();
         bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, holders, name, *hash))?;
 
-        let saved = Saved { charter: *charter, host, base, through, confirmed };
+        let saved = Saved { spec: *spec, host, base, through, confirmed };
         let summary = wire::encode(&saved);
         self.write(SUMMARY, &[blake3::hash(&summary).as_bytes(), &summary[..]].concat())?;
         for name in bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG, SUMMARY, "."]) {

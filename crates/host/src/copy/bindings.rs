@@ -7,35 +7,39 @@ use std::time::SystemTime;
 use statite_membrane::{Bindings, Bundle, LogLevel};
 use statite_protocol::{BundleHash, HostId, SessionId};
 
-use super::{Signs, Supplies};
+use super::{Dependencies, SharedStatus};
 use crate::bundles;
 
 pub(super) struct HostBindings {
-    pub supplies: Arc<Supplies>,
+    pub dependencies: Arc<Dependencies>,
     pub session: SessionId,
-    pub signs: Arc<Signs>,
+    pub status: Arc<SharedStatus>,
     /// The crew when the copy was built. If none of them has a bundle, the copy is built again.
     pub peers: Vec<HostId>,
 }
 
 impl Bindings for HostBindings {
     fn probe(&mut self) -> u64 {
-        self.supplies.host.0.into()
+        self.dependencies.host.0.into()
     }
 
     fn wall_clock(&mut self) -> SystemTime {
-        self.supplies.environment.wall_clock()
+        self.dependencies.environment.wall_clock()
     }
 
     fn log(&mut self, level: LogLevel, line: &str) {
-        self.supplies.telemetry.app_log(self.session, level, line);
+        self.dependencies.telemetry.app_log(self.session, level, line);
     }
 
     fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
-        bundles::find(&self.supplies, hash, self.peers.iter().copied().take_while(|_| !self.is_discarded()))
+        bundles::find(
+            &self.dependencies,
+            hash,
+            self.peers.iter().copied().take_while(|_| !self.is_discarded()),
+        )
     }
 
     fn is_discarded(&self) -> bool {
-        self.signs.discarded.load(Ordering::Relaxed)
+        self.status.discarded.load(Ordering::Relaxed)
     }
 }

@@ -1,11 +1,11 @@
-//! How a copy comes by its state: afresh, from a base, or by leaping to a donor's.
+//! How a copy comes by its state: afresh, from a base, or by a delta sync to a donor's.
 
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
-use statite_courier::{Base, Fetched};
 use statite_membrane::{Bindings, Program, Wasm};
-use statite_protocol::{Blueprint, Bookmark, BundleHash, HostId, Machine, Position, wire};
+use statite_protocol::{BaseMetadata, BundleHash, CopySpec, HostId, Machine, Position, wire};
+use statite_transfer::{Base, Fetched};
 
 use super::bindings::HostBindings;
 use super::instance::Instance;
@@ -18,14 +18,14 @@ pub(crate) enum Seed {
 }
 
 impl Instance {
-    pub fn build(&self, blueprint: &Blueprint, seed: Seed) -> Result<Machine<Wasm>, String> {
+    pub fn build(&self, copy_spec: &CopySpec, seed: Seed) -> Result<Machine<Wasm>, String> {
         // Compiling goes on while a base is still arriving.
-        let likely = matches!(seed, Seed::Fetch(_)).then(|| self.program(blueprint.bundle).ok()).flatten();
+        let likely = matches!(seed, Seed::Fetch(_)).then(|| self.program(copy_spec.bundle).ok()).flatten();
         let base = match seed {
             Seed::Genesis => {
                 let program = self.program(self.first_bundle)?;
                 let app = Wasm::new(&program, self.bindings()).map_err(|error| error.to_string())?;
-                return Ok(Machine::new(app, Bookmark::default()));
+                return Ok(Machine::new(app, BaseMetadata::default()));
             }
             Seed::Base(position) => self.load(position)?,
             Seed::Fetch(delivery) => {
@@ -38,25 +38,26 @@ impl Instance {
         self.restore(base, likely)
     }
 
-    /// A leap that fails before it has changed anything leaves the copy where it was.
-    pub fn leap(&self, machine: Machine<Wasm>, donor: HostId) -> Result<Machine<Wasm>, String> {
-        let Machine { app, bookmark, .. } = machine;
+    /// A delta sync that fails before it has changed anything leaves the copy where it was.
+    pub fn delta_sync(&self, machine: Machine<Wasm>, donor: HostId) -> Result<Machine<Wasm>, String> {
+        let Machine { app, base_metadata, .. } = machine;
         let program = app.program().clone();
         let mut image = app.into_image().map_err(|error| error.to_string())?;
-        let (position, ledger) =
-            match self.fetch(|| self.supplies.courier.leap(self.session, donor, &mut image)) {
-                Ok(reached) => reached,
-                Err(error) if error.spoiled => return Err(format!("a leap to {donor} broke off: {error}")),
-                Err(error) => {
-                    tracing::info!(session = %self.session, %donor, %error, "made no leap");
-                    (bookmark.position, wire::encode(&bookmark))
-                }
-            };
+        let (position, ledger) = match self
+            .fetch(|| self.dependencies.transfer_manager.delta_sync(self.session, donor, &mut image))
+        {
+            Ok(reached) => reached,
+            Err(error) if error.spoiled => return Err(format!("a delta sync to {donor} broke off: {error}")),
+            Err(error) => {
+                tracing::info!(session = %self.session, %donor, %error, "made no delta sync");
+                (base_metadata.position, wire::encode(&base_metadata))
+            }
+        };
         self.restore(Base { position, ledger, image }, Some(program))
     }
 
     fn program(&self, bundle: BundleHash) -> Result<Arc<Program>, String> {
-        Program::load(&self.bindings().bundle(bundle)?, self.supplies.engine)
+        Program::load(&self.bindings().bundle(bundle)?, self.dependencies.engine)
             .map_err(|error| error.to_string())
     }
 
@@ -70,23 +71,23 @@ impl Instance {
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
-        let loaded = Base::load(self.session, position, &self.supplies.bases);
+        let loaded = Base::load(self.session, position, &self.dependencies.bases);
         loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
     }
 
     fn bindings(&self) -> Box<dyn Bindings> {
         Box::new(HostBindings {
-            supplies: self.supplies.clone(),
+            dependencies: self.dependencies.clone(),
             session: self.session,
-            signs: self.signs.clone(),
+            status: self.status.clone(),
             peers: self.peers.clone(),
         })
     }
 }
 
 /// The version of the app that a base is of, given the session's first.
-pub(crate) fn bundle_of(bookmark: &Bookmark, first: BundleHash) -> BundleHash {
-    bookmark.ledger.upgrades.bundle().unwrap_or(first)
+pub(crate) fn bundle_of(base_metadata: &BaseMetadata, first: BundleHash) -> BundleHash {
+    base_metadata.ledger.upgrades.bundle().unwrap_or(first)
 }
 
 pub(crate) fn restore(
@@ -95,11 +96,11 @@ pub(crate) fn restore(
     find: impl FnOnce(BundleHash) -> Result<Arc<Program>, String>,
     bindings: Box<dyn Bindings>,
 ) -> Result<Machine<Wasm>, String> {
-    let bookmark: Bookmark = wire::decode(&base.ledger).map_err(|error| error.to_string())?;
-    if bookmark.position != base.position {
-        return Err(format!("the base at {} holds the ledger of {}", base.position, bookmark.position));
+    let base_metadata: BaseMetadata = wire::decode(&base.ledger).map_err(|error| error.to_string())?;
+    if base_metadata.position != base.position {
+        return Err(format!("the base at {} holds the ledger of {}", base.position, base_metadata.position));
     }
-    let program = find(bundle_of(&bookmark, first_bundle))?;
+    let program = find(bundle_of(&base_metadata, first_bundle))?;
     let app = Wasm::restore(&program, base.image, bindings).map_err(|error| error.to_string())?;
-    Ok(Machine::new(app, bookmark))
+    Ok(Machine::new(app, base_metadata))
 }

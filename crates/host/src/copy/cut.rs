@@ -6,18 +6,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
-use statite_courier::Base;
 use statite_membrane::{Cut, Image};
-use statite_protocol::{Bookmark, wire};
+use statite_protocol::{BaseMetadata, wire};
+use statite_transfer::Base;
 
 use super::{Shared, Work};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Progress {
-    Done(Box<Bookmark>, Image),
+    Done(Box<BaseMetadata>, Image),
     Again(Cut),
-    /// A leap has replaced the state that was being copied.
+    /// A delta sync has replaced the state that was being copied.
     Overtaken,
     /// A turn has failed, so the state is not that of any position in the log.
     Failed,
@@ -35,15 +35,15 @@ pub(super) trait Subject: Send + Sync {
 impl Subject for Shared {
     fn take_on(self: Arc<Self>, job: Work) {
         self.give(job);
-        self.pools.rouse();
+        self.pools.wake();
     }
 
     fn is_fetching(&self) -> bool {
-        self.signs.fetching.load(Ordering::Relaxed)
+        self.status.fetching.load(Ordering::Relaxed)
     }
 
     fn state_bytes(&self) -> u64 {
-        self.signs.state_bytes.load(Ordering::Relaxed)
+        self.status.state_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -55,19 +55,23 @@ impl Cutter {
         self.0.upgrade().map_or(0, |copy| copy.state_bytes())
     }
 
-    pub fn cut(&self, scrap: Option<Image>) -> Result<Base, String> {
+    pub fn cut(&self, spare: Option<Image>) -> Result<Base, String> {
         let mut cut = self.ask(Work::BeginCut)?;
-        if let Some(scrap) = scrap {
-            cut.overwrite(scrap);
+        if let Some(spare) = spare {
+            cut.overwrite(spare);
         }
         loop {
             cut.copy().map_err(|error| error.to_string())?;
             match self.ask(|reply| Work::FinishCut(cut, reply))? {
                 Progress::Again(unfinished) => cut = unfinished,
-                Progress::Overtaken => return Err("the copy leapt while it was being cut".into()),
+                Progress::Overtaken => return Err("the copy delta-synced while it was being cut".into()),
                 Progress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
-                Progress::Done(bookmark, image) => {
-                    return Ok(Base { position: bookmark.position, ledger: wire::encode(&bookmark), image });
+                Progress::Done(base_metadata, image) => {
+                    return Ok(Base {
+                        position: base_metadata.position,
+                        ledger: wire::encode(&base_metadata),
+                        image,
+                    });
                 }
             }
         }
@@ -77,7 +81,7 @@ impl Cutter {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let copy = self.0.upgrade().ok_or("the copy was discarded")?;
         copy.clone().take_on(job(reply));
-        // A cut must not wait for a copy that is fetching: the courier takes only a few cuts at a
+        // A cut must not wait for a copy that is fetching: the transfer manager takes only a few cuts at a
         // time, and the host being fetched from may be waiting for one of them.
         while !copy.is_fetching() {
             match answer.recv_timeout(LOOK_EVERY) {
@@ -117,9 +121,9 @@ mod tests {
         }
     }
 
-    /// Two hosts that leapt from each other's sessions once filled each other's cutting slots for ever.
+    /// Two hosts that delta-synced from each other's sessions once filled each other's cutting slots for ever.
     #[test]
-    fn a_cut_that_is_queued_behind_a_leap_gives_up() {
+    fn a_cut_that_is_queued_behind_a_delta_sync_gives_up() {
         let (jobs, queue) = crossbeam_channel::unbounded();
         let copy = Arc::new(Occupied { jobs, fetching: false.into() });
         let cutter = Cutter(Arc::<Occupied>::downgrade(&copy));

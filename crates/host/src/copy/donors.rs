@@ -1,14 +1,14 @@
-//! What the courier sees of this host: copies to cut bases from, and the routes to other hosts.
+//! What the transfer manager sees of this host: copies to cut bases from, and the routes to other hosts.
 
 use std::collections::HashMap;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use statite_cluster::Cluster;
-use statite_courier::{Base, Donor};
 use statite_membrane::Image;
 use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
+use statite_transfer::{Base, Donor};
 
 use super::Cutter;
 
@@ -25,9 +25,9 @@ impl Donors {
 }
 
 impl Donor for Donors {
-    fn cut(&self, session: SessionId, scrap: Option<Image>) -> Result<Base, String> {
+    fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String> {
         let cutter = self.cutters.lock().get(&session).cloned();
-        cutter.ok_or("it has no live copy of the session")?.cut(scrap)
+        cutter.ok_or("it has no live copy of the session")?.cut(spare)
     }
 
     fn size(&self, session: SessionId) -> u64 {

@@ -6,19 +6,19 @@ use std::time::Instant;
 
 use statite_membrane::{Finish, Wasm};
 use statite_protocol::{
-    Blueprint, BundleHash, HostId, Job, JobReport, Machine, Order, Runner, SessionId, Usage,
+    BundleHash, CopySpec, HostId, Job, JobReport, Machine, Order, Runner, SessionId, Usage,
 };
 use statite_sys::give_way;
 
 use super::cut::Progress;
 use super::speed::{Governor, Stopwatch};
-use super::{Signs, Supplies, Work};
+use super::{Dependencies, SharedStatus, Work};
 
 pub(super) struct Instance {
-    pub supplies: Arc<Supplies>,
+    pub dependencies: Arc<Dependencies>,
     pub session: SessionId,
-    pub signs: Arc<Signs>,
-    /// From the blueprint: the session's first version, and the hosts that bundles can be fetched from.
+    pub status: Arc<SharedStatus>,
+    /// From the copy spec: the session's first version, and the hosts that bundles can be fetched from.
     pub first_bundle: BundleHash,
     pub peers: Vec<HostId>,
     runner: Runner<Wasm>,
@@ -26,25 +26,33 @@ pub(super) struct Instance {
 }
 
 impl Instance {
-    pub fn new(supplies: Arc<Supplies>, blueprint: &Blueprint) -> Self {
-        let &Blueprint { session, copy, ref charter, ref peers, .. } = blueprint;
-        let (first_bundle, peers) = (charter.bundle, peers.clone());
-        let (signs, governor) = Default::default();
-        Self { supplies, session, signs, first_bundle, peers, runner: Runner::new(session, copy), governor }
+    pub fn new(dependencies: Arc<Dependencies>, copy_spec: &CopySpec) -> Self {
+        let &CopySpec { session, copy, ref spec, ref peers, .. } = copy_spec;
+        let (first_bundle, peers) = (spec.bundle, peers.clone());
+        let (status, governor) = Default::default();
+        Self {
+            dependencies,
+            session,
+            status,
+            first_bundle,
+            peers,
+            runner: Runner::new(session, copy),
+            governor,
+        }
     }
 
     pub fn perform(&mut self, work: Work) -> Option<JobReport> {
         match work {
             Work::Free => self.runner.take_machine().and(None),
             _ if self.is_discarded() => None,
-            Work::Build(blueprint, seed) => Some(self.runner.install(0, self.build(&blueprint, seed))),
+            Work::Build(copy_spec, seed) => Some(self.runner.install(0, self.build(&copy_spec, seed))),
             Work::Job(job) => self.do_job(job),
             Work::BeginCut(reply) => {
                 reply.send(self.stop_for_cut(|machine| machine.app.begin_cut())?).ok().and(None)
             }
             Work::FinishCut(cut, reply) => {
                 let progress = self.stop_for_cut(|machine| match machine.app.finish_cut(cut) {
-                    Finish::Done(image) => Progress::Done(machine.bookmark.clone().into(), image),
+                    Finish::Done(image) => Progress::Done(machine.base_metadata.clone().into(), image),
                     Finish::Again(cut) => Progress::Again(cut),
                     Finish::Foreign => Progress::Overtaken,
                     Finish::Failed => Progress::Failed,
@@ -55,8 +63,8 @@ impl Instance {
     }
 
     fn do_job(&mut self, Job { number, order }: Job) -> Option<JobReport> {
-        let Self { supplies, signs, runner, governor, .. } = self;
-        let (Supplies { environment, telemetry, .. }, work) = (&**supplies, Stopwatch::start());
+        let Self { dependencies, status, runner, governor, .. } = self;
+        let (Dependencies { environment, telemetry, .. }, work) = (&**dependencies, Stopwatch::start());
         let metrics = &telemetry.metrics;
         let counter =
             if matches!(order, Order::Run(_)) { &metrics.turns_run } else { &metrics.turns_replayed };
@@ -68,13 +76,13 @@ impl Instance {
             let (busy, state_bytes) = (work.began.elapsed(), app.memory_len() as u64);
             counter.inc_by(turns.into());
             metrics.app_seconds.inc_by(busy.as_secs_f64());
-            signs.state_bytes.store(state_bytes, Ordering::Relaxed);
+            status.state_bytes.store(state_bytes, Ordering::Relaxed);
             Usage { busy, running, state_bytes }
         };
         match order {
             Order::Run(batch) => runner.run(number, batch, measure),
             Order::Replay { entries, eager } => {
-                let wanted = entries.iter().take_while(|_| !signs.discarded.load(Ordering::Relaxed));
+                let wanted = entries.iter().take_while(|_| !status.discarded.load(Ordering::Relaxed));
                 runner.replay(
                     number,
                     wanted.inspect(|_| {
@@ -85,9 +93,9 @@ impl Instance {
                     measure,
                 )
             }
-            Order::Leap { donor } => {
+            Order::DeltaSync { donor } => {
                 let machine = self.runner.take_machine()?;
-                Some(self.runner.install(number, self.leap(machine, donor)))
+                Some(self.runner.install(number, self.delta_sync(machine, donor)))
             }
         }
     }
@@ -95,19 +103,19 @@ impl Instance {
     fn stop_for_cut<T>(&mut self, step: impl FnOnce(&mut Machine<Wasm>) -> T) -> Option<T> {
         let began = Instant::now();
         let result = step(self.runner.machine_mut()?);
-        self.supplies.telemetry.metrics.cut_stop_seconds.observe(began.elapsed().as_secs_f64());
+        self.dependencies.telemetry.metrics.cut_stop_seconds.observe(began.elapsed().as_secs_f64());
         Some(result)
     }
 
     /// Waits for state from another host, declining cuts meanwhile.
     pub fn fetch<T>(&self, wait: impl FnOnce() -> T) -> T {
-        self.signs.fetching.store(true, Ordering::Relaxed);
+        self.status.fetching.store(true, Ordering::Relaxed);
         let fetched = wait();
-        self.signs.fetching.store(false, Ordering::Relaxed);
+        self.status.fetching.store(false, Ordering::Relaxed);
         fetched
     }
 
     pub fn is_discarded(&self) -> bool {
-        self.signs.discarded.load(Ordering::Relaxed)
+        self.status.discarded.load(Ordering::Relaxed)
     }
 }

@@ -17,18 +17,18 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_courier::Courier;
 use statite_membrane::{Cut, Engine};
-use statite_protocol::{Batch, Blueprint, HostId, Input, Job, Order, SessionId};
+use statite_protocol::{Batch, CopySpec, HostId, Input, Job, Order, SessionId};
 use statite_store::{Bases, Bundles};
 use statite_sys::Slices;
+use statite_transfer::TransferManager;
 
 pub(crate) use self::build::{Seed, bundle_of, restore};
 pub(crate) use self::cut::Cutter;
 use self::cut::Progress;
 pub(crate) use self::donors::Donors;
 use self::instance::Instance;
-use self::pool::{Pool, Task, Temper};
+use self::pool::{Pool, PoolSettings, Task};
 use self::trials::Trials;
 use crate::environment::Environment;
 use crate::mail::Mailbox;
@@ -39,46 +39,46 @@ use crate::threads::Spawner;
 const LONG: Duration = Duration::from_secs(1);
 
 /// What copies are built from, and whom they tell.
-pub(crate) struct Supplies {
+pub(crate) struct Dependencies {
     pub host: HostId,
     pub engine: Engine,
     pub environment: Arc<dyn Environment>,
     pub bases: Bases,
     pub bundles: Bundles,
-    pub courier: Courier,
+    pub transfer_manager: TransferManager,
     pub telemetry: Arc<Telemetry>,
     pub mailbox: Mailbox,
 }
 
 pub(crate) struct Copies {
     live: HashMap<SessionId, Arc<Shared>>,
-    supplies: Arc<Supplies>,
+    dependencies: Arc<Dependencies>,
     pools: Pools,
     donors: Arc<Donors>,
     trials: Trials,
 }
 
 impl Copies {
-    pub fn new(supplies: Arc<Supplies>, donors: Arc<Donors>, spawner: &Spawner) -> Self {
-        let trials = Trials::new(supplies.clone(), spawner);
-        Self { live: HashMap::new(), supplies, pools: Pools::new(spawner), donors, trials }
+    pub fn new(dependencies: Arc<Dependencies>, donors: Arc<Donors>, spawner: &Spawner) -> Self {
+        let trials = Trials::new(dependencies.clone(), spawner);
+        Self { live: HashMap::new(), dependencies, pools: Pools::new(spawner), donors, trials }
     }
 
     pub fn start_trial(&mut self) {
         self.trials.start();
     }
 
-    pub fn build(&mut self, blueprint: Blueprint, seed: Seed) {
-        let session = blueprint.session;
-        let instance = Instance::new(self.supplies.clone(), &blueprint);
+    pub fn build(&mut self, copy_spec: CopySpec, seed: Seed) {
+        let session = copy_spec.session;
+        let instance = Instance::new(self.dependencies.clone(), &copy_spec);
         let copy = Arc::new(Shared {
             pools: self.pools.clone(),
-            mailbox: self.supplies.mailbox.clone(),
+            mailbox: self.dependencies.mailbox.clone(),
             agenda: Mutex::default(),
-            signs: instance.signs.clone(),
+            status: instance.status.clone(),
             instance: instance.into(),
         });
-        copy.give(Work::Build(blueprint, seed));
+        copy.give(Work::Build(copy_spec, seed));
         self.donors.cutters.lock().insert(session, copy.cutter());
         self.live.insert(session, copy);
     }
@@ -90,7 +90,7 @@ impl Copies {
     pub fn discard(&mut self, session: SessionId) {
         let Some(copy) = self.live.remove(&session) else { return };
         self.donors.cutters.lock().remove(&session);
-        copy.signs.discarded.store(true, Ordering::Relaxed);
+        copy.status.discarded.store(true, Ordering::Relaxed);
         copy.give(Work::Free);
     }
 
@@ -99,15 +99,15 @@ impl Copies {
     }
 
     /// Nothing that was asked above begins until this is called.
-    pub fn rouse(&self) {
-        self.pools.rouse();
+    pub fn wake(&self) {
+        self.pools.wake();
     }
 }
 
 impl Drop for Copies {
     fn drop(&mut self) {
         Vec::from_iter(self.live.keys().copied()).into_iter().for_each(|session| self.discard(session));
-        self.rouse();
+        self.wake();
     }
 }
 
@@ -119,21 +119,23 @@ struct Pools {
 
 impl Pools {
     fn new(spawner: &Spawner) -> Self {
-        let urgent = Temper { name: "run", slices: Slices::Short, patience: Duration::from_micros(250) };
-        let background = Temper { name: "replay", slices: Slices::Long, patience: Duration::from_millis(4) };
+        let urgent =
+            PoolSettings { name: "run", slices: Slices::Short, longest_delay: Duration::from_micros(250) };
+        let background =
+            PoolSettings { name: "replay", slices: Slices::Long, longest_delay: Duration::from_millis(4) };
         Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
     }
 
     /// Sees to it that the work given so far is done. Work that overran is made up for here too.
-    fn rouse(&self) {
-        self.urgent.rouse();
-        self.background.rouse();
+    fn wake(&self) {
+        self.urgent.wake();
+        self.background.wake();
     }
 }
 
 /// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
 pub(crate) enum Work {
-    Build(Blueprint, Seed),
+    Build(CopySpec, Seed),
     Job(Job),
     BeginCut(Sender<Cut>),
     FinishCut(Cut, Sender<Progress>),
@@ -151,7 +153,7 @@ impl Work {
         match self.order()? {
             Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
             Order::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
-            Order::Leap { .. } => None,
+            Order::DeltaSync { .. } => None,
         }
     }
 }
@@ -171,12 +173,12 @@ struct Shared {
     mailbox: Mailbox,
     agenda: Mutex<Agenda>,
     instance: Mutex<Instance>,
-    signs: Arc<Signs>,
+    status: Arc<SharedStatus>,
 }
 
 /// What can be known of a copy without waiting for the job that it is doing.
 #[derive(Default)]
-struct Signs {
+struct SharedStatus {
     /// The copy is waiting for another host's state.
     fetching: AtomicBool,
     discarded: AtomicBool,
@@ -205,7 +207,9 @@ impl Shared {
             (_, Some(Order::Replay { eager: false, .. } | Order::Run(Batch { is_backlog: true, .. }))) => {
                 (background, expected)
             }
-            (Work::Build(..) | Work::Free, _) | (_, Some(Order::Leap { .. })) => (background, Some(LONG)),
+            (Work::Build(..) | Work::Free, _) | (_, Some(Order::DeltaSync { .. })) => {
+                (background, Some(LONG))
+            }
             _ => (urgent, expected),
         };
         pool.push(self.clone(), expected.unwrap_or_default());
@@ -230,7 +234,7 @@ impl Task for Shared {
         let more = agenda.scheduled;
         drop(agenda);
         if more {
-            self.pools.rouse();
+            self.pools.wake();
         }
     }
 }

@@ -23,15 +23,15 @@ pub(crate) trait Task: Send + Sync {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Temper {
+pub(crate) struct PoolSettings {
     pub name: &'static str,
     pub slices: Slices,
     /// How much work may queue for each thread before another is woken.
-    pub patience: Duration,
+    pub longest_delay: Duration,
 }
 
 pub(crate) struct Pool {
-    temper: Temper,
+    settings: PoolSettings,
     spawner: Spawner,
     state: Mutex<State>,
     /// Spares every round of the live thread the lock.
@@ -51,11 +51,11 @@ struct State {
 }
 
 impl Pool {
-    pub fn new(temper: Temper, spawner: &Spawner) -> Arc<Self> {
-        Arc::new(Self { temper, spawner: spawner.clone(), state: Mutex::default(), has_work: false.into() })
+    pub fn new(settings: PoolSettings, spawner: &Spawner) -> Arc<Self> {
+        Arc::new(Self { settings, spawner: spawner.clone(), state: Mutex::default(), has_work: false.into() })
     }
 
-    /// Queues a task that should take about `expected`. Follow one or more with [`Self::rouse`].
+    /// Queues a task that should take about `expected`. Follow one or more with [`Self::wake`].
     pub fn push(&self, task: Arc<dyn Task>, expected: Duration) {
         let mut state = self.state.lock();
         state.queue.push_back((task, expected));
@@ -64,18 +64,19 @@ impl Pool {
     }
 
     /// Wakes one more thread if the queue needs it. That thread wakes the next, if need be.
-    pub fn rouse(self: &Arc<Self>) {
+    pub fn wake(self: &Arc<Self>) {
         if self.has_work.load(Ordering::Relaxed) {
-            self.rouse_locked(self.state.lock(), Instant::now());
+            self.wake_locked(self.state.lock(), Instant::now());
         }
     }
 
-    fn rouse_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
-        let patience = self.temper.patience;
+    fn wake_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        let longest_delay = self.settings.longest_delay;
         let Some(&(_, last)) = state.queue.back() else { return };
-        let soon_free = |&&(_, done): &&(_, Instant)| done < now + patience && now < done + patience;
+        let soon_free =
+            |&&(_, done): &&(_, Instant)| done < now + longest_delay && now < done + longest_delay;
         let hands = state.coming + state.working.iter().filter(soon_free).count() as u32;
-        if state.queued - last < patience * hands {
+        if state.queued - last < longest_delay * hands {
             return;
         }
         state.coming += 1;
@@ -85,13 +86,13 @@ impl Pool {
             Some(thread) => thread.unpark(),
             None => {
                 let pool = self.clone();
-                self.spawner.spawn(self.temper.name, move || pool.serve());
+                self.spawner.spawn(self.settings.name, move || pool.serve());
             }
         }
     }
 
     fn serve(self: Arc<Self>) {
-        prefer(self.temper.slices);
+        prefer(self.settings.slices);
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
@@ -101,7 +102,7 @@ impl Pool {
                 state.queued -= expected;
                 state.working.push((me.id(), now + expected));
                 self.has_work.store(!state.queue.is_empty(), Ordering::Relaxed);
-                self.rouse_locked(state, now);
+                self.wake_locked(state, now);
                 task.work();
                 state = self.state.lock();
                 state.working.retain(|&(id, _)| id != me.id());

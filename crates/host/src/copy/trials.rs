@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, Sender};
 use statite_membrane::{Engine, Trial};
 use statite_protocol::{Cores, Input, Speed};
 
-use super::Supplies;
+use super::Dependencies;
 use super::speed::{Governor, Stopwatch};
 use crate::environment::Environment;
 use crate::machine::CoreCounter;
@@ -21,7 +21,7 @@ const ENOUGH: Duration = Duration::from_millis(5);
 const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Trials {
-    supplies: Arc<Supplies>,
+    dependencies: Arc<Dependencies>,
     spawner: Spawner,
     requests: Sender<()>,
     /// For the thread, which starts with the first request.
@@ -29,25 +29,30 @@ pub(super) struct Trials {
 }
 
 impl Trials {
-    pub fn new(supplies: Arc<Supplies>, spawner: &Spawner) -> Self {
+    pub fn new(dependencies: Arc<Dependencies>, spawner: &Spawner) -> Self {
         let (requests, asked) = crossbeam_channel::unbounded();
-        Self { supplies, spawner: spawner.clone(), requests, unstarted: Some((asked, CoreCounter::new())) }
+        Self {
+            dependencies,
+            spawner: spawner.clone(),
+            requests,
+            unstarted: Some((asked, CoreCounter::new())),
+        }
     }
 
     /// The driver waits for each answer before it asks again.
     pub fn start(&mut self) {
         if let Some((asked, counter)) = self.unstarted.take() {
-            let supplies = self.supplies.clone();
-            self.spawner.spawn("trials", move || serve(&supplies, &asked, counter));
+            let dependencies = self.dependencies.clone();
+            self.spawner.spawn("trials", move || serve(&dependencies, &asked, counter));
         }
         self.requests.send(()).expect("the thread outlives its handle");
     }
 }
 
-fn serve(supplies: &Supplies, requests: &Receiver<()>, mut counter: CoreCounter) {
+fn serve(dependencies: &Dependencies, requests: &Receiver<()>, mut counter: CoreCounter) {
     while requests.recv().is_ok() {
         let mut trial = loop {
-            match Trial::new(supplies.engine) {
+            match Trial::new(dependencies.engine) {
                 Ok(trial) => break trial,
                 Err(error) => {
                     tracing::error!(%error, "cannot measure this host's speed; is it out of memory?")
@@ -56,8 +61,8 @@ fn serve(supplies: &Supplies, requests: &Receiver<()>, mut counter: CoreCounter)
             std::thread::sleep(KEEP_INSTANCE);
         };
         loop {
-            let cores = count_cores(&*supplies.environment, &mut counter);
-            supplies.mailbox.input(Input::Trial(measure(supplies, &mut trial), cores));
+            let cores = count_cores(&*dependencies.environment, &mut counter);
+            dependencies.mailbox.input(Input::Trial(measure(dependencies, &mut trial), cores));
             if requests.recv_timeout(KEEP_INSTANCE).is_err() {
                 break;
             }
@@ -76,7 +81,7 @@ fn count_cores(environment: &dyn Environment, counter: &mut CoreCounter) -> Core
     }
 }
 
-fn measure(Supplies { environment, engine, .. }: &Supplies, trial: &mut Trial) -> Speed {
+fn measure(Dependencies { environment, engine, .. }: &Dependencies, trial: &mut Trial) -> Speed {
     let mut governor = Governor::default();
     // The first turn after a sleep finds the caches cold.
     trial.empty_turn();

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use statite_net::{Forwarding, Lane, Peer};
 use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMessage};
-use statite_protocol::{Action, Blueprint, ClientId, HostId, Notice, Origin, SessionId, SiteRoute, Time};
+use statite_protocol::{Action, ClientId, CopySpec, HostId, Notice, Origin, SessionId, SiteRoute, Time};
 
 use super::Live;
 use crate::copy::Seed;
@@ -30,9 +30,11 @@ impl Live {
                 let _ = self.endpoint.send_datagram(host, &[]);
                 self.report_to_siblings(Instant::now());
             }
-            Action::Write { patience, ticket, writes } => self.log.submit(ticket, writes, patience)?,
+            Action::Write { longest_delay, ticket, writes } => {
+                self.log.submit(ticket, writes, longest_delay)?
+            }
             Action::ReadLog { session, from, max_bytes } => self.log.request(session, from, max_bytes),
-            Action::Build(blueprint) => self.build(blueprint),
+            Action::Build(copy_spec) => self.build(copy_spec),
             Action::Order { session, job } => self.copies.order(session, job),
             Action::DropCopy { session } => self.copies.discard(session),
             Action::FetchBase(transfer, fetch) => self.transfers.fetch(transfer, fetch),
@@ -114,13 +116,13 @@ impl Live {
         self.siblings.processes.rotate_left(1);
     }
 
-    fn build(&mut self, blueprint: Blueprint) {
-        let seed = match blueprint.from {
+    fn build(&mut self, copy_spec: CopySpec) {
+        let seed = match copy_spec.from {
             Origin::Genesis => Seed::Genesis,
             Origin::Base(position) => Seed::Base(position),
-            Origin::Fetch => Seed::Fetch(self.transfers.watch_fetch(blueprint.session)),
+            Origin::Fetch => Seed::Fetch(self.transfers.watch_fetch(copy_spec.session)),
         };
-        self.callers.add(blueprint.session, &blueprint.charter);
-        self.copies.build(blueprint, seed);
+        self.callers.add(copy_spec.session, &copy_spec.spec);
+        self.copies.build(copy_spec, seed);
     }
 }

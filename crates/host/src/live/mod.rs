@@ -22,17 +22,17 @@ use statite_store::{Log, Submitter};
 use statite_sys::{Slices, prefer};
 
 use self::cadence::Cadence;
+use crate::admin_handler::AdminHandler;
 use crate::bundles::BundleKeeper;
 use crate::clock::Clock;
 use crate::config::Tuning;
 use crate::configuration::{Configurator, Gossip};
 use crate::copy::Copies;
-use crate::desk::Desk;
 use crate::mail::Mail;
 use crate::planner::Planner;
 use crate::service::Callers;
 use crate::siblings::Siblings;
-use crate::telemetry::{Telemetry, Vitals};
+use crate::telemetry::{LiveStats, Telemetry};
 use crate::transfers::Transfers;
 
 /// Every session on the host waits for a round, so one this long is worth a line in the log.
@@ -52,7 +52,7 @@ pub(crate) struct Live {
     pub callers: Callers,
     pub planner: Planner,
     pub siblings: Siblings,
-    pub desk: Desk,
+    pub admin_handler: AdminHandler,
     /// Operators' calls that came before this host could tell whether their credentials are revoked.
     pub early_calls: Vec<(Peer, Bytes)>,
     pub gossip: Gossip,
@@ -99,7 +99,7 @@ impl Live {
             // Leases are judged by this reading, so it is taken last.
             self.driver.poll(clock.now(), &mut actions);
             actions.drain(..).try_for_each(|action| self.act(action))?;
-            self.copies.rouse();
+            self.copies.wake();
             self.bundles.sweep_if_due(began, || self.driver.bundles());
             submitter.iter_mut().for_each(|submitter| submitter.start(Instant::now()));
             self.endpoint.flush();
@@ -126,21 +126,21 @@ impl Live {
             Mail::DiskCramped(cramped) => self.driver.set_disk_cramped(cramped),
             // An operator that has gone no longer cares.
             Mail::Answer { to, reply } => _ = self.endpoint.send(to, LANE, reply),
-            Mail::Uploaded { by, charter } => {
-                let reply = Reply::Node(self.driver.found_from_base(now, *charter));
+            Mail::Uploaded { by, spec } => {
+                let reply = Reply::Node(self.driver.found_from_base(now, *spec));
                 let _ = self.endpoint.send(by, LANE, wire::encode(&reply));
             }
             Mail::Reconfigured => self.reconfigure(now),
             Mail::OfferHandled => self.gossip.on_offer_handled(),
             Mail::Offer { to, offer } => _ = self.endpoint.send(to, gossip::LANE, offer),
-            Mail::Examine(reply) => _ = reply.try_send(self.vitals(now)),
+            Mail::Examine(reply) => _ = reply.try_send(self.live_stats(now)),
             Mail::LeaveWithin(time) => self.driver.leave_within(now, time),
         }
     }
 
-    fn vitals(&mut self, now: Time) -> Vitals {
+    fn live_stats(&mut self, now: Time) -> LiveStats {
         let status = self.driver.status(now);
-        Vitals {
+        LiveStats {
             unknown_site: status.sessions.iter().map(|held| held.site).find(|&it| !self.planner.knows(it)),
             status,
             version: self.gossip.cluster.file.version,

@@ -61,7 +61,7 @@ impl Live {
             Peer::Operator(_) if !self.gossip.admits_operators() => return self.defer_call(from, bytes),
             Peer::Operator(_) => {
                 let operate = |request| self.driver.operate(now, request);
-                let reply = self.desk.serve(from, bytes, &self.endpoint, operate);
+                let reply = self.admin_handler.serve(from, bytes, &self.endpoint, operate);
                 return reply
                     .into_iter()
                     .for_each(|it| _ = self.endpoint.send(from, LANE, wire::encode(&it)));

@@ -14,9 +14,9 @@ use ureq::unversioned::transport::{
 };
 
 #[derive(Clone, Debug)]
-pub(super) struct Gate(Arc<Mutex<Instant>>);
+pub(super) struct LeaseGate(Arc<Mutex<Instant>>);
 
-impl Gate {
+impl LeaseGate {
     pub fn closed() -> Self {
         Self(Arc::new(Mutex::new(Instant::now())))
     }
@@ -37,7 +37,7 @@ impl Gate {
 
 #[derive(Debug)]
 struct GatedConnector {
-    gate: Gate,
+    gate: LeaseGate,
     inner: DefaultConnector,
     spare: Mutex<Option<Box<dyn Transport>>>,
 }
@@ -61,7 +61,7 @@ impl Connector for GatedConnector {
 
 #[derive(Debug)]
 struct Gated {
-    gate: Gate,
+    gate: LeaseGate,
     inner: Box<dyn Transport>,
 }
 

@@ -14,7 +14,7 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body};
 
-use super::gate::Gate;
+use super::gate::LeaseGate;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -45,15 +45,15 @@ pub(super) enum Unanswered {
 }
 
 /// One session's connection to the service that its manifest grants.
-pub(super) struct Service {
+pub(super) struct ServiceClient {
     session: SessionId,
     ancestors: Vec<Ancestor>,
     address: String,
     agent: Agent,
-    gate: Gate,
+    gate: LeaseGate,
 }
 
-impl Service {
+impl ServiceClient {
     pub fn new(session: SessionId, address: &str) -> Self {
         Self::trusting(system_roots, session, address)
     }
@@ -71,7 +71,7 @@ impl Service {
             let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
             config = config.tls_config(tls.root_certs(roots()).build());
         }
-        let gate = Gate::closed();
+        let gate = LeaseGate::closed();
         let agent = Agent::with_parts(config.build(), gate.connector(), DefaultResolver::default());
         Self { session, ancestors: Vec::new(), address: address.to_owned(), agent, gate }
     }

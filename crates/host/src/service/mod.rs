@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use statite_protocol::{BundleHash, Call, Charter, Input, ServiceAnswer, SessionId, Term};
+use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
 use statite_store::Bundles;
 
-use self::http::Service;
+use self::http::ServiceClient;
 use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
@@ -27,10 +27,10 @@ pub(crate) struct Callers {
 }
 
 struct Line {
-    charter: Arc<Charter>,
+    spec: Arc<SessionSpec>,
     bundles: Bundles,
     /// Holds `None` if the manifest grants no service.
-    service: OnceLock<Option<Service>>,
+    service: OnceLock<Option<ServiceClient>>,
     /// Only the first of a run of failures is logged.
     failing: AtomicBool,
 }
@@ -40,10 +40,10 @@ impl Callers {
         Self { sessions: HashMap::new(), bundles, telemetry, mailbox, spawner: spawner.clone() }
     }
 
-    pub fn add(&mut self, session: SessionId, charter: &Arc<Charter>) {
+    pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
         self.sessions.entry(session).or_insert_with(|| {
-            let (charter, bundles) = (charter.clone(), self.bundles.clone());
-            let line = Line { charter, bundles, service: OnceLock::new(), failing: false.into() };
+            let (spec, bundles) = (spec.clone(), self.bundles.clone());
+            let line = Line { spec, bundles, service: OnceLock::new(), failing: false.into() };
             (line.into(), Worker::new("service", &self.spawner))
         });
     }
@@ -99,14 +99,14 @@ impl Line {
     }
 
     /// No upgrade changes the service, so whichever version is current will do.
-    fn service(&self, bundle: &BundleHash) -> Result<Option<&Service>, String> {
+    fn service(&self, bundle: &BundleHash) -> Result<Option<&ServiceClient>, String> {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
         let bundle = bundles::read(&self.bundles, bundle).ok_or("the app's bundle is not on this host")?;
         let address = bundle.manifest().capabilities.service.as_deref();
         let connect =
-            |address| Service::new(self.charter.id(), address).restored_from(&self.charter.ancestors);
+            |address| ServiceClient::new(self.spec.id(), address).restored_from(&self.spec.ancestors);
         Ok(self.service.get_or_init(|| address.map(connect)).as_ref())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::{Cursor, Happening, Page, Record, Topic};
+use statite_admin::{Cursor, FeedEvent, Page, Record, Topic};
 use statite_protocol::SessionId;
 
 const KEPT: usize = 4096;
@@ -31,8 +31,8 @@ impl Feed {
         Self { run: rand::random(), notices: Mutex::default(), app_logs: Mutex::default() }
     }
 
-    pub fn push(&self, at: SystemTime, session: SessionId, mut what: Happening) {
-        if let Happening::Logged { line, .. } = &mut what {
+    pub fn push(&self, at: SystemTime, session: SessionId, mut what: FeedEvent) {
+        if let FeedEvent::Logged { line, .. } = &mut what {
             line.truncate(line.floor_char_boundary(LONGEST_LINE));
             line.shrink_to_fit();
         }
@@ -76,7 +76,7 @@ mod tests {
 
     fn log(feed: &Feed, session: u8, lines: std::ops::Range<usize>) {
         for line in lines {
-            let what = Happening::Logged { level: "info".into(), line: line.to_string() };
+            let what = FeedEvent::Logged { level: "info".into(), line: line.to_string() };
             feed.push(SystemTime::UNIX_EPOCH, SessionId([session; 16]), what);
         }
     }
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn a_slow_reader_is_told_what_it_missed_and_notices_outlast_the_flood() {
         let feed = Feed::new();
-        feed.push(SystemTime::UNIX_EPOCH, SessionId::default(), Happening::Notice(Notice::Sealed));
+        feed.push(SystemTime::UNIX_EPOCH, SessionId::default(), FeedEvent::Notice(Notice::Sealed));
         let start = feed.page(Topic::AppLogs, None, None).next;
         log(&feed, 1, 0..KEPT + 7);
         assert_eq!(feed.page(Topic::AppLogs, None, Some(start)).missed, 7);

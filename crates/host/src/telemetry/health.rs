@@ -8,7 +8,7 @@ use statite_protocol::wire::HostStatus;
 use statite_store::Damage;
 
 /// What only the live thread knows.
-pub(crate) struct Vitals {
+pub(crate) struct LiveStats {
     pub status: HostStatus,
     pub disk_failing: bool,
     pub damage: Damage,
@@ -22,18 +22,18 @@ pub(crate) struct Vitals {
 }
 
 /// What is wrong with this host, if anything is.
-pub(crate) fn complaint(vitals: Option<&Vitals>) -> Option<String> {
-    match vitals {
+pub(crate) fn complaint(live_stats: Option<&LiveStats>) -> Option<String> {
+    match live_stats {
         None => Some("the live thread does not answer".into()),
-        Some(vitals) if vitals.disk_failing => Some("the log's disk is full or failing".into()),
-        Some(vitals) if !vitals.damage.is_healed() => {
+        Some(live_stats) if live_stats.disk_failing => Some("the log's disk is full or failing".into()),
+        Some(live_stats) if !live_stats.damage.is_healed() => {
             Some("the log is damaged, and has not healed yet".into())
         }
-        Some(Vitals { credential_problem: Some(problem), .. }) => {
+        Some(LiveStats { credential_problem: Some(problem), .. }) => {
             Some(format!("this host's credential {problem}"))
         }
-        Some(vitals) if vitals.status.draining => Some("draining".into()),
-        Some(vitals) => vitals.unknown_site.map(unknown_site),
+        Some(live_stats) if live_stats.status.draining => Some("draining".into()),
+        Some(live_stats) => live_stats.unknown_site.map(unknown_site),
     }
 }
 

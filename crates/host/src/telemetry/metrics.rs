@@ -13,7 +13,7 @@ use statite_protocol::wire::{Duty, Role, State};
 use statite_protocol::{Notice, Term};
 use statite_sky::ProcessId;
 
-use super::health::{Vitals, complaint};
+use super::health::{LiveStats, complaint};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
@@ -91,16 +91,16 @@ impl Metrics {
         }
     }
 
-    /// In Prometheus's text format. `vitals` is missing if the live thread did not answer.
-    pub fn render(&self, process: ProcessId, vitals: Option<&Vitals>, log_bytes: u64) -> String {
+    /// In Prometheus's text format. `live_stats` is missing if the live thread did not answer.
+    pub fn render(&self, process: ProcessId, live_stats: Option<&LiveStats>, log_bytes: u64) -> String {
         let mut registry = Registry::with_prefix("statite");
         let labels = [("host", process.host.0.to_string()), ("cell", process.cell.to_string())];
         registry.register("process", "Which host and cell this process is", Info::new(labels));
         self.register_counts(&mut registry);
         registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
-        let healthy = i64::from(complaint(vitals).is_none());
+        let healthy = i64::from(complaint(live_stats).is_none());
         registry.register("healthy", "Whether /health answers 200", ConstGauge::new(healthy));
-        vitals.inspect(|vitals| register_vitals(&mut registry, vitals));
+        live_stats.inspect(|live_stats| register_live_stats(&mut registry, live_stats));
         let mut text = String::new();
         encode(&mut text, &registry).expect("a String accepts any text");
         text
@@ -144,9 +144,9 @@ fn counters(label: &'static str, values: &[&'static str]) -> Labelled<Counter> {
     family
 }
 
-fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
-    let (sessions, by_role) = (&vitals.status.sessions, Labelled::<Gauge>::default());
-    for role in ["source", "successor", "standby", "witness", "remnant"] {
+fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
+    let (sessions, by_role) = (&live_stats.status.sessions, Labelled::<Gauge>::default());
+    for role in ["source", "successor", "standby", "follower", "recovered"] {
         let count = sessions.iter().filter(|session| role_name(session.role) == role).count();
         by_role.get_or_create(&[("role", role)]).set(count as i64);
     }
@@ -166,24 +166,28 @@ fn register_vitals(registry: &mut Registry, vitals: &Vitals) {
     let state_bytes: u64 = copies.map(|session| session.needs.state_bytes).sum();
     let lag = sessions.iter().filter_map(|session| session.lag).max().unwrap_or_default();
     let since_1970 = |end: SystemTime| end.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-    let expiry = vitals.credential_expires.map_or(f64::INFINITY, since_1970);
+    let expiry = live_stats.credential_expires.map_or(f64::INFINITY, since_1970);
     for (name, help, value) in [
-        ("configuration_version", "The version of the cluster's configuration", vitals.version as f64),
+        ("configuration_version", "The version of the cluster's configuration", live_stats.version as f64),
         ("credential_expiry_timestamp_seconds", "When this host's credential expires", expiry),
         ("state_bytes", "Memory in live copies", state_bytes as f64),
         ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
-        ("connections", "Connections to hosts, clients and operators", vitals.connections as f64),
-        ("draining", "Whether the host is handing its sessions on", f64::from(vitals.status.draining)),
-        ("disk_failing", "Whether the log's disk refuses writes", f64::from(vitals.disk_failing)),
-        ("log_damaged_sessions", "Sessions with entries that cannot be read", vitals.damage.sessions as f64),
+        ("connections", "Connections to hosts, clients and operators", live_stats.connections as f64),
+        ("draining", "Whether the host is handing its sessions on", f64::from(live_stats.status.draining)),
+        ("disk_failing", "Whether the log's disk refuses writes", f64::from(live_stats.disk_failing)),
+        (
+            "log_damaged_sessions",
+            "Sessions with entries that cannot be read",
+            live_stats.damage.sessions as f64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
     registry.register(
         "log_damage",
         "Times that damage was found in the log",
-        ConstCounter::new(vitals.damage.found),
+        ConstCounter::new(live_stats.damage.found),
     );
 }
 
@@ -192,7 +196,7 @@ fn role_name(role: Role) -> &'static str {
         Role::Source { .. } => "source",
         Role::Follower(Duty::Successor { .. }) => "successor",
         Role::Follower(Duty::Standby) => "standby",
-        Role::Follower(Duty::Witness) => "witness",
-        Role::Remnant => "remnant",
+        Role::Follower(Duty::Follower) => "follower",
+        Role::Recovered => "recovered",
     }
 }

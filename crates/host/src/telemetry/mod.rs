@@ -6,12 +6,12 @@ mod metrics;
 
 use std::sync::Arc;
 
-use statite_admin::Happening;
+use statite_admin::FeedEvent;
 use statite_membrane::LogLevel;
 use statite_protocol::{Notice, SessionId};
 
 use self::feed::Feed;
-pub(crate) use self::health::{Vitals, complaint, unknown_site};
+pub(crate) use self::health::{LiveStats, complaint, unknown_site};
 use self::metrics::Metrics;
 use crate::clock::Clock;
 use crate::environment::Environment;
@@ -32,10 +32,10 @@ impl Telemetry {
         log(session, &notice);
         self.metrics.count(&notice);
         self.environment.observe(session, &notice);
-        self.record(session, Happening::Notice(notice));
+        self.record(session, FeedEvent::Notice(notice));
     }
 
-    pub fn explain(&self, session: SessionId, what: Happening) {
+    pub fn explain(&self, session: SessionId, what: FeedEvent) {
         self.environment.explain(session, &what);
         self.record(session, what);
     }
@@ -49,10 +49,10 @@ impl Telemetry {
         };
         tracing::info!(target: "app", %session, app_level = level, line);
         self.environment.app_log(session, line);
-        self.record(session, Happening::Logged { level: level.into(), line: line.into() });
+        self.record(session, FeedEvent::Logged { level: level.into(), line: line.into() });
     }
 
-    fn record(&self, session: SessionId, what: Happening) {
+    fn record(&self, session: SessionId, what: FeedEvent) {
         self.feed.push(self.clock.steady_wall(), session, what);
     }
 }

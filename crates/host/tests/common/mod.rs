@@ -28,7 +28,7 @@ use self::sink::Sink;
 pub use self::technician::Technician;
 
 /// Long enough that only a system which is stuck runs out of it, however busy the machine.
-pub const PATIENCE: Duration = Duration::from_secs(40);
+pub const TIMEOUT: Duration = Duration::from_secs(40);
 
 pub struct Fleet {
     hosts: Vec<Option<Host>>,
@@ -208,7 +208,7 @@ impl Drop for Fleet {
 
 #[track_caller]
 pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = look() {
             return found;

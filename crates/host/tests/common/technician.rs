@@ -12,7 +12,7 @@ use statite_protocol::{ClientId, HostId, Seq, SessionId};
 use statite_reference::{FINAL_INPUT, Kind, Output, Reference, Settings};
 
 use super::sink::Sink;
-use super::{PATIENCE, eventually};
+use super::{TIMEOUT, eventually};
 
 const ME: ClientId = ClientId(0);
 
@@ -65,7 +65,7 @@ impl Technician {
     /// Takes events until `done`.
     #[track_caller]
     pub fn work_until(&mut self, what: &str, mut done: impl FnMut(&Self) -> bool) {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         while !done(self) {
             let refusal = self.session.refusal();
             assert!(Instant::now() < give_up, "gave up waiting until {what}; refused: {refusal:?}");

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rand::Rng;
-use statite_store::{RealDisk, Scrapyard, Settings};
+use statite_store::{FilePool, RealDisk, Settings};
 
 use super::scratch::HostDisk;
-use crate::scenario::Aftermath;
+use crate::scenario::DiskAfterKill;
 
 /// Close enough that every session's log and base is hit.
 const FLIP_EVERY: u64 = 1 << 20;
@@ -22,7 +22,7 @@ impl HostDisk {
         bytes_in([&self.log, &self.bases])
     }
 
-    /// Keeps a copy for [`Aftermath::Older`], as a backup of a running host would. A host never
+    /// Keeps a copy for [`DiskAfterKill::Older`], as a backup of a running host would. A host never
     /// changes a base that has a second name, so links to them will do.
     pub fn remember(&self) -> io::Result<()> {
         let older = self.older();
@@ -36,35 +36,35 @@ impl HostDisk {
     }
 
     /// Returns whether there was anything to damage.
-    pub fn suffer(&self, aftermath: Aftermath, random: &mut impl Rng) -> io::Result<bool> {
+    pub fn suffer(&self, aftermath: DiskAfterKill, random: &mut impl Rng) -> io::Result<bool> {
         let (mut logs, bases) = (files(&self.log), files(&self.bases));
         // The smallest file that can be a base. The app's module, which may be larger, suffers too.
         let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();
         let is_draft = |path: &Path| path.extension().is_some_and(|extension| extension == "draft");
         logs.retain(|(path, file)| file.len() > 4096 && !is_blank(path) && !is_draft(path));
         match aftermath {
-            Aftermath::Kept => return Ok(true),
-            Aftermath::Emptied => self.empty()?,
-            Aftermath::Older => {
+            DiskAfterKill::Kept => return Ok(true),
+            DiskAfterKill::Emptied => self.empty()?,
+            DiskAfterKill::Older => {
                 self.empty()?;
                 fs::rename(self.older().log, &self.log)?;
                 fs::rename(self.older().bases, &self.bases)?;
             }
-            Aftermath::TornLog => {
+            DiskAfterKill::TornLog => {
                 logs.sort_by_key(|(_, file)| file.modified().ok());
                 for (path, _) in logs.iter().rev().take(2) {
                     open(path)?.set_len(random.random_range(600..4096))?;
                 }
             }
-            Aftermath::TornBase => {
+            DiskAfterKill::TornBase => {
                 for (path, file) in &bases {
                     open(path)?.set_len(random.random_range(0..file.len()))?;
                 }
             }
-            Aftermath::CorruptLog => logs.iter().try_for_each(|file| flip_bits(file, random))?,
-            Aftermath::CorruptBase => bases.iter().try_for_each(|file| flip_bits(file, random))?,
+            DiskAfterKill::CorruptLog => logs.iter().try_for_each(|file| flip_bits(file, random))?,
+            DiskAfterKill::CorruptBase => bases.iter().try_for_each(|file| flip_bits(file, random))?,
         }
-        let of_bases = matches!(aftermath, Aftermath::TornBase | Aftermath::CorruptBase);
+        let of_bases = matches!(aftermath, DiskAfterKill::TornBase | DiskAfterKill::CorruptBase);
         let targets = if of_bases { bases } else { logs };
         Ok(!targets.is_empty())
     }
@@ -73,30 +73,31 @@ impl HostDisk {
         Self { log: self.log.with_extension("older"), bases: self.bases.with_extension("older") }
     }
 
-    /// The host finds nothing from this instant on. Its files become scrap, because freeing gigabytes
+    /// The host finds nothing from this instant on. Its files go to the file pool, because freeing gigabytes
     /// would stall the disk under every other host, as no satellite's loss could.
     fn empty(&self) -> io::Result<()> {
         for directory in [&self.log, &self.bases].into_iter().filter(|d| d.exists()) {
-            let wreck = directory.with_extension(format!("wreck-{:08x}", rand::random::<u32>()));
-            fs::rename(directory, &wreck)?;
+            let discarded = directory.with_extension(format!("discarded-{:08x}", rand::random::<u32>()));
+            fs::rename(directory, &discarded)?;
             // Whatever this leaves goes with the run's directory.
             let clear_away = move || {
                 // Hosts see to the pool's size.
-                let settings = Settings { shares_scrap: true, scrap_bytes: u64::MAX, ..Settings::default() };
-                let (files, scrapyard) =
-                    (files(&wreck), Scrapyard::open(Arc::new(RealDisk), &wreck, settings)?);
-                files.iter().for_each(|(path, _)| drop(scrapyard.put(path)));
+                let settings =
+                    Settings { shares_file_pool: true, file_pool_bytes: u64::MAX, ..Settings::default() };
+                let (files, file_pool) =
+                    (files(&discarded), FilePool::open(Arc::new(RealDisk), &discarded, settings)?);
+                files.iter().for_each(|(path, _)| drop(file_pool.put(path)));
                 io::Result::Ok(())
             };
-            std::thread::Builder::new().name("wrecker".into()).spawn(clear_away)?;
+            std::thread::Builder::new().name("discard-files".into()).spawn(clear_away)?;
         }
         Ok(())
     }
 
-    /// The space that is taken by the scrap of all hosts on this one's machine.
-    pub fn scrap_bytes(&self) -> u64 {
-        let yards: BTreeSet<_> = [&self.log, &self.bases].map(|home| Scrapyard::shared_by(home)).into();
-        bytes_in(&yards)
+    /// The space that is taken by the pooled files of all hosts on this one's machine.
+    pub fn file_pool_bytes(&self) -> u64 {
+        let pools: BTreeSet<_> = [&self.log, &self.bases].map(|home| FilePool::shared_by(home)).into();
+        bytes_in(&pools)
     }
 }
 

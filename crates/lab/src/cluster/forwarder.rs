@@ -14,7 +14,7 @@ use statite_emulator::{Terminal, TerminalId};
 use statite_sky::{CellId, FarHandovers, SiteId};
 
 use super::usage::{self, Usage};
-use super::{Blueprint, Testbed};
+use super::{ClusterSpec, Testbed};
 use crate::error::{Doing, Error};
 use crate::scenario::Scenario;
 
@@ -57,12 +57,12 @@ impl Forwarder {
     }
 
     /// Starts it for the first time, as an operator would.
-    pub(super) fn launch(&mut self, testbed: &Testbed, blueprint: &Blueprint) -> Result<(), Error> {
+    pub(super) fn launch(&mut self, testbed: &Testbed, cluster_spec: &ClusterSpec) -> Result<(), Error> {
         let (name, doing) = (format!("forwarder-{}.{}", self.site.0, self.cell), "start a forwarder");
-        let (directory, site) = (testbed.scratch.directory(), blueprint.sky.stable_name(self.site));
+        let (directory, site) = (testbed.scratch.directory(), cluster_spec.sky.stable_name(self.site));
         let credential = testbed.key.forwarder(site.expect("a client is at it"), self.cell);
         write_secret(&directory.join(&name), &credential).doing(doing)?;
-        let mut command = Command::new(blueprint.program);
+        let mut command = Command::new(cluster_spec.program);
         command
             .arg("forwarder")
             .arg(directory.join(&name))
@@ -71,7 +71,7 @@ impl Forwarder {
             .args(["--bind", &testbed.emulator.addresses().bind_terminal(self.terminal).ip().to_string()])
             .stdin(Stdio::null())
             .stdout(Stdio::null())
-            .stderr(File::create(blueprint.output.join(name + ".log")).doing(doing)?)
+            .stderr(File::create(cluster_spec.output.join(name + ".log")).doing(doing)?)
             .process_group(testbed.scratch.process_group());
         self.process = Some(Mutex::new(Process { command, child: None, spent: Duration::ZERO }));
         self.start().doing(doing)

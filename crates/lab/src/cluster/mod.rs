@@ -33,12 +33,12 @@ pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::error::{Doing, Error};
+use crate::fault_injector::wire::Conditions;
 use crate::feed::open_log;
 use crate::fleet::Fleet;
-use crate::rig::wire::Conditions;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
 
-const START_PATIENCE: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Dropping it ends every process and removes every file.
 pub(crate) struct Testbed {
@@ -54,14 +54,14 @@ pub(crate) struct Testbed {
     scratch: Scratch,
 }
 
-pub(crate) struct Blueprint<'a> {
+pub(crate) struct ClusterSpec<'a> {
     pub scenario: &'a Scenario,
     pub sky: Arc<Sky>,
     pub clock: Clock,
     pub fleet: Arc<Fleet>,
     /// Those of every machine.
     pub terminals: Vec<Terminal>,
-    pub doors: Vec<Option<SiteId>>,
+    pub gateways: Vec<Option<SiteId>>,
     /// The `statite` binary.
     pub program: &'a Path,
     /// The directory for what hosts print.
@@ -70,14 +70,14 @@ pub(crate) struct Blueprint<'a> {
 
 impl Testbed {
     /// Returns once every host is listening.
-    pub fn start(blueprint: &Blueprint) -> Result<Self, Error> {
-        let Blueprint { scenario, sky, clock, .. } = blueprint;
+    pub fn start(cluster_spec: &ClusterSpec) -> Result<Self, Error> {
+        let ClusterSpec { scenario, sky, clock, .. } = cluster_spec;
         // Each host takes two descriptors here, and many systems allow a process only 1,024 unasked.
         let _ = getrlimit(Resource::RLIMIT_NOFILE)
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
         let cores = Cores::reserve(scenario, sky);
-        let mut settings = emulation(blueprint, &cores);
+        let mut settings = emulation(cluster_spec, &cores);
         let mut forwarders = Forwarder::place(scenario, &mut settings.terminals);
         settings.forwarders = forwarders.iter().map(|forwarder| forwarder.terminal).collect();
         let machines: Vec<_> = settings.terminals.iter().map(|terminal| terminal.machine).collect();
@@ -89,7 +89,7 @@ impl Testbed {
         let emulator =
             std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
                 .doing("start the link emulator")?;
-        let key = blueprint.fleet.key.clone();
+        let key = cluster_spec.fleet.key.clone();
         let book = address_book(&emulator, sky, scenario.hosts.cells);
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
@@ -102,23 +102,24 @@ impl Testbed {
             forwarders: Vec::new(),
             volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
             cores,
-            scratch: Scratch::new(&scenario.lab, blueprint.fleet.run(), blueprint.fleet.place.this)?,
+            scratch: Scratch::new(&scenario.lab, cluster_spec.fleet.run(), cluster_spec.fleet.place.this)?,
         };
 
         let cluster_path = testbed.scratch.directory().join("cluster.toml");
         testbed.cluster.file.save(&cluster_path).doing("describe the cluster")?;
-        fs::create_dir_all(blueprint.output).doing(format_args!("make {}", blueprint.output.display()))?;
-        for host in blueprint.fleet.processes_here() {
-            let process = testbed.prepare(host, &cluster_path, blueprint)?;
-            process.start().doing(format_args!("start {}", blueprint.program.display()))?;
+        fs::create_dir_all(cluster_spec.output)
+            .doing(format_args!("make {}", cluster_spec.output.display()))?;
+        for host in cluster_spec.fleet.processes_here() {
+            let process = testbed.prepare(host, &cluster_path, cluster_spec)?;
+            process.start().doing(format_args!("start {}", cluster_spec.program.display()))?;
             testbed.hosts.insert(host, process);
         }
-        let is_here = |it: &&mut Forwarder| machines[it.terminal.0 as usize] == blueprint.fleet.place.this;
+        let is_here = |it: &&mut Forwarder| machines[it.terminal.0 as usize] == cluster_spec.fleet.place.this;
         let launched =
-            forwarders.iter_mut().filter(is_here).try_for_each(|it| it.launch(&testbed, blueprint));
+            forwarders.iter_mut().filter(is_here).try_for_each(|it| it.launch(&testbed, cluster_spec));
         testbed.forwarders = forwarders;
         launched?;
-        let deadline = Instant::now() + START_PATIENCE;
+        let deadline = Instant::now() + START_TIMEOUT;
         match testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
             Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.last_words())),
             None => Ok(testbed),
@@ -129,41 +130,41 @@ impl Testbed {
         &self,
         host: ProcessId,
         cluster: &Path,
-        blueprint: &Blueprint,
+        cluster_spec: &ClusterSpec,
     ) -> Result<Arc<HostProcess>, Error> {
         let file = |extension| self.scratch.directory().join(format!("host-{}.{extension}", host.number()));
-        let (addresses, traits) = (self.emulator.addresses(), blueprint.sky.traits(host.host));
+        let (addresses, traits) = (self.emulator.addresses(), cluster_spec.sky.traits(host.host));
         let [live, bulk] = Lane::ALL.map(|lane| addresses.bind_host(host, lane));
         let (disk, bind) = (self.scratch.disk(host), Bind { live, bulk, metrics: None });
         let mut config = HostConfig {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
-            share_scrap: true,
-            release_mib_s: blueprint.scenario.lab.release_mib_s,
+            share_file_pool: true,
+            release_mib_s: cluster_spec.scenario.lab.release_mib_s,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
-            limits: blueprint.scenario.hosts.limits,
-            protocol: blueprint.scenario.hosts.protocol.clone(),
+            limits: cluster_spec.scenario.hosts.limits,
+            protocol: cluster_spec.scenario.hosts.protocol.clone(),
             ..HostConfig::new(host.host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
         };
-        config.scrap_mib = blueprint.scenario.lab.scrap_mib.unwrap_or(config.scrap_mib);
+        config.file_pool_mib = cluster_spec.scenario.lab.file_pool_mib.unwrap_or(config.file_pool_mib);
         write_secret(&config.credentials, &self.key.host(host)).doing("give a host its key")?;
         config.save(&file("toml")).doing("configure a host")?;
 
-        let output = blueprint.output.join(format!("{}.log", host.number()));
-        open_log(&output, blueprint.fleet.missed.is_some())
+        let output = cluster_spec.output.join(format!("{}.log", host.number()));
+        open_log(&output, cluster_spec.fleet.missed.is_some())
             .doing(format_args!("write {}", output.display()))?;
         let launch = Launch {
-            program: blueprint.program.to_owned(),
+            program: cluster_spec.program.to_owned(),
             config: file("toml"),
             output,
             process_group: self.scratch.process_group(),
             volatile: self.volatile,
-            watcher: blueprint.fleet.clone(),
+            watcher: cluster_spec.fleet.clone(),
         };
-        let least_turn_time = blueprint.scenario.hosts.least_turn_time(host.host);
-        let cores = blueprint.scenario.hosts.cores(host.host);
-        let calibration = blueprint.scenario.hosts.calibrated.then(crate::calibration::slowness);
+        let least_turn_time = cluster_spec.scenario.hosts.least_turn_time(host.host);
+        let cores = cluster_spec.scenario.hosts.cores(host.host);
+        let calibration = cluster_spec.scenario.hosts.calibrated.then(crate::calibration::slowness);
         let calibration = calibration.transpose().doing("time this machine's processor")?;
         let conditions =
             Conditions { speed: traits.speed, calibration, least_turn_time, cores, ..Conditions::default() };
@@ -178,7 +179,7 @@ impl Testbed {
     pub fn stop_hosts(&self) {
         self.forwarders.iter().for_each(|forwarder| forwarder.signal(Signal::SIGKILL));
         self.hosts.values().for_each(|host| host.signal(Signal::SIGKILL));
-        self.hosts.values().for_each(|host| _ = host.await_death(START_PATIENCE));
+        self.hosts.values().for_each(|host| _ = host.await_death(START_TIMEOUT));
     }
 }
 
@@ -189,7 +190,7 @@ impl Drop for Testbed {
 }
 
 fn emulation(
-    Blueprint { scenario, sky, clock, fleet, terminals, doors, .. }: &Blueprint,
+    ClusterSpec { scenario, sky, clock, fleet, terminals, gateways, .. }: &ClusterSpec,
     cores: &Cores,
 ) -> emulator::Settings {
     let quality = |link: &LinkQuality| Quality { jitter: millis(link.jitter_ms), loss: link.loss };
@@ -206,7 +207,7 @@ fn emulation(
     let usual = emulator::Settings::new(scenario.seed, clock.epoch, terminals.clone());
     emulator::Settings {
         cells: scenario.hosts.cells,
-        doors: doors.clone(),
+        gateways: gateways.clone(),
         ground: quality(&scenario.links.ground),
         laser: quality(&scenario.links.laser),
         impairments: scenario.links.impairments(),

@@ -21,8 +21,8 @@ use statite_sky::ProcessId;
 
 use super::scratch::HostDisk;
 use super::usage::{self, Usage};
+use crate::fault_injector::wire::{self, Conditions, Order, Report, Setup, Trap};
 use crate::fleet::Secret;
-use crate::rig::wire::{self, Conditions, Order, Report, Setup, Trap};
 
 /// Hears from every host's process, on that process's watching thread.
 pub(crate) trait Watcher: Send + Sync {
@@ -104,7 +104,7 @@ impl HostProcess {
         let reports = BufReader::new(orders.try_clone()?);
         let output = File::options().create(true).append(true).open(output)?;
         let child = Command::new(program)
-            .args(["host", "--rig"])
+            .args(["host", "--fault-injector"])
             .arg(config)
             .env_remove(Secret::VARIABLE)
             .stdin(OwnedFd::from(theirs))
@@ -193,12 +193,12 @@ impl HostProcess {
     }
 
     /// Returns whether the process is gone.
-    pub fn await_death(&self, patience: Duration) -> bool {
+    pub fn await_death(&self, timeout: Duration) -> bool {
         let mut state = self.state.lock();
         self.changed.wait_while_for(
             &mut state,
             |state| state.life.as_ref().is_some_and(|l| l.doomed),
-            patience,
+            timeout,
         );
         state.life.is_none()
     }
@@ -229,7 +229,7 @@ impl HostProcess {
             cpu_s: cpu.as_secs_f64(),
             memory_bytes: pid.and_then(usage::resident_bytes).unwrap_or(0),
             disk_bytes: self.disk.bytes(),
-            scrap_bytes: 0,
+            file_pool_bytes: 0,
             open_files: pid.and_then(usage::open_files).unwrap_or(0),
         }
     }

@@ -1,9 +1,9 @@
-//! The directories and the process group of one run, and the janitor that clears both away.
+//! The directories and the process group of one run, and the cleaner that clears both away.
 //!
-//! A lab can be killed without a chance to tidy up. So the janitor is a process of its own, which
+//! A lab can be killed without a chance to tidy up. So the cleaner is a process of its own, which
 //! starts work when its input closes: the kernel sees to that however the lab ends.
 //!
-//! A power cut takes the janitor too. The directories then stay, and a lab that rejoins the run finds them by their name.
+//! A power cut takes the cleaner too. The directories then stay, and a lab that rejoins the run finds them by their name.
 
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -17,7 +17,7 @@ use crate::error::{Doing, Error};
 use crate::scenario::LabSettings;
 
 /// A host that is being killed may still finish making a file, hence the second try.
-const JANITOR: &str = r#"trap '' HUP INT TERM
+const CLEANER: &str = r#"trap '' HUP INT TERM
 read -r _
 kill -9 "-$1"; shift
 rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }"#;
@@ -27,7 +27,7 @@ pub(crate) struct Scratch {
     bases: PathBuf,
     /// Leads the hosts' process group, so that the group exists whichever hosts do.
     anchor: Child,
-    janitor: Child,
+    cleaner: Child,
 }
 
 /// Where one host keeps its data.
@@ -53,7 +53,7 @@ impl Scratch {
     pub fn new(settings: &LabSettings, run: u64, machine: usize) -> Result<Self, Error> {
         let name = format!("statite-lab-{run:016x}-{machine}");
         let [logs, bases] = settings.data_parents().map(|parent| parent.join(&name));
-        // An earlier lab's janitor holds this lock until it has finished.
+        // An earlier lab's cleaner holds this lock until it has finished.
         let lock = || fs::File::open(&logs).and_then(|directory| directory.lock().map(|()| directory));
         drop(lock());
         for directory in [&logs, &bases] {
@@ -64,13 +64,13 @@ impl Scratch {
 
         let shell = |script: &str| {
             let mut command = Command::new("sh");
-            command.args(["-c", script, "statite-janitor"]).process_group(0);
+            command.args(["-c", script, "statite-cleaner"]).process_group(0);
             command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
             command
         };
         let anchor = shell("read -r _").spawn().doing("start `sh`")?;
-        let janitor = shell(JANITOR).arg(anchor.id().to_string()).args([&logs, &bases]).stdout(lock).spawn();
-        Ok(Self { janitor: janitor.doing("start `sh`")?, logs, bases, anchor })
+        let cleaner = shell(CLEANER).arg(anchor.id().to_string()).args([&logs, &bases]).stdout(lock).spawn();
+        Ok(Self { cleaner: cleaner.doing("start `sh`")?, logs, bases, anchor })
     }
 
     pub fn process_group(&self) -> i32 {
@@ -92,7 +92,7 @@ impl Scratch {
 impl Drop for Scratch {
     /// Waiting closes a child's input first.
     fn drop(&mut self) {
-        let _ = self.janitor.wait();
+        let _ = self.cleaner.wait();
         let _ = self.anchor.wait();
     }
 }

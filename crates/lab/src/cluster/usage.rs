@@ -16,7 +16,8 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Belongs to the machine, and to no one host.
     #[serde(default)]
-    pub scrap_bytes: u64,
+    #[serde(alias = "scrap_bytes")]
+    pub file_pool_bytes: u64,
     pub open_files: u64,
 }
 
@@ -26,7 +27,7 @@ impl std::iter::Sum for Usage {
             cpu_s: a.cpu_s + b.cpu_s,
             memory_bytes: a.memory_bytes + b.memory_bytes,
             disk_bytes: a.disk_bytes + b.disk_bytes,
-            scrap_bytes: a.scrap_bytes + b.scrap_bytes,
+            file_pool_bytes: a.file_pool_bytes + b.file_pool_bytes,
             open_files: a.open_files + b.open_files,
         })
     }

@@ -11,8 +11,8 @@ use statite_protocol::{HostId, Notice, SessionId};
 use statite_sky::{CellId, ProcessId, SiteId};
 
 use super::Director;
-use crate::hearsay::Sprung;
-use crate::rig::wire::{Order, Trap, TrapId};
+use crate::fault_injector::wire::{Order, Trap, TrapId};
+use crate::host_reports::Sprung;
 use crate::scenario::{Cells, Fault, Phase, Role, Target};
 
 /// How often a target that does not exist yet is looked for.
@@ -52,7 +52,7 @@ pub(super) struct Hold<'a> {
 impl Drop for Hold<'_> {
     fn drop(&mut self) {
         let world = &self.director.world;
-        world.hearsay.traps.lock().retain(|(trap, _)| trap.id != self.trap);
+        world.host_reports.traps.lock().retain(|(trap, _)| trap.id != self.trap);
         world.testbed.hosts.values().for_each(|host| host.order(&Order::Disarm(self.trap)));
     }
 }
@@ -63,10 +63,11 @@ impl Director<'_> {
         let plans = self.world.scenario.session_plans(&self.world.testbed.cluster.sky);
         let number = plans.iter().position(|plan| Some(&plan.name) == fault.session.as_ref());
         loop {
-            let (roster, elapsed) =
-                (self.world.fleet.roster(), self.world.testbed.clock.now().saturating_sub(self.load.0));
-            let named = number.and_then(|number| roster.get(&(number as u32)).copied());
-            let open = roster.iter().filter(|&(&number, _)| plans[number as usize].lifetime.is_open(elapsed));
+            let (session_ids, elapsed) =
+                (self.world.fleet.session_ids(), self.world.testbed.clock.now().saturating_sub(self.load.0));
+            let named = number.and_then(|number| session_ids.get(&(number as u32)).copied());
+            let open =
+                session_ids.iter().filter(|&(&number, _)| plans[number as usize].lifetime.is_open(elapsed));
             let sessions: Vec<_> = open.map(|(_, &id)| id).collect();
             if number.is_some() && named.is_none() {
                 self.over.sleep(LOOK_EVERY).then_some(())?;
@@ -79,7 +80,7 @@ impl Director<'_> {
                 }
                 None => {
                     let drawn = sessions.choose(random).copied();
-                    let any = || self.world.hearsay.session_ids().first().copied();
+                    let any = || self.world.host_reports.session_ids().first().copied();
                     (named.or(drawn).or_else(any), None, None)
                 }
             };
@@ -99,7 +100,7 @@ impl Director<'_> {
     ) -> Option<(Sprung, Hold<'_>)> {
         let (trap, (sender, sprung)) = (Trap { id, session, phase }, bounded(1));
         let hold = Hold { director: self, trap: id };
-        self.world.hearsay.traps.lock().push((trap, sender));
+        self.world.host_reports.traps.lock().push((trap, sender));
         self.world.testbed.hosts.values().for_each(|host| host.order(&Order::Arm(trap)));
         while !self.over.is_raised() {
             if let Ok(sprung) = sprung.recv_timeout(LOOK_EVERY) {
@@ -117,14 +118,14 @@ impl Director<'_> {
         random: &mut impl Rng,
     ) -> Option<Aim> {
         let (world, sky) = (&self.world, &self.world.testbed.cluster.sky);
-        let roles = session.map(|id| world.hearsay.roles(id)).unwrap_or_default();
+        let roles = session.map(|id| world.host_reports.roles(id)).unwrap_or_default();
         let (source, successor) = match sprung.map(|sprung| (sprung.host, &sprung.notice)) {
             Some((host, Notice::Seeding { .. })) => (roles.source, Some(host)),
             Some((host, &Notice::Fencing { to, .. })) => (Some(host), Some(to)),
             Some((host, &Notice::TookOver { fenced_from, .. })) => (fenced_from, Some(host)),
             _ => (roles.source, roles.successor()),
         };
-        let cell = session.map(|id| world.hearsay.cell(id));
+        let cell = session.map(|id| world.host_reports.cell(id));
         let aim = |victim| {
             Some(Aim { session, source: source.zip(cell).map(|(host, cell)| host.in_cell(cell)), victim })
         };

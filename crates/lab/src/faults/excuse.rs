@@ -9,7 +9,7 @@ use statite_sky::{CellId, SiteId};
 
 use super::aim::Victim;
 use crate::roles::Roles;
-use crate::scenario::{Aftermath, Kind, Peers};
+use crate::scenario::{DiskAfterKill, Kind, Peers};
 
 /// One session, as it stands when a fault reaches it.
 pub(super) struct Exposure {
@@ -42,7 +42,7 @@ impl Exposure {
                 }
                 let (majority, sky) = (self.roles.needs_some_of(hosts), self.in_range.is_subset(hosts));
                 Some(match kind {
-                    Kind::Kill { disk } if disk != Aftermath::Kept && majority => Severity::Fatal,
+                    Kind::Kill { disk } if disk != DiskAfterKill::Kept && majority => Severity::Fatal,
                     _ if disables(kind) && (majority || sky) => Severity::Outage,
                     _ => Severity::Single,
                 })
@@ -106,7 +106,7 @@ mod tests {
         let on_processes = |kind, names: [&str; 2]| {
             exposure.severity(kind, &Victim::Hosts(names.map(|name| name.parse().unwrap()).into()))
         };
-        let [kill, wipe] = [Aftermath::Kept, Aftermath::Emptied].map(|disk| Kind::Kill { disk });
+        let [kill, wipe] = [DiskAfterKill::Kept, DiskAfterKill::Emptied].map(|disk| Kind::Kill { disk });
 
         assert_eq!(on(wipe, &[7]), None);
         assert_eq!(on_processes(wipe, ["0", "2"]), None);

@@ -26,7 +26,7 @@ use self::plan::{Firing, Plan};
 use self::strike::Outcome;
 use crate::clock::Latch;
 use crate::feed::Event;
-use crate::scenario::{Aftermath, Fault, Kind};
+use crate::scenario::{DiskAfterKill, Fault, Kind};
 use crate::world::{Session, World};
 
 /// How much older an older disk is.
@@ -90,8 +90,8 @@ impl Strike {
             *lasts = lasts.checked_sub(elapsed)?;
         }
         // Making a disk older takes a host that runs meanwhile.
-        if let Kind::Kill { disk: disk @ Aftermath::Older } = &mut rest.fault.kind {
-            *disk = Aftermath::Kept;
+        if let Kind::Kill { disk: disk @ DiskAfterKill::Older } = &mut rest.fault.kind {
+            *disk = DiskAfterKill::Kept;
         }
         Some(rest)
     }
@@ -219,7 +219,7 @@ impl<'a> Director<'a> {
         let (clock, feed) = (self.world.testbed.clock, &self.world.feed);
         let (&Strike { number, ref fault, ref aim, .. }, random) =
             (strike, &mut SmallRng::seed_from_u64(strike.seed));
-        if fault.kind == (Kind::Kill { disk: Aftermath::Older }) {
+        if fault.kind == (Kind::Kill { disk: DiskAfterKill::Older }) {
             self.age_disks(aim)?;
         }
 
@@ -229,7 +229,7 @@ impl<'a> Director<'a> {
         let mut hit = BTreeSet::new();
         // Crews are read before the strike, since they change because of it.
         self.expose(fault, aim, (began, ends), &mut hit);
-        let blow = self.strike(number, fault.kind, aim);
+        let active = self.strike(number, fault.kind, aim);
         drop(hold);
         record.at_s = Some(began.as_secs_f64());
         record.hosts = aim.victim.hosts();
@@ -241,7 +241,7 @@ impl<'a> Director<'a> {
             (record.what.clone(), record.hosts.clone(), hit.iter().copied().collect());
         feed.publish(Event::Fault { number, what, hosts, sessions });
 
-        let followed = self.follow_through(&blow, random);
+        let followed = self.follow_through(&active, random);
         while self.sleep_until(ends.min(clock.now() + WATCH_EVERY)) && clock.now() < ends {
             if excuse::is_catching(fault.kind) {
                 self.expose(fault, aim, (clock.now(), ends), &mut hit);
@@ -249,7 +249,7 @@ impl<'a> Director<'a> {
         }
         record.sessions = hit.into_iter().collect();
         record.healed_s = Some(clock.now().as_secs_f64());
-        let healed = self.heal(&blow);
+        let healed = self.heal(&active);
         feed.publish(Event::Healed { number });
         if found {
             followed.and(healed)
@@ -277,7 +277,7 @@ impl<'a> Director<'a> {
                 session: session.number as usize,
                 site: session.plan.site,
                 cell: home.map_or(CellId::FIRST, |(_, cell)| cell),
-                roles: home.map(|(id, _)| self.world.hearsay.roles(id)).unwrap_or_default(),
+                roles: home.map(|(id, _)| self.world.host_reports.roles(id)).unwrap_or_default(),
                 in_range,
             }
         };

@@ -11,7 +11,7 @@ use super::aim::Victim;
 use super::excuse::Exposure;
 use super::{Director, FaultRecord, WATCH_EVERY};
 use crate::feed::Event;
-use crate::scenario::{Aftermath, Kind};
+use crate::scenario::{DiskAfterKill, Kind};
 
 /// After this much silence, crews are noted down before they can change because of it.
 const SUSPICIOUS: Duration = Duration::from_millis(200);
@@ -100,7 +100,7 @@ impl Director<'_> {
         let Some(number) = naming(Some(machine)).or(naming(None)) else {
             let problem =
                 format!("machine {machine} fell silent, and `fleet.outages` declares no such fault");
-            world.hearsay.crashes.lock().push(problem);
+            world.host_reports.crashes.lock().push(problem);
             return Watch::Unexpected;
         };
         awaited.remove(&number);
@@ -135,7 +135,7 @@ impl Director<'_> {
     ) {
         let victim = Victim::Hosts(self.world.fleet.layout.processes_on(down.machine).collect());
         for (session, exposure) in self.world.sessions.iter().zip(exposures) {
-            let severity = exposure.severity(Kind::Kill { disk: Aftermath::Kept }, &victim);
+            let severity = exposure.severity(Kind::Kill { disk: DiskAfterKill::Kept }, &victim);
             let Some(severity) = severity.filter(|&severity| severity >= least) else { continue };
             let lasts = if severity == Severity::Single { Duration::ZERO } else { INSTALMENT };
             let excused = down.excused.entry(exposure.session).or_default();

@@ -12,17 +12,17 @@ use statite_protocol::HostId;
 use super::Director;
 use super::aim::{Aim, Victim};
 use crate::cluster::{Forwarder, HostProcess};
+use crate::fault_injector::wire::Order;
 use crate::load::Presence;
-use crate::rig::wire::Order;
-use crate::scenario::{Aftermath, Direction, Kind, Peers, millis};
+use crate::scenario::{Direction, DiskAfterKill, Kind, Peers, millis};
 use crate::sink::Cut;
 
-/// A rig needs a moment to leave its disk as a power cut would. A frozen one never will.
-const POWER_PATIENCE: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(60);
+/// A fault injector needs a moment to leave its disk as a power cut would. A frozen one never will.
+const POWER_TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A fault in force.
-pub(super) struct Blow {
+pub(super) struct ActiveFault {
     number: usize,
     kind: Kind,
     aim: Aim,
@@ -60,7 +60,7 @@ impl Director<'_> {
         }
     }
 
-    pub(super) fn strike(&self, number: usize, kind: Kind, aim: &Aim) -> Blow {
+    pub(super) fn strike(&self, number: usize, kind: Kind, aim: &Aim) -> ActiveFault {
         let (hosts, emulator) = (self.processes(&aim.victim), &self.world.testbed.emulator);
         let disks_felt = hosts.iter().map(|host| host.disk_felt()).sum();
         for host in &hosts {
@@ -95,32 +95,32 @@ impl Director<'_> {
         }
         let rule = self.rule(kind, aim).map(|rule| emulator.impose(rule));
         let forwarders_cut = self.forwarders_cut(kind, aim).map(|rule| emulator.impose(rule));
-        Blow { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disks_felt }
+        ActiveFault { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disks_felt }
     }
 
     /// The part of striking that takes time.
-    pub(super) fn follow_through(&self, blow: &Blow, random: &mut impl Rng) -> Outcome {
-        match blow.kind {
-            _ if matches!(blow.aim.victim, Victim::Forwarder(..)) => Ok(()),
+    pub(super) fn follow_through(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
+        match active.kind {
+            _ if matches!(active.aim.victim, Victim::Forwarder(..)) => Ok(()),
             Kind::Kill { disk } => {
                 let mut damaged = false;
-                for host in &blow.hosts {
-                    host.await_death(PATIENCE);
+                for host in &active.hosts {
+                    host.await_death(TIMEOUT);
                     let suffered = host.disk.suffer(disk, random);
                     damaged |= suffered.map_err(|error| format!("the disk of {}: {error}", host.id))?;
                 }
-                effective(damaged || disk == Aftermath::Emptied, "there was no such file on the disk")
+                effective(damaged || disk == DiskAfterKill::Emptied, "there was no such file on the disk")
             }
             Kind::PowerLoss {} => {
-                for host in blow.hosts.iter().filter(|host| !host.await_death(POWER_PATIENCE)) {
+                for host in active.hosts.iter().filter(|host| !host.await_death(POWER_TIMEOUT)) {
                     host.signal(Signal::SIGKILL);
-                    host.await_death(PATIENCE);
+                    host.await_death(TIMEOUT);
                 }
                 Ok(())
             }
-            Kind::Drain {} => self.drain(blow, true),
+            Kind::Drain {} => self.drain(active, true),
             Kind::Move { to } => {
-                let session = blow.aim.session.ok_or("there is no session")?;
+                let session = active.aim.session.ok_or("there is no session")?;
                 let moved = self.world.operator.lock().move_session(session, to.map(HostId));
                 moved.map(drop).map_err(|error| error.to_string())
             }
@@ -128,11 +128,11 @@ impl Director<'_> {
         }
     }
 
-    pub(super) fn heal(&self, blow: &Blow) -> Outcome {
+    pub(super) fn heal(&self, active: &ActiveFault) -> Outcome {
         let testbed = &self.world.testbed;
-        let disks_felt: u64 = blow.hosts.iter().map(|host| host.disk_felt()).sum();
-        for host in &blow.hosts {
-            match blow.kind {
+        let disks_felt: u64 = active.hosts.iter().map(|host| host.disk_felt()).sum();
+        for host in &active.hosts {
+            match active.kind {
                 Kind::Kill { .. } | Kind::PowerLoss {} => {
                     host.start().map_err(|error| format!("{} could not be restarted: {error}", host.id))?;
                 }
@@ -146,7 +146,7 @@ impl Director<'_> {
                 _ => {}
             }
         }
-        match (self.forwarder(&blow.aim.victim), blow.kind) {
+        match (self.forwarder(&active.aim.victim), active.kind) {
             (Some(forwarder), Kind::Kill { .. }) => {
                 forwarder
                     .start()
@@ -155,31 +155,31 @@ impl Director<'_> {
             (Some(forwarder), Kind::Freeze {}) => forwarder.signal(Signal::SIGCONT),
             _ => {}
         }
-        blow.forwarders_cut.map(|rule| testbed.emulator.lift(rule));
+        active.forwarders_cut.map(|rule| testbed.emulator.lift(rule));
         let harmed =
-            blow.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(blow.number);
-        match (blow.kind, &blow.aim.victim) {
+            active.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(active.number);
+        match (active.kind, &active.aim.victim) {
             (Kind::ClientDropout {} | Kind::ClientSilence {}, &Victim::Client(session)) => {
                 self.world.session(session).inspect(|session| session.presence.store(Presence::Here));
                 Ok(())
             }
             (Kind::Kill { .. } | Kind::PowerLoss {}, _) => {
                 // One that fails to start is reported as a crash.
-                let deadline = Instant::now() + PATIENCE;
-                blow.hosts.iter().for_each(|host| _ = host.await_listening(deadline));
+                let deadline = Instant::now() + TIMEOUT;
+                active.hosts.iter().for_each(|host| _ = host.await_listening(deadline));
                 Ok(())
             }
             (Kind::FullDisk {} | Kind::SlowDisk { .. }, _) => {
-                effective(disks_felt > blow.disks_felt, "nothing was written while it lasted")
+                effective(disks_felt > active.disks_felt, "nothing was written while it lasted")
             }
-            (Kind::Drain {}, _) => self.drain(blow, false),
+            (Kind::Drain {}, _) => self.drain(active, false),
             (kind, _) => effective(!kind.is_for_packets() || harmed > 0, "no packet met it"),
         }
     }
 
-    fn drain(&self, blow: &Blow, draining: bool) -> Outcome {
+    fn drain(&self, active: &ActiveFault, draining: bool) -> Outcome {
         let mut operator = self.world.operator.lock();
-        let Victim::Hosts(hosts) = &blow.aim.victim else { return Ok(()) };
+        let Victim::Hosts(hosts) = &active.aim.victim else { return Ok(()) };
         let up = hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
         operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
     }

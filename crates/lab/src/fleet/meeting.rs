@@ -19,7 +19,7 @@ use crate::error::{Doing, Error};
 use crate::scenario::Scenario;
 
 /// How far apart the machines may be started.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_millis(100);
 pub(super) const DISAGREES: &str = "it has another scenario or list of machines, or two have that number; \
@@ -148,7 +148,7 @@ impl Meeting {
     }
 
     fn gather(others: Range<usize>, callers: &Callers) -> Result<BTreeMap<usize, Line>, Error> {
-        let (mut lines, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
+        let (mut lines, deadline) = (BTreeMap::new(), Instant::now() + TIMEOUT);
         while lines.len() < others.len() {
             if Instant::now() > deadline {
                 let missing: Vec<_> = others.filter(|machine| !lines.contains_key(machine)).collect();
@@ -168,7 +168,7 @@ impl Meeting {
         let mut line = call(place.machines[0], &place.secret, &doing)?;
         line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
             .doing(&doing)?;
-        match line.receive(PATIENCE).doing(&doing)? {
+        match line.receive(TIMEOUT).doing(&doing)? {
             Message::Welcome { key, layout, epoch_in, epoch_ago, missed } => {
                 let clock = Clock::starting_in(epoch_in).earlier_by(epoch_ago);
                 Ok(Self { place, key, layout, clock, lines: [(0, line)].into(), callers: None, missed })
@@ -182,11 +182,11 @@ impl Meeting {
 /// Keeps calling while nobody listens. The lab of an earlier run may still hold the port, and resets the calls that
 /// are waiting when it ends.
 fn call(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Line, Error> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         let is_early = Instant::now() < deadline;
         let connected = TcpStream::connect_timeout(&first, CONNECT_TIMEOUT);
-        match connected.map(|stream| Line::open(stream, secret, Side::Calls, PATIENCE)) {
+        match connected.map(|stream| Line::open(stream, secret, Side::Calls, TIMEOUT)) {
             Ok(Ok(line)) => return Ok(line),
             Ok(Err(error)) if is_early && error.kind() == ErrorKind::ConnectionReset => {}
             Ok(Err(error)) => {
@@ -213,7 +213,7 @@ mod tests {
         let answering = thread::spawn(move || {
             // Closing a connection with unread data resets it.
             listener.accept().unwrap().0.peek(&mut [0]).unwrap();
-            Line::open(listener.accept().unwrap().0, &theirs, Side::Answers, PATIENCE).unwrap()
+            Line::open(listener.accept().unwrap().0, &theirs, Side::Answers, TIMEOUT).unwrap()
         });
         assert!(call(first, &secret, "call").is_ok());
         answering.join().unwrap();

@@ -35,14 +35,14 @@ pub use self::secure::Secret;
 use crate::clock::Clock;
 use crate::cluster::Watcher;
 use crate::error::{Doing, Error};
+use crate::fault_injector::wire::{Report, Trap};
 use crate::faults::Strike;
-use crate::hearsay::Hearsay;
+use crate::host_reports::HostReports;
 use crate::load::Period;
-use crate::rig::wire::{Report, Trap};
 
 const MOST_STRIKES_WAITING: usize = 1024;
 /// Longer than any machine allows itself for reaching a milestone.
-const PATIENCE: Duration = Duration::from_secs(150);
+const TIMEOUT: Duration = Duration::from_secs(150);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A point that no machine passes until all have reached it.
@@ -65,7 +65,7 @@ pub(crate) struct Fleet {
     pub missed: Option<Missed>,
     struck: Sender<Strike>,
     clock: Clock,
-    hearsay: Arc<Hearsay>,
+    host_reports: Arc<HostReports>,
     period: Arc<Period>,
     /// Locked before `state`, where both are.
     outboxes: Mutex<BTreeMap<usize, Outbox>>,
@@ -79,7 +79,7 @@ struct State {
     passed: BTreeMap<Milestone, SkyTime>,
     /// Why the run cannot go on.
     stopped: Option<String>,
-    roster: BTreeMap<u32, SessionId>,
+    session_ids: BTreeMap<u32, SessionId>,
     cpu_s: BTreeMap<usize, f64>,
     /// When each machine last reported that.
     heard: BTreeMap<usize, SkyTime>,
@@ -89,7 +89,11 @@ struct State {
 }
 
 impl Fleet {
-    pub fn start(meeting: Meeting, hearsay: Arc<Hearsay>, period: Arc<Period>) -> Result<Arc<Self>, Error> {
+    pub fn start(
+        meeting: Meeting,
+        host_reports: Arc<HostReports>,
+        period: Arc<Period>,
+    ) -> Result<Arc<Self>, Error> {
         let Meeting { place, key, layout, clock, lines, callers, missed } = meeting;
         let doing = "talk to the other machines";
         let (struck, strikes) = bounded(MOST_STRIKES_WAITING);
@@ -103,7 +107,7 @@ impl Fleet {
             missed,
             struck,
             clock,
-            hearsay,
+            host_reports,
             period,
             outboxes,
             state,
@@ -170,7 +174,7 @@ impl Fleet {
                 return Err(Error::Interrupted);
             } else if let Some(&at) = state.passed.get(&milestone) {
                 return Ok(at);
-            } else if began.elapsed() > PATIENCE {
+            } else if began.elapsed() > TIMEOUT {
                 return Err(Error::failed("go on", format!("some machine never reached {milestone:?}")));
             }
             self.changed.wait_for(&mut state, LOOK_EVERY);
@@ -182,12 +186,12 @@ impl Fleet {
     }
 
     /// Every session of the run, by number, once it has been created. Only the ground is told.
-    pub fn roster(&self) -> BTreeMap<u32, SessionId> {
-        self.state.lock().roster.clone()
+    pub fn session_ids(&self) -> BTreeMap<u32, SessionId> {
+        self.state.lock().session_ids.clone()
     }
 
     pub fn number_of(&self, session: SessionId) -> Option<u32> {
-        self.state.lock().roster.iter().find(|&(_, &id)| id == session).map(|(&number, _)| number)
+        self.state.lock().session_ids.iter().find(|&(_, &id)| id == session).map(|(&number, _)| number)
     }
 
     pub fn strike(&self, strike: Strike) {
@@ -234,7 +238,7 @@ impl Fleet {
     /// On the first machine: passes a message on to those whom it concerns, itself included.
     fn route(&self, from: usize, message: Message) {
         let everyone = self.place.machines.len();
-        let (audience, sender_too) = match message {
+        let (recipients, sender_too) = match message {
             Message::Reached(milestone, then) => {
                 let needed = if milestone == Milestone::Drained { self.layout.ground } else { everyone };
                 let mut state = self.state.lock();
@@ -261,7 +265,7 @@ impl Fleet {
             Message::Heard { .. } => (self.layout.ground, false),
             Message::Hello { .. } | Message::Welcome { .. } | Message::Refused { .. } => return,
         };
-        let concerns = |machine: usize| machine < audience && (sender_too || machine != from);
+        let concerns = |machine: usize| machine < recipients && (sender_too || machine != from);
         let outboxes = self.outboxes.lock();
         if let Message::Strike(strike) = &message {
             self.state.lock().strikes.push((self.clock.now(), strike.clone()));
@@ -277,13 +281,13 @@ impl Fleet {
         match message {
             Message::Passed(milestone, at) => _ = self.state.lock().passed.insert(milestone, at),
             Message::Created { number, id, cell, founders } => {
-                self.hearsay.story(id, |story| {
+                self.host_reports.story(id, |story| {
                     story.cell = cell;
                     story.roles.founded(founders);
                 });
-                self.state.lock().roster.insert(number, id);
+                self.state.lock().session_ids.insert(number, id);
             }
-            Message::Heard { at, host, id, notice } => self.hearsay.hear(at, host, id, &notice),
+            Message::Heard { at, host, id, notice } => self.host_reports.hear(at, host, id, &notice),
             Message::Strike(strike) => _ = self.struck.try_send(strike),
             Message::Stop { why } => {
                 self.state.lock().stopped.get_or_insert(why);
@@ -333,14 +337,14 @@ impl Watcher for Fleet {
         if let Report::Notice(id, notice) = &report {
             self.tell(Message::Heard { at: self.clock.now(), host, id: *id, notice: notice.clone() });
         }
-        self.hearsay.report(host, report);
+        self.host_reports.report(host, report);
     }
 
     fn crashed(&self, host: ProcessId, how: String) {
-        self.hearsay.crashed(host, how);
+        self.host_reports.crashed(host, how);
     }
 
     fn traps(&self) -> Vec<Trap> {
-        self.hearsay.traps()
+        self.host_reports.traps()
     }
 }

@@ -229,8 +229,9 @@ impl<'a> Checker<'a> {
         let disturbed = |from, until| faults.iter().any(|&(began, ended)| began <= until && from <= ended);
         let sky = &world.testbed.cluster.sky;
         if let Some((id, _)) = session.home() {
-            findings.seedings =
-                world.hearsay.story(id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
+            findings.seedings = world
+                .host_reports
+                .story(id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
         }
         Ok(findings)
     }

@@ -75,8 +75,8 @@ pub(crate) struct Period {
 
 impl Period {
     /// Enough for a whole crew to be recovered from its disks, and a backlog worked off.
-    const PATIENCE: Duration = Duration::from_secs(45);
-    const HURRIED_PATIENCE: Duration = Duration::from_secs(3);
+    const TIMEOUT: Duration = Duration::from_secs(45);
+    const HURRIED_TIMEOUT: Duration = Duration::from_secs(3);
 
     pub fn new() -> Self {
         Self { start: OnceLock::new(), end_us: AtomicU64::new(u64::MAX), hurried: AtomicBool::new(false) }
@@ -106,7 +106,7 @@ impl Period {
 
     /// Whether to stop waiting for answers.
     fn is_past_hope(&self, now: SkyTime) -> bool {
-        let patience = if self.was_stopped() { Self::HURRIED_PATIENCE } else { Self::PATIENCE };
-        (self.was_stopped() && self.start().is_none()) || now >= self.end() + patience
+        let timeout = if self.was_stopped() { Self::HURRIED_TIMEOUT } else { Self::TIMEOUT };
+        (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout
     }
 }

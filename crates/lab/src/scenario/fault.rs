@@ -51,7 +51,7 @@ pub enum Kind {
     /// SIGKILL, and a restart when the fault is healed.
     Kill {
         #[serde(default)]
-        disk: Aftermath,
+        disk: DiskAfterKill,
     },
     /// A kill that also drops whatever was written but not synced.
     PowerLoss {},
@@ -99,7 +99,7 @@ pub enum Kind {
 /// What a killed host finds on its disk when it restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum Aftermath {
+pub enum DiskAfterKill {
     #[default]
     Kept,
     Emptied,

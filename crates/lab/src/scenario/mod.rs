@@ -21,7 +21,7 @@ use statite_host::config::{Limits, Tuning};
 use statite_protocol::{ClientSettings, HostId};
 use statite_sky::SkyConfig;
 
-pub use self::fault::{Aftermath, Cells, Direction, Draw, Fault, Kind, Peers, Phase, Role, Target};
+pub use self::fault::{Cells, Direction, DiskAfterKill, Draw, Fault, Kind, Peers, Phase, Role, Target};
 pub use self::fleet::{FleetSettings, Outage};
 pub use self::links::{LinkDown, LinkQuality, Links};
 pub use self::load::{Lifetime, Load, Quiet, SessionGroup, SessionPlan};
@@ -237,7 +237,8 @@ pub struct LabSettings {
     /// Where hosts keep their bases. The default is beside the logs.
     pub base_dir: Option<PathBuf>,
     /// How much of hosts' deleted files a machine keeps for them to overwrite. The default is a host's.
-    pub scrap_mib: Option<u64>,
+    #[serde(alias = "scrap_mib")]
+    pub file_pool_mib: Option<u64>,
     /// The most of apps' memory that each host process gives back to the system in a second. The default is no limit.
     pub release_mib_s: Option<std::num::NonZeroU32>,
     /// The time allowed for starting hosts and creating sessions, before the sky begins to move.

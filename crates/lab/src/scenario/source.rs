@@ -60,6 +60,7 @@ impl Source {
                 ScenarioError::plain(format!("cannot set `{key}`: the scenario has no such table or item"))
             })?;
         }
+        root.as_table().inspect(|table| statite_host::warn_of_renamed_keys(&self.name, table));
         inherit_load(&mut root);
 
         let explain = |mistake| self.explain(mistake, overrides);

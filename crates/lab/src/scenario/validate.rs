@@ -9,8 +9,8 @@ use statite_protocol::MAX_PAYLOAD;
 use statite_sky::{HostId, Sky};
 
 use super::{
-    Aftermath, Cells, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario, SessionPlan,
-    Target, Uneven,
+    Cells, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario,
+    SessionPlan, Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -230,7 +230,7 @@ impl Fault {
         let series = self.at.is_some() && self.times > 1;
         require(!series || self.every.is_some(), "times", "say how often it fires with `every`")?;
         require(series || self.every.is_none(), "every", "this needs `at`, and `times` of 2 or more")?;
-        let aged = self.kind == Kind::Kill { disk: Aftermath::Older };
+        let aged = self.kind == Kind::Kill { disk: DiskAfterKill::Older };
         require(!aged || self.phase.is_none(), "phase", "a disk must be copied in advance; leave this out")?;
         if let Some(name) = &self.session {
             let problem = format!("there is no session {name}; name one by its site and number, from 1");
@@ -264,7 +264,7 @@ impl Fault {
                 (!matches!(from, Peers::Clients | Peers::Sink), "a forwarder talks only to hosts")
             }
             (Target::Role(Role::Forwarder), kind) => {
-                let stops = matches!(kind, Kind::Kill { disk: Aftermath::Kept } | Kind::Freeze {});
+                let stops = matches!(kind, Kind::Kill { disk: DiskAfterKill::Kept } | Kind::Freeze {});
                 (
                     stops || kind.is_for_packets(),
                     "a forwarder can be killed or frozen, or have its packets harmed",

@@ -1,6 +1,6 @@
 //! The fence: an election with one enclosed vote, which also releases the old term's tail.
 
-use super::raft::{begin_reign, propose, release};
+use super::raft::{begin_leadership, propose, release};
 use super::state::{Content, HostId, Role, Term, World, in_force};
 use super::{CrewModel, Enabled, Flaw, require, spend};
 
@@ -15,9 +15,9 @@ pub fn send(model: &CrewModel, world: &mut World, by: HostId, to: HostId) -> Ena
     let ending = crew.is_joint() && source.has_pending_change() && crew.has_quorum(pair);
     require(steady && world.host(to).crew() == crew || ending || model.has(Flaw::FenceWhileChanging))?;
 
-    let reign = world.reign(by, term)?;
-    require(synced.max(reign.commit) == reign.log.len() || model.has(Flaw::FenceUnsynced))?;
-    reign.fenced_to = Some(successor);
+    let leadership = world.leadership(by, term)?;
+    require(synced.max(leadership.commit) == leadership.log.len() || model.has(Flaw::FenceUnsynced))?;
+    leadership.fenced_to = Some(successor);
     let source = world.host_mut(by);
     source.role = Role::Follower;
     if !model.has(Flaw::FenceWithoutVote) {
@@ -29,9 +29,9 @@ pub fn send(model: &CrewModel, world: &mut World, by: HostId, to: HostId) -> Ena
 /// The entries that travel with a fence are an ordinary append, which comes first.
 pub fn take(model: &CrewModel, world: &mut World, by: HostId, from: HostId, term: Term) -> Enabled {
     let me = world.identity(by);
-    let reign = world.reign(from, term)?;
-    require(reign.fenced_to == Some(me))?;
-    let fenced = reign.log.clone();
+    let leadership = world.leadership(from, term)?;
+    require(leadership.fenced_to == Some(me))?;
+    let fenced = leadership.log.clone();
 
     let successor = world.host_mut(by);
     let late = successor.term == term + 1 && model.has(Flaw::TakeFenceInLaterTerm);
@@ -40,7 +40,7 @@ pub fn take(model: &CrewModel, world: &mut World, by: HostId, from: HostId, term
     require(successor.synced == successor.log.len())?;
     (successor.term, successor.vote) = (term + 1, Some(by));
     successor.applied = in_force(&successor.log, successor.log.len());
-    begin_reign(world, by, 0);
+    begin_leadership(world, by, 0);
     release(model, world, fenced);
     propose(world, by, Content::Turn)
 }

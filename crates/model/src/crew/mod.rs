@@ -91,7 +91,7 @@ pub enum Step {
     ExpireTombstone(HostId),
     BeginSurvey(HostId),
     Ask { by: HostId, of: HostId },
-    Refound(HostId),
+    Reform(HostId),
 }
 
 /// A step that is not enabled yields `None`.
@@ -147,7 +147,7 @@ impl CrewModel {
             Step::ExpireTombstone(by) => recovery::expire_tombstone(world, by),
             Step::BeginSurvey(by) => recovery::begin_survey(self, world, by),
             Step::Ask { by, of } => recovery::ask(self, world, by, of),
-            Step::Refound(by) => recovery::refound(self, world, by),
+            Step::Reform(by) => recovery::reform(self, world, by),
         }
     }
 }
@@ -166,7 +166,7 @@ impl Model for CrewModel {
             (host.role, host.term, host.vote) = (Role::Follower, 1, Some(leader));
             (host.log, host.synced, host.applied) = (world.released.clone(), 1, 1);
         }
-        raft::begin_reign(&mut world, leader, 1);
+        raft::begin_leadership(&mut world, leader, 1);
         vec![world]
     }
 
@@ -184,7 +184,7 @@ impl Model for CrewModel {
                 offer(left.double_swaps > 0, Step::DoubleSwap(by));
                 offer(host.crew().is_joint(), Step::LeaveJoint(by));
                 let commit = world
-                    .reigns
+                    .leaderships
                     .iter()
                     .find(|r| (r.leader, r.term) == (by, host.term))
                     .map_or(0, |r| r.commit);
@@ -196,17 +196,21 @@ impl Model for CrewModel {
                     }
                 }
             }
-            for reign in world.reigns.iter().filter(|reign| reign.leader != by && host.role != Role::Remnant)
+            for leadership in world
+                .leaderships
+                .iter()
+                .filter(|leadership| leadership.leader != by && host.role != Role::Recovered)
             {
-                let (from, term) = (reign.leader, reign.term);
-                offer(reign.fenced_to == Some(world.identity(by)), Step::TakeFence { by, from, term });
-                let addressed = crews(&reign.log).any(|(_, crew)| crew.all().meets(world.identity(by)));
-                for upto in (1..=reign.log.len()).filter(|_| addressed && term >= host.term) {
-                    let sent = &reign.log[..upto];
+                let (from, term) = (leadership.leader, leadership.term);
+                offer(leadership.fenced_to == Some(world.identity(by)), Step::TakeFence { by, from, term });
+                let addressed = crews(&leadership.log).any(|(_, crew)| crew.all().meets(world.identity(by)));
+                for upto in (1..=leadership.log.len()).filter(|_| addressed && term >= host.term) {
+                    let sent = &leadership.log[..upto];
                     let is_news = term > host.term || !host.log.starts_with(sent);
-                    let unheard = upto > reign.commit && !reign.holders[upto - 1].meets(world.identity(by));
+                    let unheard =
+                        upto > leadership.commit && !leadership.holders[upto - 1].meets(world.identity(by));
                     offer(is_news || unheard, Step::Append { by, from, term, upto, learns_commit: false });
-                    let applies = in_force(sent, reign.commit) > host.applied;
+                    let applies = in_force(sent, leadership.commit) > host.applied;
                     offer(applies, Step::Append { by, from, term, upto, learns_commit: true });
                 }
             }
@@ -219,7 +223,7 @@ impl Model for CrewModel {
             offer(left.expired_tombstones > 0 && host.tombstone.is_some(), Step::ExpireTombstone(by));
             if let Some(survey) = host.survey {
                 survey.about.crew.all().hosts().for_each(|of| offer(true, Step::Ask { by, of }));
-                offer(true, Step::Refound(by));
+                offer(true, Step::Reform(by));
             }
             if !host.log.is_empty() {
                 offer(left.elections > 0, Step::Campaign(by));
@@ -237,7 +241,7 @@ impl Model for CrewModel {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         self.take(&mut next, step)?;
-        next.reigns.sort();
+        next.leaderships.sort();
         next.ballots.sort();
         next.trusted.sort();
         Some(next)
@@ -248,8 +252,15 @@ impl Model for CrewModel {
             Property::<Self>::always("one history", |_, world| !world.diverged),
             Property::<Self>::always("one leader per term", |_, world| {
                 // A founding that committed nothing may be forgotten, and its term used again.
-                let spoke = |reign: &&state::Reign| reign.commit > 0 || reign.term < recovery::EPOCH;
-                world.reigns.iter().filter(spoke).map(|reign| reign.term).is_sorted_by(|a, b| a < b)
+                let spoke = |leadership: &&state::Leadership| {
+                    leadership.commit > 0 || leadership.term < recovery::EPOCH
+                };
+                world
+                    .leaderships
+                    .iter()
+                    .filter(spoke)
+                    .map(|leadership| leadership.term)
+                    .is_sorted_by(|a, b| a < b)
             }),
             Property::<Self>::always("released means on two disks", |model, world| {
                 let holds = |host: &&state::Host| host.log[..host.synced].starts_with(&world.released);
@@ -262,16 +273,21 @@ impl Model for CrewModel {
         let bounds = self.bounds;
         if bounds.fences > 0 {
             properties.push(Property::<Self>::sometimes("a successor leads", |_, world| {
-                let fenced = world.reigns.iter().filter_map(|reign| reign.fenced_to).collect::<Members>();
+                let fenced = world
+                    .leaderships
+                    .iter()
+                    .filter_map(|leadership| leadership.fenced_to)
+                    .collect::<Members>();
                 fenced.hosts().any(|host| world.host(host).role == Role::Leader)
             }));
         }
         if bounds.fences > 0 && bounds.swaps > 0 {
             properties.push(Property::<Self>::sometimes("a fence ends a change", |_, world| {
-                world.reigns.iter().any(|reign| {
-                    let successor = reign.fenced_to.iter().flat_map(|it| it.hosts()).next();
+                world.leaderships.iter().any(|leadership| {
+                    let successor = leadership.fenced_to.iter().flat_map(|it| it.hosts()).next();
                     successor.is_some_and(|host| world.host(host).role == Role::Leader)
-                        && in_force(&reign.log, reign.commit) < in_force(&reign.log, reign.log.len())
+                        && in_force(&leadership.log, leadership.commit)
+                            < in_force(&leadership.log, leadership.log.len())
                 })
             }));
         }

@@ -1,16 +1,16 @@
 //! Raft as the `raft` crate does it: a change of crew takes effect when it is known to be committed.
 
-use super::state::{Ballot, Content, Crew, Entry, HostId, Members, Reign, Role, Term, World};
+use super::state::{Ballot, Content, Crew, Entry, HostId, Leadership, Members, Role, Term, World};
 use super::state::{end, in_force};
 use super::{CrewModel, Enabled, Flaw, require, spend};
 
-pub fn begin_reign(world: &mut World, leader: HostId, commit: usize) {
+pub fn begin_leadership(world: &mut World, leader: HostId, commit: usize) {
     let host = world.host_mut(leader);
     host.role = Role::Leader;
     let (term, log) = (host.term, host.log.clone());
     let holders = vec![Members::default(); log.len()];
-    world.reigns.retain(|reign| (reign.leader, reign.term) != (leader, term));
-    world.reigns.push(Reign { term, leader, log, commit, holders, fenced_to: None });
+    world.leaderships.retain(|leadership| (leadership.leader, leadership.term) != (leader, term));
+    world.leaderships.push(Leadership { term, leader, log, commit, holders, fenced_to: None });
 }
 
 /// A leader sends an entry without waiting for its own disk.
@@ -18,9 +18,9 @@ pub fn propose(world: &mut World, leader: HostId, content: Content) -> Enabled {
     let host = world.host_mut(leader);
     let entry = Entry { term: host.term, author: leader, content };
     host.log.push(entry);
-    let reign = world.reign(leader, entry.term)?;
-    reign.log.push(entry);
-    reign.holders.push(Members::default());
+    let leadership = world.leadership(leader, entry.term)?;
+    leadership.log.push(entry);
+    leadership.holders.push(Members::default());
     Some(())
 }
 
@@ -46,15 +46,15 @@ pub fn append(
     learns_commit: bool,
 ) -> Enabled {
     let me = world.identity(by);
-    let reign = world.reign(from, term)?;
+    let leadership = world.leadership(from, term)?;
     // The leader has no use for an acknowledgement of less than it has committed or written itself.
-    for (i, holders) in reign.holders[..upto].iter_mut().enumerate().skip(reign.commit) {
-        if reign.log[i].term == term {
+    for (i, holders) in leadership.holders[..upto].iter_mut().enumerate().skip(leadership.commit) {
+        if leadership.log[i].term == term {
             *holders = holders.with(me);
         }
     }
-    let sent = reign.log[..upto].to_vec();
-    let commit = if learns_commit { reign.commit.min(upto) } else { 0 };
+    let sent = leadership.log[..upto].to_vec();
+    let commit = if learns_commit { leadership.commit.min(upto) } else { 0 };
 
     let host = world.host_mut(by);
     if host.term < term {
@@ -77,13 +77,13 @@ pub fn append(
 pub fn commit(model: &CrewModel, world: &mut World, by: HostId, upto: usize) -> Enabled {
     let (me, host) = (world.identity(by), world.host(by));
     let (crew, term, own_copy) = (host.crew(), host.term, host.synced >= upto);
-    let reign = world.reign(by, term)?;
-    require(upto > reign.commit && reign.log[upto - 1].term == term)?;
-    let holders = reign.holders[upto - 1];
+    let leadership = world.leadership(by, term)?;
+    require(upto > leadership.commit && leadership.log[upto - 1].term == term)?;
+    let holders = leadership.holders[upto - 1];
     require(crew.has_quorum(if own_copy { holders.with(me) } else { holders }))?;
-    reign.commit = upto;
-    reign.holders[..upto].fill(Members::default());
-    let history = reign.log[..upto].to_vec();
+    leadership.commit = upto;
+    leadership.holders[..upto].fill(Members::default());
+    let history = leadership.log[..upto].to_vec();
 
     let host = world.host_mut(by);
     host.applied = in_force(&host.log, upto);
@@ -135,11 +135,11 @@ pub fn vote(world: &mut World, by: HostId, candidate: HostId, term: Term) -> Ena
 
     let host = world.host_mut(by);
     // An identity is pledged to one founding only.
-    require(ballot.founding == (host.role == Role::Remnant))?;
+    require(ballot.founding == (host.role == Role::Recovered))?;
     require(host.term < term || host.vote.is_none_or(|vote| vote == candidate))?;
     require(ballot.end >= end(&host.log))?;
     host.role = match host.role {
-        Role::Remnant | Role::Pledged => Role::Pledged,
+        Role::Recovered | Role::Pledged => Role::Pledged,
         Role::Follower | Role::Leader => Role::Follower,
     };
     (host.term, host.vote, host.survey, host.tombstone) = (term, Some(candidate), None, None);
@@ -149,14 +149,14 @@ pub fn vote(world: &mut World, by: HostId, candidate: HostId, term: Term) -> Ena
 pub fn win(model: &CrewModel, world: &mut World, by: HostId) -> Enabled {
     let (me, host) = (world.identity(by), world.host(by));
     let (term, log_end) = (host.term, end(&host.log));
-    require(host.role != Role::Remnant)?;
+    require(host.role != Role::Recovered)?;
     let ballot = *world.ballot(by, term)?;
     require(ballot.votes.meets(me) && ballot.end == log_end && ballot.crew.has_quorum(ballot.votes))?;
     require(!ballot.founding || ballot.votes == ballot.crew.all() || model.has(Flaw::FoundByMajority))?;
     if !ballot.founding || !model.has(Flaw::FoundByMajority) {
         world.ballots.retain(|other| *other != ballot);
     }
-    begin_reign(world, by, 0);
+    begin_leadership(world, by, 0);
     propose(world, by, if ballot.founding { Content::Founding(ballot.crew) } else { Content::Turn })?;
     let host = world.host_mut(by);
     host.applied = in_force(&host.log, host.applied);
@@ -168,8 +168,8 @@ fn changeable(world: &mut World, by: HostId) -> Option<Crew> {
     let host = world.host(by);
     let (crew, term) = (host.crew(), host.term);
     require(!host.has_pending_change())?;
-    let reign = world.reign(by, term)?;
-    require(end(&reign.log[..reign.commit]).term == term)?;
+    let leadership = world.leadership(by, term)?;
+    require(end(&leadership.log[..leadership.commit]).term == term)?;
     Some(crew)
 }
 
@@ -182,8 +182,8 @@ pub fn swap(world: &mut World, by: HostId, pairs: &[(HostId, HostId)]) -> Enable
         require(out == into || !incoming.meets(Members::on(into)))?;
         incoming = incoming.without(Members::on(out)).with(world.identity(into));
         let joiner = world.host_mut(into);
-        // A remnant does not let a deposed leader overwrite what a later one gave it.
-        require(joiner.role == Role::Remnant && end(&joiner.log).term <= term)?;
+        // A recovered replica does not let a deposed leader overwrite what a later one gave it.
+        require(joiner.role == Role::Recovered && end(&joiner.log).term <= term)?;
         (joiner.role, joiner.term, joiner.vote) = (Role::Follower, term, Some(by));
         (joiner.survey, joiner.tombstone) = (None, None);
     }

@@ -1,4 +1,4 @@
-//! Restarts, retirement, and the refounding of a crew that has lost its majority.
+//! Restarts, retirement, and the re-forming of a crew that has lost its majority.
 
 use super::state::{Ballot, Crew, Host, HostId, Members, News, Role, Survey, Term, World};
 use super::state::{crews, end, in_force};
@@ -9,14 +9,14 @@ pub const EPOCH: Term = 16;
 
 /// The host gives up its identity for good.
 fn seal(model: &CrewModel, world: &mut World, id: HostId) {
-    if model.shortcut.is_some() && world.host(id).role != Role::Remnant {
+    if model.shortcut.is_some() && world.host(id).role != Role::Recovered {
         world.host_mut(id).survivor = Some(shortcut::survivor(world, id));
     }
     let host = world.host_mut(id);
-    if host.role != Role::Remnant {
+    if host.role != Role::Recovered {
         host.incarnation += 1;
     }
-    (host.role, host.term, host.vote, host.synced) = (Role::Remnant, 0, None, host.log.len());
+    (host.role, host.term, host.vote, host.synced) = (Role::Recovered, 0, None, host.log.len());
 }
 
 /// `entries` is how much of the log the disk has, if not all that was synced.
@@ -29,7 +29,7 @@ pub fn restart(model: &CrewModel, world: &mut World, by: HostId, entries: Option
     if model.has(Flaw::ReuseIdentity) {
         (host.role, host.term) = (Role::Follower, end(&host.log).term);
     } else {
-        (host.role, host.incarnation) = (Role::Remnant, host.incarnation + 1);
+        (host.role, host.incarnation) = (Role::Recovered, host.incarnation + 1);
     }
     Some(())
 }
@@ -94,7 +94,7 @@ pub fn ask(model: &CrewModel, world: &mut World, by: HostId, of: HostId) -> Enab
     Some(())
 }
 
-pub fn refound(model: &CrewModel, world: &mut World, by: HostId) -> Enabled {
+pub fn reform(model: &CrewModel, world: &mut World, by: HostId) -> Enabled {
     let me = world.identity(by);
     let Survey { about: News { crew: old, at, .. }, fresh, logs, survivors } =
         world.host_mut(by).survey.take()?;

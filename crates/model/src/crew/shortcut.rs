@@ -61,5 +61,5 @@ pub(super) fn survivor(world: &World, id: HostId) -> Survivor {
 
 /// This model has no clock. All that a lease says is that no later term has a leader yet.
 fn may_hold_lease(world: &World, term: Term) -> bool {
-    world.reigns.iter().all(|reign| reign.term <= term)
+    world.leaderships.iter().all(|leadership| leadership.term <= term)
 }

@@ -1,7 +1,7 @@
 //! Hosts, logs and everything ever sent.
 //!
 //! There is no set of packets. What a leader or candidate has said stays readable for ever, in a
-//! [`Reign`] or a [`Ballot`], and anyone may act on any part of it at any time or never. That covers
+//! [`Leadership`] or a [`Ballot`], and anyone may act on any part of it at any time or never. That covers
 //! loss, delay, duplication and reordering with far fewer states.
 
 use std::fmt;
@@ -156,7 +156,7 @@ pub fn in_force(log: &[Entry], commit: usize) -> usize {
 pub enum Role {
     /// Has no identity that votes: sealed, restarted, or never a member. It may have a log.
     #[default]
-    Remnant,
+    Recovered,
     /// Has voted for a founding, and does not hold its entry yet.
     Pledged,
     Follower,
@@ -172,7 +172,7 @@ pub struct News {
     pub crew: Crew,
 }
 
-/// A remnant's question to the hosts of a crew. Answers go stale while it waits for the rest.
+/// A recovered replica's question to the hosts of a crew. Answers go stale while it waits for the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Survey {
     pub about: News,
@@ -222,7 +222,7 @@ impl Host {
 
 /// All that one leader sent, and all that was sent back. It outlives the leader.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Reign {
+pub struct Leadership {
     pub term: Term,
     pub leader: HostId,
     pub log: Vec<Entry>,
@@ -265,7 +265,7 @@ pub struct Bounds {
 pub struct World {
     pub hosts: [Host; HOSTS],
     /// Both lists are kept sorted, so that the order in which things happened does not split states.
-    pub reigns: Vec<Reign>,
+    pub leaderships: Vec<Leadership>,
     pub ballots: Vec<Ballot>,
     pub left: Bounds,
     /// The history that clients have seen.
@@ -291,8 +291,8 @@ impl World {
         Members::one(host, self.host(host).incarnation)
     }
 
-    pub fn reign(&mut self, leader: HostId, term: Term) -> Option<&mut Reign> {
-        self.reigns.iter_mut().find(|reign| (reign.leader, reign.term) == (leader, term))
+    pub fn leadership(&mut self, leader: HostId, term: Term) -> Option<&mut Leadership> {
+        self.leaderships.iter_mut().find(|leadership| (leadership.leader, leadership.term) == (leader, term))
     }
 
     pub fn ballot(&mut self, candidate: HostId, term: Term) -> Option<&mut Ballot> {

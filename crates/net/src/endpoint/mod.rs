@@ -1,7 +1,7 @@
 //! The endpoint as its owner sees it. The files beside this one are the steps of its loop.
 
+mod acceptor;
 mod control;
-mod door;
 mod flush;
 mod forwarding;
 mod lifecycle;
@@ -23,7 +23,7 @@ use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
 use statite_sky::{CellId, HostId, ProcessId, SiteName};
 
-use self::door::Door;
+use self::acceptor::Acceptor;
 pub(crate) use self::forwarding::Flows;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::Calling;
@@ -119,7 +119,7 @@ pub struct Endpoint {
     waker: Waker,
     quic: quinn_proto::Endpoint,
     dialling: Arc<QuicClientConfig>,
-    door: Option<Door>,
+    acceptor: Option<Acceptor>,
     links: Table,
     routes: FxHashMap<Peer, Route>,
     calling: Calling,
@@ -146,10 +146,10 @@ impl Endpoint {
         let Config { credential, bind: address, .. } = &config;
         let identity = credential.identity();
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
-        let door = match identity {
+        let acceptor = match identity {
             Identity::Host(_) => {
                 let tls = tls::accepting(&config).map_err(unusable)?;
-                Some(Door::new(ServerConfig::with_crypto(tls)))
+                Some(Acceptor::new(ServerConfig::with_crypto(tls)))
             }
             _ => None,
         };
@@ -160,9 +160,14 @@ impl Endpoint {
         Ok(Self {
             socket: Socket::bind(*address, config.packet_size()).map_err(unbound)?,
             waker,
-            quic: quinn_proto::Endpoint::new(quic_config, door.as_ref().map(Door::config), false, None),
+            quic: quinn_proto::Endpoint::new(
+                quic_config,
+                acceptor.as_ref().map(Acceptor::config),
+                false,
+                None,
+            ),
             dialling: tls::dialling(&config).map_err(unusable)?,
-            door,
+            acceptor,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
             calling: Calling::default(),

@@ -88,7 +88,7 @@ impl Endpoint {
         }
         let Some(end) = certificate.expires else { return Ok(Verdict::Admit) };
         let may_wait = shared.agreed_time().is_none() && !matches!(link.stage, Stage::Open(_));
-        let is_starting_host = self.door.is_some() && now < self.bound_at + AGREEMENT_TIMEOUT;
+        let is_starting_host = self.acceptor.is_some() && now < self.bound_at + AGREEMENT_TIMEOUT;
         match certificate.has_expired(shared.time()) {
             true if may_wait && now < link.since + AGREEMENT_TIMEOUT => Ok(Verdict::Wait),
             true => Err(invalid(Invalid::Expired(end))),
@@ -99,7 +99,7 @@ impl Endpoint {
 
     /// A host asks every host once, so that it knows the time before the first token that expires comes.
     fn wants_time_from(&self, proof: &Proof) -> bool {
-        let (is_host, expires) = (self.door.is_some(), proof.certificate.expires.is_some());
+        let (is_host, expires) = (self.acceptor.is_some(), proof.certificate.expires.is_some());
         let is_unsure = || self.config.shared.agreed_time().is_none();
         self.other_clock(&proof.certificate).is_some()
             && ((is_host && self.config.plane == Plane::Live && !proof.has_told_time)
@@ -140,8 +140,8 @@ impl Endpoint {
 
     fn configure_tls(&mut self, config: &Config) -> Result<(), tls::Error> {
         let dialling = tls::dialling(config)?;
-        if let Some(door) = &mut self.door {
-            door.set_tls(tls::accepting(config)?);
+        if let Some(acceptor) = &mut self.acceptor {
+            acceptor.set_tls(tls::accepting(config)?);
         }
         self.dialling = dialling;
         Ok(())

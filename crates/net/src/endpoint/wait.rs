@@ -6,7 +6,7 @@ use std::time::Instant;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::time::TimeSpec;
 
-use super::{Door, Endpoint};
+use super::{Acceptor, Endpoint};
 
 impl Endpoint {
     /// Sleeps until a packet arrives, a [`Waker`](crate::Waker) wakes it, a flush is due or `until` comes.
@@ -37,8 +37,8 @@ impl Endpoint {
     /// When `receive` and `flush` must next be called even if no packet comes.
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
-        let door = self.door.as_ref().and_then(Door::deadline);
-        [self.links.next_deadline(), self.calling.due, self.review_at, door, undelivered]
+        let acceptor = self.acceptor.as_ref().and_then(Acceptor::deadline);
+        [self.links.next_deadline(), self.calling.due, self.review_at, acceptor, undelivered]
             .into_iter()
             .flatten()
             .min()

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Action, Blueprint, CopyId, Job, JobReport, Order, Origin, SessionId};
+use crate::{Action, CopyId, CopySpec, Job, JobReport, Order, Origin, SessionId};
 
 /// A few keep a disk busy. With more, all would end together at the last moment, and none could be replaying meanwhile.
 const LOADS_AT_ONCE: usize = 4;
@@ -14,7 +14,7 @@ const LOADS_AT_ONCE: usize = 4;
 pub(super) struct Copies {
     live: BTreeMap<SessionId, Live>,
     /// Copies that wait to load a base from this host's disk, oldest first.
-    waiting: VecDeque<Blueprint>,
+    waiting: VecDeque<CopySpec>,
 }
 
 struct Live {
@@ -29,27 +29,27 @@ struct Live {
 
 impl Copies {
     /// The session's earlier copy must have been dropped.
-    pub fn build(&mut self, blueprint: Blueprint, actions: &mut Vec<Action>) {
-        match blueprint.from {
-            Origin::Base(_) => self.waiting.push_back(blueprint),
-            Origin::Genesis | Origin::Fetch => self.start(blueprint, false, actions),
+    pub fn build(&mut self, copy_spec: CopySpec, actions: &mut Vec<Action>) {
+        match copy_spec.from {
+            Origin::Base(_) => self.waiting.push_back(copy_spec),
+            Origin::Genesis | Origin::Fetch => self.start(copy_spec, false, actions),
         }
     }
 
     pub fn start_loads(&mut self, actions: &mut Vec<Action>) {
-        while let Some(blueprint) = self
+        while let Some(copy_spec) = self
             .waiting
             .pop_front_if(|_| self.live.values().filter(|it| it.is_loading).count() < LOADS_AT_ONCE)
         {
-            self.start(blueprint, true, actions);
+            self.start(copy_spec, true, actions);
         }
     }
 
-    fn start(&mut self, blueprint: Blueprint, is_loading: bool, actions: &mut Vec<Action>) {
+    fn start(&mut self, copy_spec: CopySpec, is_loading: bool, actions: &mut Vec<Action>) {
         let live =
-            Live { id: blueprint.copy, is_loading, last_job: 0, next_report: 0, early: BTreeMap::new() };
-        self.live.insert(blueprint.session, live);
-        actions.push(Action::Build(blueprint));
+            Live { id: copy_spec.copy, is_loading, last_job: 0, next_report: 0, early: BTreeMap::new() };
+        self.live.insert(copy_spec.session, live);
+        actions.push(Action::Build(copy_spec));
     }
 
     pub fn order(&mut self, session: SessionId, copy: CopyId, order: Order, actions: &mut Vec<Action>) {
@@ -60,7 +60,7 @@ impl Copies {
     }
 
     pub fn drop(&mut self, session: SessionId, actions: &mut Vec<Action>) {
-        self.waiting.retain(|blueprint| blueprint.session != session);
+        self.waiting.retain(|copy_spec| copy_spec.session != session);
         actions.extend(self.live.remove(&session).map(|_| Action::DropCopy { session }));
     }
 
@@ -88,16 +88,9 @@ mod tests {
     use super::*;
     use crate::{CopyReport, Position, fixtures};
 
-    fn blueprint(number: u8, from: Origin) -> Blueprint {
+    fn copy_spec(number: u8, from: Origin) -> CopySpec {
         let (session, copy) = (SessionId([number; 16]), CopyId(number.into()));
-        Blueprint {
-            session,
-            copy,
-            charter: fixtures::charter().into(),
-            from,
-            bundle: [0; 32],
-            peers: Vec::new(),
-        }
+        CopySpec { session, copy, spec: fixtures::spec().into(), from, bundle: [0; 32], peers: Vec::new() }
     }
 
     fn report(number: u8, job: u64) -> JobReport {
@@ -109,7 +102,7 @@ mod tests {
     #[test]
     fn a_report_that_overtakes_another_waits_for_it() {
         let (mut copies, mut delivered) = (Copies::default(), Vec::new());
-        copies.build(blueprint(1, Origin::Genesis), &mut Vec::new());
+        copies.build(copy_spec(1, Origin::Genesis), &mut Vec::new());
         for job in [0, 3, 2, 1, 4] {
             copies.on_report(report(1, job), |report| delivered.push(report.job));
         }
@@ -122,11 +115,11 @@ mod tests {
         let started = |copies: &mut Copies| {
             let mut actions = Vec::new();
             copies.start_loads(&mut actions);
-            let copy = |action| if let Action::Build(blueprint) = action { blueprint.copy.0 } else { 0 };
+            let copy = |action| if let Action::Build(copy_spec) = action { copy_spec.copy.0 } else { 0 };
             actions.into_iter().map(copy).collect::<Vec<_>>()
         };
         let mut copies = Copies::default();
-        (1..=8).for_each(|it| copies.build(blueprint(it, Origin::Base(Position::GENESIS)), &mut Vec::new()));
+        (1..=8).for_each(|it| copies.build(copy_spec(it, Origin::Base(Position::GENESIS)), &mut Vec::new()));
         assert_eq!(started(&mut copies), [1, 2, 3, 4]);
         copies.on_report(report(1, 0), drop);
         [2, 5].into_iter().for_each(|it| copies.drop(SessionId([it; 16]), &mut Vec::new()));

@@ -20,7 +20,7 @@ use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
 use crate::wire::{HostStatus, Request, Response, Role};
-use crate::{Action, BundleHash, Charter, HostId, Input, Notice, SessionId, Settings, Stored, Time};
+use crate::{Action, BundleHash, HostId, Input, Notice, SessionId, SessionSpec, Settings, Stored, Time};
 
 /// Also how soon a connection to a host that has restarted is made again.
 const GREET_EVERY: Duration = Duration::from_secs(1);
@@ -98,9 +98,9 @@ impl Driver {
 
     fn meet(&mut self, now: Time, need: Need, actions: &mut Vec<Action>) {
         match need {
-            Need::Build(blueprint) => {
-                self.meet(now, Need::DropCopy(blueprint.session), actions);
-                self.copies.build(blueprint, actions);
+            Need::Build(copy_spec) => {
+                self.meet(now, Need::DropCopy(copy_spec.session), actions);
+                self.copies.build(copy_spec, actions);
                 self.greet_at = now;
             }
             Need::Order { session, copy, order } => self.copies.order(session, copy, order, actions),
@@ -143,10 +143,10 @@ impl Driver {
     }
 
     /// Founds a restored session, whose first base an operator has put on this host's disk.
-    pub fn found_from_base(&mut self, now: Time, charter: Charter) -> Response {
-        let (session, base) = (charter.id(), charter.start());
+    pub fn found_from_base(&mut self, now: Time, spec: SessionSpec) -> Response {
+        let (session, base) = (spec.id(), spec.start());
         let is_new = !self.node.knows(session);
-        let response = self.node.operate(now, Request::Found(charter));
+        let response = self.node.operate(now, Request::Found(spec));
         match response {
             _ if !is_new => {}
             Response::Done => self.transfers.adopt(session, base),
@@ -204,7 +204,7 @@ impl Driver {
         let (latest, _) = self.leaving.filter(|&(_, check_at)| now >= check_at)?;
         self.leaving = Some((latest, now + DRAIN_CHECK));
         let sessions = self.status(now).sessions;
-        let needed = sessions.iter().filter(|held| held.role != Role::Remnant && !held.is_closed()).count();
+        let needed = sessions.iter().filter(|held| held.role != Role::Recovered && !held.is_closed()).count();
         (needed == 0 || now >= latest).then_some(needed)
     }
 }

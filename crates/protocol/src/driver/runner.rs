@@ -7,7 +7,7 @@ use crate::{App, Batch, CopyId, CopyReport, Entry, JobReport, Machine, SessionId
 pub struct Runner<A> {
     session: SessionId,
     copy: CopyId,
-    /// `None` until the copy is built, while it leaps, and once nothing more may be run on it or cut from it.
+    /// `None` until the copy is built, during a delta sync, and once nothing more may be run on it or cut from it.
     machine: Option<Box<Machine<A>>>,
     next_job: u64,
 }
@@ -26,17 +26,20 @@ impl<A: App> Runner<A> {
         self.machine.as_deref_mut()
     }
 
-    /// Gives the instance up, to be freed, or to be patched by a leap and then installed again.
+    /// Gives the instance up, to be freed, or to be patched by a delta sync and then installed again.
     pub fn take_machine(&mut self) -> Option<Machine<A>> {
         self.machine.take().map(|machine| *machine)
     }
 
-    /// Ends the build, which is job 0, or a leap.
+    /// Ends the build, which is job 0, or a delta sync.
     pub fn install(&mut self, job: u64, built: Result<Machine<A>, String>) -> JobReport {
         self.machine = None;
         let report = built.map_or_else(CopyReport::Failed, |machine| {
-            let bookmark = &self.machine.insert(Box::new(machine)).bookmark;
-            CopyReport::Ready { position: bookmark.position, ledger: bookmark.ledger.clone().into() }
+            let base_metadata = &self.machine.insert(Box::new(machine)).base_metadata;
+            CopyReport::Ready {
+                position: base_metadata.position,
+                ledger: base_metadata.ledger.clone().into(),
+            }
         });
         self.report(job, report)
     }

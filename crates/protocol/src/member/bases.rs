@@ -67,7 +67,7 @@ impl Bases {
     }
 
     /// Whether a base is on disk but the log has not yet reached or committed it.
-    pub fn is_ripening(&self, consensus: &Consensus) -> bool {
+    pub fn awaits_commit(&self, consensus: &Consensus) -> bool {
         self.stored.last().is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
     }
 

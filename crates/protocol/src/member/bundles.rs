@@ -10,7 +10,7 @@ use crate::{Action, BundleHash, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// Every bundle that a member's bases and log may name. It is in the papers, so that a host which has restarted
+/// Every bundle that a member's bases and log may name. It is in the metadata, so that a host which has restarted
 /// deletes none of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Versions {

@@ -21,8 +21,8 @@ use super::translate;
 use crate::context::Context;
 use crate::wire::{self, Duty, MemberMessage, RaftMessage, Relay, Tombstone};
 use crate::{
-    BundleHash, Charter, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId,
-    Notice, Position, SessionId, StoredLog, Term, Ticket, Time, Write,
+    BundleHash, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
+    Position, SessionId, SessionSpec, StoredLog, Term, Ticket, Time, Write,
 };
 
 /// Beyond this much unsynced log, a follower drops entries and a source stops running turns.
@@ -38,8 +38,8 @@ const SPLIT_TICKS: usize = 10;
 
 /// What a restarted host must know to make sense of a log.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Papers {
-    pub charter: Arc<Charter>,
+pub(crate) struct ReplicaMetadata {
+    pub spec: Arc<SessionSpec>,
     pub member: MemberId,
     pub newest_crew: Crew,
     pub committed_crew: Position,
@@ -48,9 +48,9 @@ pub(crate) struct Papers {
     pub versions: Versions,
 }
 
-impl Papers {
+impl ReplicaMetadata {
     pub fn is_of(&self, session: SessionId, host: HostId) -> bool {
-        self.charter.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
+        self.spec.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
     }
 }
 
@@ -70,7 +70,7 @@ struct Unsynced {
 
 pub(crate) struct Consensus {
     pub me: MemberId,
-    pub charter: Arc<Charter>,
+    pub spec: Arc<SessionSpec>,
     pub(super) raft: Raft<Log>,
     pub(super) lease: Lease,
     unsynced: VecDeque<Unsynced>,
@@ -79,8 +79,8 @@ pub(crate) struct Consensus {
     gathering: Gathering,
     last_followed: Option<MemberId>,
     relays: Relays,
-    /// The newest and the committed crew, as the papers on disk have them.
-    on_paper: Option<(Position, Position)>,
+    /// The newest and the committed crew, as the metadata on disk has them.
+    in_metadata: Option<(Position, Position)>,
     tombstone: Option<Tombstone>,
     versions: Versions,
 }
@@ -88,7 +88,7 @@ pub(crate) struct Consensus {
 impl Consensus {
     pub fn new(
         ctx: &mut Context,
-        charter: Arc<Charter>,
+        spec: Arc<SessionSpec>,
         me: MemberId,
         crew: Crew,
         log: StoredLog,
@@ -115,7 +115,7 @@ impl Consensus {
         let mut consensus = Self {
             me,
             versions,
-            charter,
+            spec,
             raft,
             lease,
             unsynced,
@@ -124,10 +124,10 @@ impl Consensus {
             gathering,
             last_followed: None,
             relays: Relays::default(),
-            on_paper: None,
+            in_metadata: None,
             tombstone: None,
         };
-        consensus.write_papers(ctx);
+        consensus.write_metadata(ctx);
         consensus
     }
 
@@ -153,7 +153,7 @@ impl Consensus {
 
     /// Whether the session has had no source before this term's.
     pub fn is_first_term(&self) -> bool {
-        self.term() <= self.charter.start().term.next()
+        self.term() <= self.spec.start().term.next()
     }
 
     pub fn leader(&self) -> Option<MemberId> {
@@ -276,20 +276,20 @@ impl Consensus {
         self.raft.tick();
         // A member whose log has not reached its own crew's entry may lack what that crew holds.
         let eligible = self.end() >= self.crew().since && !self.is_leader();
-        let overdue = self.raft.election_elapsed.checked_sub(self.patience(duty));
+        let overdue = self.raft.election_elapsed.checked_sub(self.election_timeout(duty));
         if eligible && overdue.is_some_and(|ticks| ticks % PRE_VOTE_TICKS == 0) {
             self.stand(ctx);
         }
     }
 
     /// Ticks without a leader before this member stands.
-    fn patience(&self, duty: Duty) -> usize {
+    fn election_timeout(&self, duty: Duty) -> usize {
         let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
         let by_duty = match duty {
             // A member on its way out would have to step down again at once.
             _ if !self.log().newest_crew().voters.contains(&self.me) => 8 + rank,
             Duty::Standby | Duty::Successor { standby: true, .. } => 1,
-            Duty::Successor { .. } | Duty::Witness => 4 + rank,
+            Duty::Successor { .. } | Duty::Follower => 4 + rank,
         };
         // After a split vote the same order would only split it again.
         let split = self.raft.state == StateRole::Candidate;
@@ -311,7 +311,7 @@ impl Consensus {
     /// Steps down, so that the next leader's term is above one that the outside world has seen.
     pub fn exceed(&mut self, seen: Term) {
         if seen >= self.term() && seen.0 < translate::SANE / 2 {
-            self.raft.become_follower(seen.leap(self.me.0).0, raft::INVALID_ID);
+            self.raft.become_follower(seen.jump(self.me.0).0, raft::INVALID_ID);
         }
     }
 
@@ -373,7 +373,7 @@ impl Consensus {
             *self.log_mut() = Log::new(StoredLog::after(start), crew);
             self.raft.raft_log.stable_snap(start.index.0);
             self.raft.on_persist_snap(start.index.0);
-            self.write_papers(ctx);
+            self.write_metadata(ctx);
             self.write(ctx, Write::Restart(start), 0);
         }
 
@@ -382,7 +382,7 @@ impl Consensus {
         if let Some(last) = entries.last().map(|entry| entry.position) {
             self.log_mut().append(&entries);
             self.raft.raft_log.stable_entries(last.index.0, last.term.0);
-            self.write_papers(ctx);
+            self.write_metadata(ctx);
             let bytes = entries.iter().map(|entry| entry.data.len()).sum();
             self.write(ctx, Write::Append(entries), bytes);
         }
@@ -397,7 +397,7 @@ impl Consensus {
             if self.raft.apply_conf_change(&translate::conf_change(self.crew(), &crew)).is_ok() {
                 self.lease.keep_only(&crew);
                 self.log_mut().crew = crew.clone();
-                self.write_papers(ctx);
+                self.write_metadata(ctx);
                 ctx.notice(Notice::CrewChanged(crew));
             }
         }
@@ -414,10 +414,10 @@ impl Consensus {
         self.unsynced.push_back(Unsynced { ticket: ctx.write(write), through: self.end(), bytes });
     }
 
-    pub fn papers(&self) -> Papers {
+    pub fn metadata(&self) -> ReplicaMetadata {
         let (newest_crew, committed_crew) = (self.log().newest_crew().clone(), self.crew().since);
-        Papers {
-            charter: self.charter.clone(),
+        ReplicaMetadata {
+            spec: self.spec.clone(),
             member: self.me,
             newest_crew,
             committed_crew,
@@ -436,8 +436,8 @@ impl Consensus {
 
     pub fn record_versions(&mut self, ctx: &mut Context, versions: Versions) {
         if versions != self.versions {
-            (self.versions, self.on_paper) = (versions, None);
-            self.write_papers(ctx);
+            (self.versions, self.in_metadata) = (versions, None);
+            self.write_metadata(ctx);
         }
     }
 
@@ -447,14 +447,14 @@ impl Consensus {
 
     /// Only a live copy can read a close from the log, and a restart or a loss of the majority takes that away.
     pub fn record_closed(&mut self, ctx: &mut Context, tombstone: Tombstone) {
-        (self.tombstone, self.on_paper) = (Some(tombstone), None);
-        self.write_papers(ctx);
+        (self.tombstone, self.in_metadata) = (Some(tombstone), None);
+        self.write_metadata(ctx);
     }
 
-    fn write_papers(&mut self, ctx: &mut Context) {
+    fn write_metadata(&mut self, ctx: &mut Context) {
         let crews = Some((self.log().newest_crew().since, self.crew().since));
-        if std::mem::replace(&mut self.on_paper, crews) != crews {
-            self.write(ctx, Write::Papers(wire::encode(&self.papers())), 0);
+        if std::mem::replace(&mut self.in_metadata, crews) != crews {
+            self.write(ctx, Write::Metadata(wire::encode(&self.metadata())), 0);
         }
     }
 
@@ -462,13 +462,13 @@ impl Consensus {
         self.relays.add(leader, relay);
     }
 
-    /// Sends whatever may leave. Unsynced writes are hurried to within `patience`.
-    pub fn flush(&mut self, ctx: &mut Context, patience: Duration, sending: Sending) {
+    /// Sends whatever may leave. Unsynced writes are hurried to within `longest_delay`.
+    pub fn flush(&mut self, ctx: &mut Context, longest_delay: Duration, sending: Sending) {
         let Sending { unhurried, indirect } = sending;
         self.relays.flush(ctx, self.raft.store());
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
-            ctx.sync_within(patience);
+            ctx.sync_within(longest_delay);
         }
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {

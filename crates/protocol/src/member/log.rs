@@ -125,7 +125,7 @@ impl Log {
                 self.outline.term_starts.push(entry.position);
             }
             self.outline.last = entry.position.index;
-            // A member that joins, or is refounded, starts with a crew that is ahead of its log.
+            // A member that joins, or is re-formed, starts with a crew that is ahead of its log.
             self.proposed.extend(translate::crew_in(entry).filter(|crew| crew.since > self.crew.since));
             self.appended_bytes += size(entry) as u64;
             self.recent_bytes += size(entry);

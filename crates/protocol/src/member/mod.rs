@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub(crate) use bases::{Bases, Urgency};
 pub(crate) use bundles::{Preparation, Versions};
-pub(crate) use consensus::{Consensus, Papers, Sending};
+pub(crate) use consensus::{Consensus, ReplicaMetadata, Sending};
 pub(crate) use damage::Damage;
 pub(crate) use meter::Work;
 pub(crate) use projection::Projection;
@@ -37,7 +37,7 @@ use crate::{
 
 /// A client that has not said hello for this long is taken to be away.
 const VISIT: Duration = Duration::from_millis(600);
-const MAX_VISITORS: usize = 64;
+const MAX_LOCAL_CLIENTS: usize = 64;
 /// Long enough for one of a client's hellos to be lost.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(250);
 const REBUILD_AFTER: Duration = Duration::from_millis(250);
@@ -47,7 +47,7 @@ pub(crate) struct Member {
     pub preparation: Preparation,
     bases: Bases,
     copy: Option<Projection>,
-    visitors: Visitors,
+    local_clients: LocalClients,
     needs: Needs,
     rebuild_at: Time,
     /// The host has no processor time for the copy. As the source it runs no turns, and as a follower it replays none.
@@ -56,10 +56,10 @@ pub(crate) struct Member {
     pub source_is_stopped: bool,
 }
 
-pub(crate) type Visitors = BTreeMap<ClientId, Visitor>;
+pub(crate) type LocalClients = BTreeMap<ClientId, LocalClient>;
 
 /// A client that is in touch with this host.
-pub(crate) struct Visitor {
+pub(crate) struct LocalClient {
     pub hello: Hello,
     pub at: Time,
     pub answered: bool,
@@ -71,7 +71,7 @@ pub(crate) struct Visitor {
 }
 
 /// What a member should hold, and where it can get it.
-pub(crate) struct Upkeep<'a> {
+pub(crate) struct Requirements<'a> {
     pub donors: &'a [HostId],
     pub urgency: Urgency,
     pub waits_to_load: bool,
@@ -89,7 +89,7 @@ impl Member {
             preparation: Preparation::default(),
             bases,
             copy,
-            visitors: BTreeMap::new(),
+            local_clients: BTreeMap::new(),
             needs,
             rebuild_at: Time::ZERO,
             is_paused: false,
@@ -159,53 +159,57 @@ impl Member {
         self.copy.as_mut().map(|copy| copy.take_activity(now)).unwrap_or_default()
     }
 
-    pub fn visitors(&self) -> &Visitors {
-        &self.visitors
+    pub fn local_clients(&self) -> &LocalClients {
+        &self.local_clients
     }
 
     /// Whether some client says that the source is not serving it.
     pub fn hears_complaint(&self) -> bool {
-        self.visitors.values().any(|visitor| visitor.complaint.is_some())
+        self.local_clients.values().any(|local_client| local_client.complaint.is_some())
     }
 
-    /// Has every visitor's hello answered again.
+    /// Has every local client's hello answered again.
     pub fn reopen_hellos(&mut self) {
-        self.visitors.values_mut().for_each(|visitor| visitor.answered = false);
+        self.local_clients.values_mut().for_each(|local_client| local_client.answered = false);
     }
 
     /// What a source may emit from, unless that is older than `least`: the committed ledger, and those whom it answers.
-    pub fn audience(&mut self, least: Index) -> Option<(&mut Consensus, &Ledger, &mut Visitors)> {
+    pub fn serving_state(&mut self, least: Index) -> Option<(&mut Consensus, &Ledger, &mut LocalClients)> {
         let (ledger, at) = self.copy.as_ref()?.committed_ledger(&self.consensus)?;
-        (at.index >= least).then_some((&mut self.consensus, ledger, &mut self.visitors))
+        (at.index >= least).then_some((&mut self.consensus, ledger, &mut self.local_clients))
     }
 
     pub fn on_goodbye(&mut self, client: ClientId) {
-        self.visitors.remove(&client);
+        self.local_clients.remove(&client);
     }
 
     pub fn on_hello(&mut self, now: Time, client: ClientId, hello: Hello) {
-        if self.visitors.len() < MAX_VISITORS || self.visitors.contains_key(&client) {
+        if self.local_clients.len() < MAX_LOCAL_CLIENTS || self.local_clients.contains_key(&client) {
             let stands = |&(by, at): &(u64, Time)| by != hello.holder.nonce && now.since(at) < COMPLAINT_LIFE;
-            let anothers = self.visitors.get(&client).and_then(|visitor| visitor.complaint).filter(stands);
+            let anothers = self
+                .local_clients
+                .get(&client)
+                .and_then(|local_client| local_client.complaint)
+                .filter(stands);
             let complaint = hello.unserved.then_some((hello.holder.nonce, now)).or(anothers);
-            self.visitors
-                .insert(client, Visitor { hello, at: now, answered: false, warned: false, complaint });
+            self.local_clients
+                .insert(client, LocalClient { hello, at: now, answered: false, warned: false, complaint });
         }
     }
 
-    pub fn forget_absent_visitors(&mut self, now: Time) {
-        self.visitors.retain(|_, visitor| now.since(visitor.at) < VISIT);
+    pub fn forget_absent_local_clients(&mut self, now: Time) {
+        self.local_clients.retain(|_, local_client| now.since(local_client.at) < VISIT);
     }
 
     /// Whether the log is known to need no confirmation, or to have had it.
     pub fn is_confirmed(&self) -> bool {
-        self.ledger().map_or(Term(0), |ledger| ledger.vouched) >= self.consensus.crew().refounded
+        self.ledger().map_or(Term(0), |ledger| ledger.vouched) >= self.consensus.crew().reformed
     }
 
     /// Whether this crew may empty a host that holds entries which its recovery lacked. Clients' word is not enough,
     /// since those that saw the entries may be away.
     pub fn may_overwrite(&self) -> bool {
-        self.ledger().map_or(Term(0), |ledger| ledger.loss_accepted) >= self.consensus.crew().refounded
+        self.ledger().map_or(Term(0), |ledger| ledger.loss_accepted) >= self.consensus.crew().reformed
     }
 
     /// The committed ledger, if there is a copy to read it from.
@@ -215,7 +219,7 @@ impl Member {
 
     /// The version of the app that is committed, as far as this member knows.
     pub fn bundle(&self) -> BundleHash {
-        let logged = |ledger: &Ledger| ledger.upgrades.bundle().unwrap_or(self.consensus.charter.bundle);
+        let logged = |ledger: &Ledger| ledger.upgrades.bundle().unwrap_or(self.consensus.spec.bundle);
         self.ledger().map_or(self.consensus.versions().current, logged)
     }
 
@@ -268,11 +272,11 @@ impl Member {
             CopyReport::Ran { .. } => self.drop_copy(ctx),
             CopyReport::Diverged(divergence) => {
                 ctx.notice(Notice::Diverged { position: divergence.position, why: divergence.why });
-                self.condemn_copy(ctx);
+                self.invalidate_copy(ctx);
             }
             CopyReport::Failed(why) => {
                 ctx.notice(Notice::CopyFailed(why));
-                self.condemn_copy(ctx);
+                self.invalidate_copy(ctx);
             }
         }
     }
@@ -286,7 +290,7 @@ impl Member {
 
     /// Drops a copy that failed or diverged. The next is built from another host's state if any
     /// can be had, since the fault may lie in the base.
-    fn condemn_copy(&mut self, ctx: &mut Context) {
+    fn invalidate_copy(&mut self, ctx: &mut Context) {
         let fetching =
             self.copy.as_ref().is_some_and(|copy| copy.origin == Origin::Fetch && copy.is_building());
         if let Some(base) = self.bases.to_build_from(&self.consensus, false).filter(|_| !fetching) {
@@ -322,47 +326,50 @@ impl Member {
     }
 
     /// Makes sure that there is a base and a copy, and lets old log go.
-    pub fn keep_up(&mut self, ctx: &mut Context, upkeep: &Upkeep) {
+    pub fn keep_up(&mut self, ctx: &mut Context, requirements: &Requirements) {
         self.bases.tidy(ctx, &self.consensus);
-        self.preparation.want(ctx, &self.consensus, upkeep.bundle);
+        self.preparation.want(ctx, &self.consensus, requirements.bundle);
         self.review_versions(ctx);
         if self.copy.as_ref().is_some_and(|copy| copy.is_behind_damage(&self.consensus)) {
             self.drop_copy(ctx);
         }
-        let donor = self.bases.donor(upkeep.donors);
+        let donor = self.bases.donor(requirements.donors);
         let held = self.bases.held(&self.consensus);
 
         // A copy that cannot keep up never cuts a base, so only a fetched one lets its log be trimmed.
         let is_outgrown = self.bases.is_outgrown(ctx, &self.consensus, self.needs.state_bytes);
         let is_held = self.is_paused && !self.source_is_stopped;
         let must_restart = |copy: &Projection| {
-            copy.needs_newer_base(ctx, upkeep)
-                || (is_outgrown && copy.falls_ever_further(ctx.now, upkeep, is_held))
+            copy.needs_newer_base(ctx, requirements)
+                || (is_outgrown && copy.falls_ever_further(ctx.now, requirements, is_held))
         };
         if let Some(donor) = donor.filter(|_| self.bases.can_start(ctx))
             && self.copy.as_ref().is_some_and(must_restart)
         {
             self.drop_copy(ctx);
-            self.bases.fetch(ctx, donor, upkeep.urgency);
+            self.bases.fetch(ctx, donor, requirements.urgency);
             self.start_copy(ctx, Origin::Fetch);
         }
         match &mut self.copy {
             Some(_) if is_held => {}
             Some(copy) if self.is_paused => {
-                donor.into_iter().for_each(|donor| copy.leap_to_spare_replay(ctx, donor))
+                donor.into_iter().for_each(|donor| copy.delta_sync_to_spare_replay(ctx, donor))
             }
-            Some(copy) => donor.into_iter().for_each(|donor| copy.leap_if_behind(ctx, donor, upkeep)),
-            None if upkeep.waits_to_load && self.bases.to_build_from(&self.consensus, false).is_some() => {}
-            None if ctx.now >= self.rebuild_at => self.build(ctx, donor, upkeep.urgency),
+            Some(copy) => {
+                donor.into_iter().for_each(|donor| copy.delta_sync_if_behind(ctx, donor, requirements))
+            }
+            None if requirements.waits_to_load
+                && self.bases.to_build_from(&self.consensus, false).is_some() => {}
+            None if ctx.now >= self.rebuild_at => self.build(ctx, donor, requirements.urgency),
             None => {}
         }
 
-        let lacking = held.is_none() && !self.bases.is_ripening(&self.consensus);
+        let lacking = held.is_none() && !self.bases.awaits_commit(&self.consensus);
         if held.is_none() {
-            self.bases.hurry(ctx, upkeep.urgency);
+            self.bases.hurry(ctx, requirements.urgency);
         }
         // A base from before an upgrade would keep the old bundle, and have every rebuild run the upgrade again.
-        let is_outdated = !self.bases.is_ripening(&self.consensus)
+        let is_outdated = !self.bases.awaits_commit(&self.consensus)
             && held.zip(self.upgraded_at()).is_some_and(|(base, index)| base.index < index);
         if self.bases.can_start(ctx)
             && (lacking || is_outdated || is_outgrown)
@@ -374,7 +381,7 @@ impl Member {
         if let Some(base) = held {
             let copy_needs = self.copy.as_ref().map_or(base, Projection::needs_log_after);
             // Nobody can be sent the log across entries that cannot be read, so nobody is waited for.
-            let unwanted = upkeep.trim_through.max(self.consensus.log().readable_after());
+            let unwanted = requirements.trim_through.max(self.consensus.log().readable_after());
             self.consensus.trim(ctx, unwanted.min(base.index).min(copy_needs.index));
         }
     }
@@ -383,7 +390,9 @@ impl Member {
         let origin = match (self.bases.to_build_from(&self.consensus, donor.is_none()), donor) {
             (Some(Position::GENESIS), _) => Origin::Genesis,
             (Some(base), _) => Origin::Base(base),
-            (None, Some(donor)) if self.bases.can_start(ctx) && !self.bases.is_ripening(&self.consensus) => {
+            (None, Some(donor))
+                if self.bases.can_start(ctx) && !self.bases.awaits_commit(&self.consensus) =>
+            {
                 self.bases.fetch(ctx, donor, urgency);
                 Origin::Fetch
             }

@@ -5,44 +5,44 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Upkeep;
+use super::Requirements;
 use super::consensus::Consensus;
 use super::log::Verdict;
 use super::meter::{Forecast, Meter};
 use crate::context::{Context, Need};
 use crate::node::Activity;
 use crate::{
-    Batch, Blueprint, BundleHash, CatchUp, CopyId, HOT, HostId, Index, Ledger, Notice, Order, Origin,
-    Outcome, Position, Time, Usage,
+    Batch, BundleHash, CatchUp, CopyId, CopySpec, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome,
+    Position, Time, Usage,
 };
 
 const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
 /// A copy with little speed to spare tries changed pages if replay needs longer than this.
 const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1500);
-/// Any other copy troubles nobody by replaying, whereas a leap costs a donor a cut and the link a burst.
+/// Any other copy troubles nobody by replaying, whereas a delta sync costs a donor a cut and the link a burst.
 const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 /// How long a copy that clients are waiting for is watched, before it is judged. The log stands still meanwhile, so
 /// its backlog looks endless.
 const URGENT_TRIAL: Duration = Duration::from_millis(300);
-/// Such a copy leaps rather than replay for longer than this.
+/// Such a copy makes a delta sync rather than replay for longer than this.
 const LONGEST_AWAITED_REPLAY: Duration = Duration::from_millis(500);
-/// With less of a backlog, such a copy is slow only because the host is busy, and a leap is more work.
+/// With less of a backlog, such a copy is slow only because the host is busy, and a delta sync is more work.
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
 /// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
 const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
-/// Without leaps, a new base is fetched if replay would end this long after that base was due.
+/// Without delta syncs, a new base is fetched if replay would end this long after that base was due.
 const WORTH_A_BASE: Duration = Duration::from_secs(5);
-/// No leap ends nearer than this, and over so short a backlog the forecast is mostly noise.
-const LEAST_LEAP: Duration = Duration::from_millis(150);
+/// No delta sync ends nearer than this, and over so short a backlog the forecast is mostly noise.
+const LEAST_DELTA_SYNC: Duration = Duration::from_millis(150);
 /// A copy that has been hot and is less far behind than this has only met a busy moment on its host.
 const LEAST_RELAPSE: Duration = Duration::from_millis(800);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
 const STRAINED: f32 = 0.6;
-/// A leap may be slow only because memory was cold or the link busy, so one that gained nothing is
+/// A delta sync may be slow only because memory was cold or the link busy, so one that gained nothing is
 /// not the last. This many in a row are.
-const FUTILE_LEAPS: u32 = 3;
-/// A base that took this long has crossed a thin link, or a crowded one. So will each leap, at the cost of other bases.
+const FUTILE_DELTA_SYNCS: u32 = 3;
+/// A base that took this long has crossed a thin link, or a crowded one. So will each delta sync, at the cost of other bases.
 /// A full-size base that is early is paced to take 5 s, or twice that beside another.
 const SLOW_FETCH: Duration = Duration::from_secs(13);
 /// A copy that cannot keep up is started again no sooner than this. Its source may find a better host meanwhile.
@@ -51,7 +51,7 @@ const LEAST_LIFE: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Building,
-    Leaping { since: Time, behind: Duration },
+    DeltaSyncing { since: Time, behind: Duration },
     Running,
 }
 
@@ -75,9 +75,9 @@ pub(crate) struct Projection {
     unreleased_weight: usize,
     /// When the copy had its base, until it is first hot.
     cold_since: Option<Time>,
-    /// A leap leaves the copy about as far behind as the leap took.
-    last_leap: Duration,
-    futile_leaps: u32,
+    /// A delta sync leaves the copy about as far behind as it took.
+    last_delta_sync: Duration,
+    futile_delta_syncs: u32,
     /// When the build began, and whether its base was slow to come.
     began: Time,
     link_is_thin: bool,
@@ -88,15 +88,8 @@ impl Projection {
     pub fn build(ctx: &mut Context, consensus: &Consensus, origin: Origin, bundle: BundleHash) -> Self {
         let id = ctx.new_copy();
         let peers = consensus.crew().hosts().into_iter().filter(|&host| host != ctx.host.id).collect();
-        let charter = consensus.charter.clone();
-        ctx.need(Need::Build(Blueprint {
-            session: ctx.session,
-            copy: id,
-            charter,
-            from: origin,
-            bundle,
-            peers,
-        }));
+        let spec = consensus.spec.clone();
+        ctx.need(Need::Build(CopySpec { session: ctx.session, copy: id, spec, from: origin, bundle, peers }));
         Self {
             id,
             origin,
@@ -113,8 +106,8 @@ impl Projection {
             unreleased: VecDeque::new(),
             unreleased_weight: 0,
             cold_since: None,
-            last_leap: HOT * 2,
-            futile_leaps: 0,
+            last_delta_sync: HOT * 2,
+            futile_delta_syncs: 0,
             began: ctx.now,
             link_is_thin: false,
             is_strained: false,
@@ -227,10 +220,10 @@ impl Projection {
 
     pub fn on_ready(&mut self, now: Time, position: Position, ledger: Ledger) {
         match self.phase {
-            Phase::Leaping { since, behind } => {
-                self.last_leap = now.since(since);
-                let gained = behind > self.last_leap * 5 / 4;
-                self.futile_leaps = if gained { 0 } else { self.futile_leaps + 1 };
+            Phase::DeltaSyncing { since, behind } => {
+                self.last_delta_sync = now.since(since);
+                let gained = behind > self.last_delta_sync * 5 / 4;
+                self.futile_delta_syncs = if gained { 0 } else { self.futile_delta_syncs + 1 };
             }
             _ => {
                 self.cold_since = Some(now);
@@ -315,43 +308,44 @@ impl Projection {
     }
 
     /// Skips turns by fetching changed pages, when replay would take too long.
-    pub fn leap_if_behind(&mut self, ctx: &mut Context, donor: HostId, upkeep: &Upkeep) {
-        // Every copy falls behind a source that runs flat out, and leaping would only slow the source.
-        if upkeep.catching_up {
+    pub fn delta_sync_if_behind(&mut self, ctx: &mut Context, donor: HostId, requirements: &Requirements) {
+        // Every copy falls behind a source that runs flat out, and a delta sync would only slow the source.
+        if requirements.catching_up {
             return;
         }
-        let load = self.meter.load(upkeep.turn_rate);
+        let load = self.meter.load(requirements.turn_rate);
         self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
-        // Each leap has fewer pages to fetch than the last, and so should take less time.
+        // Each delta sync has fewer pages to fetch than the last, and so should take less time.
         let link_is_thin = self.link_is_thin && self.cold_since.is_some();
-        let promising = self.futile_leaps < if link_is_thin { 1 } else { FUTILE_LEAPS }
-            && forecast.replay_needs > self.last_leap * 2;
-        let least = if self.cold_since.is_some() { LEAST_LEAP } else { LEAST_RELAPSE };
+        let promising = self.futile_delta_syncs < if link_is_thin { 1 } else { FUTILE_DELTA_SYNCS }
+            && forecast.replay_needs > self.last_delta_sync * 2;
+        let least = if self.cold_since.is_some() { LEAST_DELTA_SYNC } else { LEAST_RELAPSE };
         let is_far = forecast.behind > least && !self.is_hot(ctx.now);
-        let gains = is_far && (promising || forecast.behind > self.last_leap * 5 / 4);
+        let gains = is_far && (promising || forecast.behind > self.last_delta_sync * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let Some(load) = load.filter(|&load| load < 1.0) else { return };
         // One window's forecast is at the mercy of a busy moment, and the load is measured over several.
         let at_load = forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load);
         let at_load = Duration::try_from_secs_f32(at_load).unwrap_or(Duration::MAX);
-        // The longer the backlog, the more a needless leap would take of the link.
-        let is_awaited = upkeep.urgency.vital && upkeep.urgency.within.is_zero();
+        // The longer the backlog, the more a needless delta sync would take of the link.
+        let is_awaited = requirements.urgency.vital && requirements.urgency.within.is_zero();
         let trial = (forecast.behind / 20).min(if is_awaited { URGENT_TRIAL } else { LONGEST_REPLAY });
         let is_measured = self.cold_since.is_none_or(|since| ctx.now.since(since) > trial);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if !is_measured => false,
-            CatchUp::Either if link_is_thin && at_load < upkeep.urgency.within => false,
-            // The last leap gained nothing, so another is worth its time only if replay would be far too slow.
-            CatchUp::Either if self.is_strained && self.futile_leaps > 0 => at_load > LONGEST_REPLAY,
+            CatchUp::Either if link_is_thin && at_load < requirements.urgency.within => false,
+            // The last delta sync gained nothing, so another is worth its time only if replay would be far too slow.
+            CatchUp::Either if self.is_strained && self.futile_delta_syncs > 0 => at_load > LONGEST_REPLAY,
             CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
             CatchUp::Either if self.origin == Origin::Fetch => {
                 let replay_needs = at_load.min(forecast.replay_needs);
-                // A backlog that built up while a base was on its way says how slow a leap would be.
-                let leap_needs = if self.link_is_thin { forecast.behind / 4 * 3 } else { Duration::ZERO };
-                forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(leap_needs)
+                // A backlog that built up while a base was on its way says how slow a delta sync would be.
+                let delta_sync_needs =
+                    if self.link_is_thin { forecast.behind / 4 * 3 } else { Duration::ZERO };
+                forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(delta_sync_needs)
             }
             CatchUp::Either if is_awaited && forecast.replay_needs > LONGEST_AWAITED_REPLAY => {
                 forecast.behind > LEAST_BACKLOG
@@ -359,44 +353,45 @@ impl Projection {
             CatchUp::Either => self.has_too_far_to_replay(ctx.now, forecast),
         };
         if wanted && gains {
-            self.leap(ctx, donor, forecast.behind);
+            self.delta_sync(ctx, donor, forecast.behind);
         }
     }
 
-    /// For a copy whose host has no processor time to replay with. A leap that fails leaves it to replay all the same.
-    pub fn leap_to_spare_replay(&mut self, ctx: &mut Context, donor: HostId) {
+    /// For a copy whose host has no processor time to replay with. A delta sync that fails leaves it to replay all the same.
+    pub fn delta_sync_to_spare_replay(&mut self, ctx: &mut Context, donor: HostId) {
         let behind = self.meter.behind_for(ctx.now);
-        let may_leap = ctx.host.settings.catch_up != CatchUp::Replay && self.phase == Phase::Running;
-        if may_leap && behind > LEAST_BACKLOG {
-            self.leap(ctx, donor, behind);
+        let may_delta_sync = ctx.host.settings.catch_up != CatchUp::Replay && self.phase == Phase::Running;
+        if may_delta_sync && behind > LEAST_BACKLOG {
+            self.delta_sync(ctx, donor, behind);
         }
     }
 
-    fn leap(&mut self, ctx: &mut Context, donor: HostId, behind: Duration) {
-        self.phase = Phase::Leaping { since: ctx.now, behind };
-        self.order(ctx, Order::Leap { donor });
-        ctx.notice(Notice::Leaping { donor, behind });
+    fn delta_sync(&mut self, ctx: &mut Context, donor: HostId, behind: Duration) {
+        self.phase = Phase::DeltaSyncing { since: ctx.now, behind };
+        self.order(ctx, Order::DeltaSync { donor });
+        ctx.notice(Notice::DeltaSyncing { donor, behind });
     }
 
-    /// Whether a copy that may not leap had better start again from a donor's state. A base on this host's own
+    /// Whether a copy that may not delta-sync had better start again from a donor's state. A base on this host's own
     /// disk can be as old as the log, and a fetched one is never given up in this way.
-    pub fn needs_newer_base(&self, ctx: &Context, upkeep: &Upkeep) -> bool {
+    pub fn needs_newer_base(&self, ctx: &Context, requirements: &Requirements) -> bool {
         let applies = ctx.host.settings.catch_up == CatchUp::Replay && self.origin != Origin::Fetch;
         let is_measured = self.cold_since.is_some_and(|since| ctx.now.since(since) > LONGEST_REPLAY);
-        let can_keep_up = !upkeep.catching_up && self.meter.load(upkeep.turn_rate).is_some_and(|it| it < 1.0);
+        let can_keep_up =
+            !requirements.catching_up && self.meter.load(requirements.turn_rate).is_some_and(|it| it < 1.0);
         let is_far = |forecast: Forecast| {
             forecast.behind > LEAST_BACKLOG
-                && forecast.replay_needs > upkeep.urgency.within.saturating_add(WORTH_A_BASE)
+                && forecast.replay_needs > requirements.urgency.within.saturating_add(WORTH_A_BASE)
         };
         applies && is_measured && can_keep_up && self.meter.forecast.is_some_and(is_far)
     }
 
     /// Whether the copy is far behind, and is held there or too slow ever to make that up.
-    pub fn falls_ever_further(&self, now: Time, upkeep: &Upkeep, is_held: bool) -> bool {
+    pub fn falls_ever_further(&self, now: Time, requirements: &Requirements, is_held: bool) -> bool {
         let is_far = self.phase == Phase::Running && self.lag(now).is_none_or(|lag| lag > LEAST_BACKLOG);
         let has_had_its_time = now.since(self.began) > LEAST_LIFE;
-        let is_too_slow =
-            !upkeep.catching_up && self.meter.load(upkeep.turn_rate).is_some_and(|load| load >= 1.0);
+        let is_too_slow = !requirements.catching_up
+            && self.meter.load(requirements.turn_rate).is_some_and(|load| load >= 1.0);
         is_far && has_had_its_time && (is_held || is_too_slow)
     }
 

@@ -1,15 +1,15 @@
-//! The three ways to a seat: founding a session, joining its crew, and refounding it.
+//! The three ways to get a replica: founding a session, joining its crew, and re-forming it.
 
 use std::sync::Arc;
 
 use super::Node;
 use super::offers::Purpose;
-use super::remnant::Remnant;
-use super::seat::Seat;
+use super::recovered_replica::RecoveredReplica;
+use super::replica::Replica;
 use crate::member::{Bases, Consensus, Member, Versions};
 use crate::wire::{MemberMessage, PeerBody, Welcome};
 use crate::{
-    Charter, Crew, HostId, Limits, MemberId, Needs, Notice, Position, SessionId, StoredLog, Time, Write,
+    Crew, HostId, Limits, MemberId, Needs, Notice, Position, SessionId, SessionSpec, StoredLog, Time, Write,
 };
 
 /// Beside its state, a copy needs room for its log's end and, now and then, a base being cut.
@@ -23,7 +23,7 @@ const DISK_PER_LOG: f64 = 2.0;
 impl Node {
     /// Why this host cannot take on `needs` beside what it holds and has promised, if it cannot.
     pub(super) fn shortage(&self, now: Time, needs: Needs) -> Option<&'static str> {
-        let held = self.seats.values().map(|seat| seat.member.needs());
+        let held = self.replicas.values().map(|replica| replica.member.needs());
         let all: Vec<_> = held.chain(self.offers.promised(now)).chain([needs]).collect();
         let cores: f32 = all.iter().map(|needs| self.host.busy_share(needs)).sum();
         let state: f64 = all.iter().map(|needs| needs.state_bytes as f64).sum();
@@ -54,36 +54,31 @@ impl Node {
         (cores >= self.shedder.room().as_follower).then_some(crate::wire::OVERLOADED)
     }
 
-    pub(super) fn found(&mut self, now: Time, charter: Charter) -> Result<(), String> {
-        let session = charter.id();
+    pub(super) fn found(&mut self, now: Time, spec: SessionSpec) -> Result<(), String> {
+        let session = spec.id();
         if self.knows(session) {
             return Ok(());
         }
-        let crew = Crew::founding(&charter);
-        if !crew.is_well_formed() || crew.hosts().len() < charter.founders.len() {
+        let crew = Crew::founding(&spec);
+        if !crew.is_well_formed() || crew.hosts().len() < spec.founders.len() {
             return Err("a session's founders must be three different hosts".into());
         }
         let reserved = |&member: &MemberId| match self.offers.purpose(member)? {
             (Purpose::Founding, needs) => Some((member, needs)),
             _ => None,
         };
-        let (me, needs) = charter.founders.iter().find_map(reserved).ok_or(
+        let (me, needs) = spec.founders.iter().find_map(reserved).ok_or(
             "this host holds no reservation for any of the founders: it lapsed, or the host restarted; reserve again",
         )?;
-        let (first, start) = (charter.founders[0] == me, charter.start());
-        let welcome = Welcome {
-            member: me,
-            charter: Arc::new(charter),
-            crew,
-            start,
-            continues_from: Default::default(),
-        };
-        let seat = self.take_seat(now, session, welcome, needs);
+        let (first, start) = (spec.founders[0] == me, spec.start());
+        let welcome =
+            Welcome { member: me, spec: Arc::new(spec), crew, start, continues_from: Default::default() };
+        let replica = self.add_replica(now, session, welcome, needs);
         if start == Position::RESTORED {
-            seat.member.start_from(start);
+            replica.member.start_from(start);
         }
         if first {
-            seat.found(false);
+            replica.found(false);
         }
         Ok(())
     }
@@ -96,21 +91,22 @@ impl Node {
         needs: Needs,
         (crew, may_overwrite): (&Crew, bool),
     ) {
-        let seated = self.seats.get(&session).map(|seat| &seat.member.consensus);
-        let stored = self.remnants.get(&session).map(|it| (it.inquest.kept(), &it.papers.newest_crew));
-        let held = seated.map(|it| (it.committed_position(), it.crew())).or(stored);
+        let joined = self.replicas.get(&session).map(|replica| &replica.member.consensus);
+        let stored =
+            self.recovered_replicas.get(&session).map(|it| (it.recovery.kept(), &it.metadata.newest_crew));
+        let held = joined.map(|it| (it.committed_position(), it.crew())).or(stored);
         let is_missing = |(committed, own): (_, &Crew)| {
             crew.was_recovered_without(committed, own.recovery_before(committed))
         };
         if !may_overwrite && held.is_some_and(is_missing) {
             return self.host.at(now, session).send(from, PeerBody::Decline);
         }
-        if let Some(consensus) = self.seats.get(&session).map(|seat| &seat.member.consensus) {
+        if let Some(consensus) = self.replicas.get(&session).map(|replica| &replica.member.consensus) {
             // A member that was removed and is wanted again comes back under a new identity.
             if !crew.contains(consensus.me) && crew.since >= consensus.crew().since {
                 self.seal(now, session);
             }
-            if self.seats.contains_key(&session) {
+            if self.replicas.contains_key(&session) {
                 return;
             }
         }
@@ -124,66 +120,67 @@ impl Node {
 
     pub(super) fn on_welcome(&mut self, now: Time, from: HostId, session: SessionId, welcome: Welcome) {
         let (me, crew) = (welcome.member, &welcome.crew);
-        let refounder =
-            crew.electors().find(|member| member.host() == from && crew.since.term == crew.refounded);
+        let reformer =
+            crew.electors().find(|member| member.host() == from && crew.since.term == crew.reformed);
         let is_sound = crew.is_well_formed() && crew.contains(me) && welcome.is_of(session);
         // A welcome that was held up must not cost this host a log from a later term.
-        let is_stale = self.remnants.get(&session).is_some_and(|remnant| remnant.log.end() > crew.since);
-        if let Some((Purpose::Joining(offered) | Purpose::Refounding(offered), needs)) =
+        let is_stale =
+            self.recovered_replicas.get(&session).is_some_and(|recovered| recovered.log.end() > crew.since);
+        if let Some((Purpose::Joining(offered) | Purpose::Reforming(offered), needs)) =
             self.offers.purpose(me)
             && offered == session
             && is_sound
             && !is_stale
         {
-            self.take_seat(now, session, welcome, needs);
+            self.add_replica(now, session, welcome, needs);
         }
-        if let Some(refounder) = refounder
-            && self.seats.get(&session).is_some_and(|seat| seat.member.consensus.me == me)
+        if let Some(reformer) = reformer
+            && self.replicas.get(&session).is_some_and(|replica| replica.member.consensus.me == me)
         {
-            self.host.at(now, session).tell(me, refounder, MemberMessage::Seated);
+            self.host.at(now, session).tell(me, reformer, MemberMessage::Joined);
         }
     }
 
-    pub(super) fn refound(&mut self, now: Time, session: SessionId, crew: Crew) {
-        let Some(remnant) = self.remnants.get(&session) else { return };
+    pub(super) fn reform(&mut self, now: Time, session: SessionId, crew: Crew) {
+        let Some(recovered) = self.recovered_replicas.get(&session) else { return };
         let Some(member) = crew.electors().find(|member| member.host() == self.host.id) else { return };
-        let (start, needs) = (remnant.log.start, remnant.needs);
-        self.host.at(now, session).notice(Notice::Refounded { term: crew.refounded, log: remnant.log.end() });
-        let charter = remnant.papers.charter.clone();
-        let welcome = Welcome { member, charter, crew, start, continues_from: start.index };
-        self.take_seat(now, session, welcome, needs).found(true);
+        let (start, needs) = (recovered.log.start, recovered.needs);
+        self.host.at(now, session).notice(Notice::Reformed { term: crew.reformed, log: recovered.log.end() });
+        let spec = recovered.metadata.spec.clone();
+        let welcome = Welcome { member, spec, crew, start, continues_from: start.index };
+        self.add_replica(now, session, welcome, needs).found(true);
     }
 
     /// Reuses what the disk holds if the crew's log can continue it. Raft then finds out how much
     /// of it is right, before this member's log counts for anything.
-    fn take_seat(&mut self, now: Time, session: SessionId, welcome: Welcome, needs: Needs) -> &mut Seat {
-        let Welcome { member, charter, crew, start, continues_from } = welcome;
+    fn add_replica(&mut self, now: Time, session: SessionId, welcome: Welcome, needs: Needs) -> &mut Replica {
+        let Welcome { member, spec, crew, start, continues_from } = welcome;
         self.offers.take(member, session);
         self.tombstones.remove(&session);
-        let mut remnant = self.remnants.remove(&session);
-        let copy = remnant.as_mut().and_then(Remnant::take_copy);
-        let reusable = remnant.as_ref().filter(|remnant| {
-            remnant.log.last >= if remnant.base().is_some() { continues_from } else { start.index }
+        let mut recovered = self.recovered_replicas.remove(&session);
+        let copy = recovered.as_mut().and_then(RecoveredReplica::take_copy);
+        let reusable = recovered.as_ref().filter(|recovered| {
+            recovered.log.last >= if recovered.base().is_some() { continues_from } else { start.index }
         });
-        let log = reusable.map(|remnant| remnant.log.clone());
+        let log = reusable.map(|recovered| recovered.log.clone());
         let versions =
-            remnant.as_ref().map_or(Versions::only(charter.bundle), |it| it.papers.versions.clone());
+            recovered.as_ref().map_or(Versions::only(spec.bundle), |it| it.metadata.versions.clone());
 
         let ctx = &mut self.host.at(now, session);
         let mut consensus =
-            Consensus::new(ctx, charter, member, crew, log.unwrap_or(StoredLog::after(start)), versions);
+            Consensus::new(ctx, spec, member, crew, log.unwrap_or(StoredLog::after(start)), versions);
         match reusable {
-            Some(remnant) => consensus.log_mut().damage = remnant.damage,
+            Some(recovered) => consensus.log_mut().damage = recovered.damage,
             None => consensus.write(ctx, Write::Restart(start), 0),
         }
-        let bases = Bases::found(remnant.map_or_else(Vec::new, |remnant| remnant.bases));
-        let seat = Seat::new(now, Member::new(consensus, bases, copy, needs));
-        self.seats.entry(session).insert_entry(seat).into_mut()
+        let bases = Bases::found(recovered.map_or_else(Vec::new, |recovered| recovered.bases));
+        let replica = Replica::new(now, Member::new(consensus, bases, copy, needs));
+        self.replicas.entry(session).insert_entry(replica).into_mut()
     }
 }
 
 impl Welcome {
     fn is_of(&self, session: SessionId) -> bool {
-        self.charter.id() == session && self.start.is_sane() && self.crew.since.is_sane()
+        self.spec.id() == session && self.start.is_sane() && self.crew.since.is_sane()
     }
 }

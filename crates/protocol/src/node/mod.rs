@@ -1,13 +1,13 @@
-//! One host's share of the protocol: every session that it has a seat in, data from, or a
+//! One host's share of the protocol: every session that it has a replica of, data from, or a
 //! tombstone of.
 
 mod admission;
-mod inquest;
 mod offers;
 mod operate;
 mod owner;
-mod remnant;
-mod seat;
+mod recovered_replica;
+mod recovery;
+mod replica;
 mod shedding;
 mod state;
 #[cfg(test)]
@@ -17,22 +17,22 @@ mod waiting;
 
 use std::collections::BTreeMap;
 
-use self::inquest::Finding;
+use self::recovery::Finding;
 use statite_sky::Booking;
 
 use self::offers::{Offers, Purpose};
-use self::remnant::Remnant;
-use self::seat::{Exit, Seat};
+use self::recovered_replica::RecoveredReplica;
+use self::replica::{Exit, Replica};
 use self::shedding::Shedder;
 use self::trials::Trials;
 pub(crate) use self::waiting::Activity;
 use crate::bookings::Origin;
 use crate::context::{Host, Need};
-use crate::member::{Papers, Versions, forward};
+use crate::member::{ReplicaMetadata, Versions, forward};
 use crate::source::Source;
 use crate::wire::{
-    self, ClientMessage, Enquiry, Holding, HostMessage, PeerBody, PeerMessage, Reason, Refusal, Standing,
-    Tombstone,
+    self, ClientMessage, Holding, HostMessage, PeerBody, PeerMessage, ProbeReply, Reason, RecoveryProbe,
+    Refusal, Tombstone,
 };
 use crate::wire::{Forwarded, MemberMessage};
 use crate::{
@@ -42,8 +42,8 @@ use crate::{
 
 pub(crate) struct Node {
     host: Host,
-    seats: BTreeMap<SessionId, Seat>,
-    remnants: BTreeMap<SessionId, Remnant>,
+    replicas: BTreeMap<SessionId, Replica>,
+    recovered_replicas: BTreeMap<SessionId, RecoveredReplica>,
     /// Kept for good: one is all that stops an old disk from resurrecting a session that moved on.
     tombstones: BTreeMap<SessionId, Tombstone>,
     /// The last write of a tombstone, until it is on disk.
@@ -58,12 +58,12 @@ pub(crate) struct Node {
 impl Node {
     /// `seed` must be fresh randomness at every start, since identities are drawn from it.
     pub fn new(id: HostId, settings: Settings, seed: u64, stored: Vec<Stored>, now: Time) -> Self {
-        let (seats, remnants, tombstones, offers) = Default::default();
+        let (replicas, recovered_replicas, tombstones, offers) = Default::default();
         let host = Host::new(id, settings, seed);
         let mut node = Self {
             host,
-            seats,
-            remnants,
+            replicas,
+            recovered_replicas,
             tombstones,
             unsynced_tombstone: None,
             offers,
@@ -75,13 +75,14 @@ impl Node {
         // What cannot be read is as good as wiped, and is survived in the same way.
         for stored in stored {
             match stored {
-                Stored::Member { session, papers, log, bases } => {
-                    let papers =
-                        wire::decode::<Papers>(&papers).ok().filter(|papers| papers.is_of(session, id));
+                Stored::Member { session, metadata, log, bases } => {
+                    let metadata = wire::decode::<ReplicaMetadata>(&metadata)
+                        .ok()
+                        .filter(|metadata| metadata.is_of(session, id));
                     let ctx = &mut node.host.at(now, session);
-                    let remnant =
-                        papers.map(|papers| Remnant::new(ctx, papers, log, bases, Needs::default()));
-                    node.remnants.extend(remnant.map(|remnant| (session, remnant)));
+                    let recovered = metadata
+                        .map(|metadata| RecoveredReplica::new(ctx, metadata, log, bases, Needs::default()));
+                    node.recovered_replicas.extend(recovered.map(|recovered| (session, recovered)));
                 }
                 Stored::Retired { session, tombstone } => {
                     node.tombstones
@@ -101,9 +102,9 @@ impl Node {
             Input::Synced(ticket) => {
                 self.host.sync_times.synced(now, ticket);
                 self.unsynced_tombstone.take_if(|written| *written <= ticket);
-                for (&session, seat) in &mut self.seats {
-                    if seat.member.consensus.on_synced(&mut self.host.at(now, session), ticket) {
-                        seat.wake = now;
+                for (&session, replica) in &mut self.replicas {
+                    if replica.member.consensus.on_synced(&mut self.host.at(now, session), ticket) {
+                        replica.wake = now;
                     }
                 }
                 return;
@@ -119,25 +120,25 @@ impl Node {
             | Input::Service { session, .. }
             | Input::Advice { session, .. } => session,
         };
-        let Some(seat) = self.seats.get_mut(&session) else { return };
+        let Some(replica) = self.replicas.get_mut(&session) else { return };
         let ctx = &mut self.host.at(now, session);
-        seat.wake = now;
-        match (input, &mut seat.source) {
+        replica.wake = now;
+        match (input, &mut replica.source) {
             (Input::LogRead { from, entries, .. }, _) => {
-                seat.member.consensus.on_log_read(now, from, entries)
+                replica.member.consensus.on_log_read(now, from, entries)
             }
-            (Input::Copy(JobReport { copy, report, .. }), _) if seat.member.has_copy(copy) => {
-                seat.on_copy(ctx, report);
+            (Input::Copy(JobReport { copy, report, .. }), _) if replica.member.has_copy(copy) => {
+                replica.on_copy(ctx, report);
             }
-            (Input::FetchProgress { bytes_left, .. }, _) => seat.member.on_fetch_progress(bytes_left),
-            (Input::BaseStored { base, .. }, _) => seat.member.on_base_stored(ctx, base),
+            (Input::FetchProgress { bytes_left, .. }, _) => replica.member.on_fetch_progress(bytes_left),
+            (Input::BaseStored { base, .. }, _) => replica.member.on_base_stored(ctx, base),
             (Input::BundlePrepared { bundle, outcome, .. }, _) => {
-                seat.member.preparation.on_outcome(now, bundle, outcome)
+                replica.member.preparation.on_outcome(now, bundle, outcome)
             }
             (Input::Service { term, answer, .. }, Some(source)) if source.term == term => {
                 source.on_answer(now, answer)
             }
-            (Input::Advice { advice, .. }, Some(source)) => source.on_advice(ctx, &seat.member, *advice),
+            (Input::Advice { advice, .. }, Some(source)) => source.on_advice(ctx, &replica.member, *advice),
             // An answer for a copy or a term that has since gone.
             _ => {}
         }
@@ -147,18 +148,20 @@ impl Node {
     ///
     /// `now` must be freshly read: it is what leases are checked against.
     pub fn poll(&mut self, now: Time, actions: &mut Vec<Action>) {
-        self.host.replicas = self.seats.len();
+        self.host.replicas = self.replicas.len();
         self.shed_if_due(now);
         let (mut exits, mut findings) = (Vec::new(), Vec::new());
-        for (&session, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.wake <= now) {
+        for (&session, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.wake <= now) {
             let ctx = &mut self.host.at(now, session);
-            exits.extend(seat.poll(ctx).map(|exit| (session, exit)));
-            seat.wake = ctx.wake;
+            exits.extend(replica.poll(ctx).map(|exit| (session, exit)));
+            replica.wake = ctx.wake;
         }
-        for (&session, remnant) in self.remnants.iter_mut().filter(|(_, remnant)| remnant.wake <= now) {
+        for (&session, recovered) in
+            self.recovered_replicas.iter_mut().filter(|(_, recovered)| recovered.wake <= now)
+        {
             let ctx = &mut self.host.at(now, session);
-            findings.extend(remnant.poll(ctx).map(|finding| (session, finding)));
-            remnant.wake = ctx.wake;
+            findings.extend(recovered.poll(ctx).map(|finding| (session, finding)));
+            recovered.wake = ctx.wake;
         }
 
         for (session, exit) in exits {
@@ -170,7 +173,7 @@ impl Node {
         for (session, finding) in findings {
             match finding {
                 Finding::Ended(tombstone) => self.retire(now, session, tombstone),
-                Finding::Refound(crew) => self.refound(now, session, crew),
+                Finding::Reform(crew) => self.reform(now, session, crew),
                 Finding::NoMajority | Finding::Lost => {}
             }
         }
@@ -187,8 +190,8 @@ impl Node {
 
     /// The crew of every session that this host holds data of.
     pub fn crews(&self) -> impl Iterator<Item = &Crew> {
-        let seated = self.seats.values().map(|seat| seat.member.consensus.crew());
-        seated.chain(self.remnants.values().map(|remnant| remnant.inquest.crew()))
+        let joined = self.replicas.values().map(|replica| replica.member.consensus.crew());
+        joined.chain(self.recovered_replicas.values().map(|recovered| recovered.recovery.crew()))
     }
 
     pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
@@ -196,12 +199,14 @@ impl Node {
     }
 
     pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
-        self.seats.get(&session).map(|seat| seat.member.bundle())
+        self.replicas.get(&session).map(|replica| replica.member.bundle())
     }
 
     pub fn bundles(&self) -> impl Iterator<Item = BundleHash> {
-        let seated = self.seats.values().map(|seat| seat.member.consensus.versions());
-        seated.chain(self.remnants.values().map(|it| &it.papers.versions)).flat_map(Versions::iter)
+        let joined = self.replicas.values().map(|replica| replica.member.consensus.versions());
+        joined
+            .chain(self.recovered_replicas.values().map(|it| &it.metadata.versions))
+            .flat_map(Versions::iter)
     }
 
     /// Whether this host holds the session's data or its tombstone.
@@ -211,30 +216,35 @@ impl Node {
 
     /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
     pub fn deadline(&self) -> Time {
-        let remnants = self.remnants.values().map(|remnant| remnant.wake);
-        self.seats.values().map(|seat| seat.wake).chain(remnants).min().unwrap_or(Time::NEVER)
+        let recovered_replicas = self.recovered_replicas.values().map(|recovered| recovered.wake);
+        self.replicas
+            .values()
+            .map(|replica| replica.wake)
+            .chain(recovered_replicas)
+            .min()
+            .unwrap_or(Time::NEVER)
     }
 
     fn on_log_damaged(&mut self, session: SessionId, through: Position) {
-        if let Some(seat) = self.seats.get_mut(&session) {
-            let log = seat.member.consensus.log_mut();
+        if let Some(replica) = self.replicas.get_mut(&session) {
+            let log = replica.member.consensus.log_mut();
             log.damage.note(&log.outline, through);
-        } else if let Some(remnant) = self.remnants.get_mut(&session) {
-            remnant.damage.note(&remnant.log, through);
+        } else if let Some(recovered) = self.recovered_replicas.get_mut(&session) {
+            recovered.damage.note(&recovered.log, through);
         }
     }
 
     fn on_client(&mut self, now: Time, session: SessionId, client: ClientId, message: ClientMessage) {
         let ctx = &mut self.host.at(now, session);
-        if let Some(seat) = self.seats.get_mut(&session) {
-            seat.wake = now;
-            return seat.on_client(ctx, client, message);
+        if let Some(replica) = self.replicas.get_mut(&session) {
+            replica.wake = now;
+            return replica.on_client(ctx, client, message);
         }
         // Opening never creates. A host that knows nothing of the session says nothing.
         let ClientMessage::Hello(hello) = message else { return };
         let ending = self.tombstones.get(&session).and_then(|tombstone| tombstone.ending);
         let certain = ending.map(|ending| (hello.term.next(), Reason::Ended(ending)));
-        let supposed = || Some((hello.term, self.remnants.get(&session)?.reason()?));
+        let supposed = || Some((hello.term, self.recovered_replicas.get(&session)?.reason()?));
         if let Some((term, reason)) = certain.or_else(supposed) {
             let refusal = Refusal { reason, saved_through: hello.acknowledged };
             ctx.reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });
@@ -242,56 +252,58 @@ impl Node {
     }
 
     fn on_peer(&mut self, now: Time, sender: HostId, PeerMessage { session, body }: PeerMessage) {
-        let mut seat = self.seats.get_mut(&session);
-        if let Some(seat) = &mut seat {
-            seat.wake = now;
+        let mut replica = self.replicas.get_mut(&session);
+        if let Some(replica) = &mut replica {
+            replica.wake = now;
         }
         let ctx = &mut self.host.at(now, session);
         match body {
             PeerBody::Member { from, to, message } => {
-                if let Some(seat) =
-                    seat.filter(|seat| seat.member.consensus.me == to && from.host() == sender)
+                if let Some(replica) =
+                    replica.filter(|replica| replica.member.consensus.me == to && from.host() == sender)
                 {
-                    seat.on_member(ctx, from, message);
+                    replica.on_member(ctx, from, message);
                 }
             }
             PeerBody::Forwarded(forwarded) if forwarded.to.host() != ctx.host.id => forward(ctx, *forwarded),
             PeerBody::Forwarded(forwarded) => {
                 let Forwarded { from, to, append, .. } = *forwarded;
-                if let Some(seat) = seat.filter(|seat| seat.member.consensus.me == to && append.is_append()) {
-                    seat.on_member(ctx, from, MemberMessage::Raft(append));
+                if let Some(replica) =
+                    replica.filter(|replica| replica.member.consensus.me == to && append.is_append())
+                {
+                    replica.on_member(ctx, from, MemberMessage::Raft(append));
                 }
             }
             PeerBody::Bookings(bookings) => self.host.bookings.hear(now, Origin::Peer, bookings),
             PeerBody::Accept(member) => {
-                if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
+                if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
                     source.on_accept(now, sender, member);
                 }
             }
             PeerBody::AskSpeed => self.on_speed_asked(now, sender, session),
             PeerBody::Speed(report) => {
                 ctx.host.peer_speeds.on_report(now, sender, *report);
-                seat.and_then(|seat| seat.source.as_mut()).into_iter().for_each(Source::review);
+                replica.and_then(|replica| replica.source.as_mut()).into_iter().for_each(Source::review);
             }
             PeerBody::Decline => {
-                if let Some(source) = seat.and_then(|seat| seat.source.as_mut()) {
+                if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
                     source.on_decline(ctx, sender);
                 }
             }
-            PeerBody::Standing(standing) => {
-                let remnant = self.remnants.get_mut(&session).map(|remnant| {
-                    remnant.wake = now;
-                    &mut remnant.inquest
+            PeerBody::ProbeReply(reply) => {
+                let recovered = self.recovered_replicas.get_mut(&session).map(|recovered| {
+                    recovered.wake = now;
+                    &mut recovered.recovery
                 });
-                if let Some(inquest) = seat.and_then(|seat| seat.inquest.as_mut()).or(remnant) {
-                    inquest.on_standing(now, sender, *standing);
+                if let Some(recovery) = replica.and_then(|replica| replica.recovery.as_mut()).or(recovered) {
+                    recovery.on_probe_reply(now, sender, *reply);
                 }
             }
             PeerBody::Invite { needs, crew, may_overwrite } => {
                 self.on_invite(now, sender, session, needs, (&crew, may_overwrite))
             }
             PeerBody::Welcome(welcome) => self.on_welcome(now, sender, session, *welcome),
-            PeerBody::Enquire(enquiry) => self.on_enquiry(now, sender, session, &enquiry),
+            PeerBody::RecoveryProbe(probe) => self.on_recovery_probe(now, sender, session, &probe),
             PeerBody::Release { member, tombstone } => {
                 if self.identity(session) == Some(member) {
                     self.retire(now, session, *tombstone);
@@ -300,56 +312,56 @@ impl Node {
         }
     }
 
-    fn on_enquiry(&mut self, now: Time, from: HostId, session: SessionId, enquiry: &Enquiry) {
+    fn on_recovery_probe(&mut self, now: Time, from: HostId, session: SessionId, probe: &RecoveryProbe) {
         let mut spare =
-            |host: &mut Host| self.offers.make(now, host, Purpose::Refounding(session), Needs::default());
+            |host: &mut Host| self.offers.make(now, host, Purpose::Reforming(session), Needs::default());
         let has_news =
-            |tombstone: &&Tombstone| tombstone.ending.is_some() || tombstone.crew.since > enquiry.about;
-        let holding = if let Some(seat) = self.seats.get_mut(&session) {
-            if let Some(source) = seat.source.as_mut().filter(|_| enquiry.member.host() == from) {
-                source.on_enquiry(&mut self.host.at(now, session), &seat.member, enquiry);
+            |tombstone: &&Tombstone| tombstone.ending.is_some() || tombstone.crew.since > probe.about;
+        let holding = if let Some(replica) = self.replicas.get_mut(&session) {
+            if let Some(source) = replica.source.as_mut().filter(|_| probe.member.host() == from) {
+                source.on_recovery_probe(&mut self.host.at(now, session), &replica.member, probe);
             }
-            seat.holding()
-        } else if let Some(remnant) = self.remnants.get(&session) {
-            remnant.holding(spare(&mut self.host))
+            replica.holding()
+        } else if let Some(recovered) = self.recovered_replicas.get(&session) {
+            recovered.holding(spare(&mut self.host))
         } else if let Some(tombstone) = self.tombstones.get(&session).filter(has_news) {
             Holding::Retired(tombstone.clone())
         } else {
             Holding::Nothing { spare: spare(&mut self.host) }
         };
-        let standing = Box::new(Standing { round: enquiry.round, holding });
-        self.host.at(now, session).send(from, PeerBody::Standing(standing));
+        let reply = Box::new(ProbeReply { round: probe.round, holding });
+        self.host.at(now, session).send(from, PeerBody::ProbeReply(reply));
     }
 
     /// The identity, live or dead, under which this host holds the session's data.
     fn identity(&self, session: SessionId) -> Option<MemberId> {
-        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.me);
-        seated.or(self.remnants.get(&session).map(|remnant| remnant.papers.member))
+        let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.me);
+        joined.or(self.recovered_replicas.get(&session).map(|recovered| recovered.metadata.member))
     }
 
     fn newest_crew(&self, session: SessionId) -> Option<&Crew> {
-        let seated = self.seats.get(&session).map(|seat| seat.member.consensus.log().newest_crew());
-        seated.or(self.remnants.get(&session).map(|remnant| remnant.inquest.crew()))
+        let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.log().newest_crew());
+        joined.or(self.recovered_replicas.get(&session).map(|recovered| recovered.recovery.crew()))
     }
 
     /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that
-    /// the remnant's account of it is true; if it is not, the reason to seal will come again.
+    /// the recovered replica's account of it is true; if it is not, the reason to seal will come again.
     fn seal(&mut self, now: Time, session: SessionId) {
-        if !self.seats.get(&session).is_some_and(|seat| seat.member.consensus.is_synced()) {
+        if !self.replicas.get(&session).is_some_and(|replica| replica.member.consensus.is_synced()) {
             return;
         }
-        let Some(Seat { member, .. }) = self.seats.remove(&session) else { return };
+        let Some(Replica { member, .. }) = self.replicas.remove(&session) else { return };
         let ctx = &mut self.host.at(now, session);
-        let (papers, log, needs) = (member.consensus.papers(), member.consensus.log(), member.needs());
+        let (metadata, log, needs) = (member.consensus.metadata(), member.consensus.log(), member.needs());
         let (outline, damage) = (log.outline.clone(), log.damage);
         let (bases, copy) = member.dissolve(ctx);
         ctx.notice(Notice::Sealed);
-        let mut remnant = Remnant::new(ctx, papers, outline, bases, needs);
-        remnant.damage = damage;
+        let mut recovered = RecoveredReplica::new(ctx, metadata, outline, bases, needs);
+        recovered.damage = damage;
         if let Some(copy) = copy {
-            remnant.keep_copy(now, copy);
+            recovered.keep_copy(now, copy);
         }
-        self.remnants.insert(session, remnant);
+        self.recovered_replicas.insert(session, recovered);
     }
 
     fn retire(&mut self, now: Time, session: SessionId, mut tombstone: Tombstone) {
@@ -359,10 +371,14 @@ impl Node {
             tombstone.crew = crew.clone();
         }
         let ctx = &mut self.host.at(now, session);
-        if let Some(mut seat) = self.seats.remove(&session) {
-            seat.member.drop_copy(ctx);
+        if let Some(mut replica) = self.replicas.remove(&session) {
+            replica.member.drop_copy(ctx);
         }
-        if self.remnants.remove(&session).is_some_and(|mut remnant| remnant.take_copy().is_some()) {
+        if self
+            .recovered_replicas
+            .remove(&session)
+            .is_some_and(|mut recovered| recovered.take_copy().is_some())
+        {
             ctx.need(Need::DropCopy(session));
         }
         self.unsynced_tombstone = Some(ctx.write(Write::Retire(wire::encode(&tombstone))));

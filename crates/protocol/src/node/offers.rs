@@ -1,7 +1,7 @@
 //! Identities that this host has offered and that nobody has taken up yet.
 //!
 //! They live in memory and are used once. That is what keeps a repeated or delayed message from
-//! seating the same identity twice.
+//! using the same identity twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +16,7 @@ pub(super) enum Purpose {
     /// The session has no identity yet, since that will depend on this offer.
     Founding,
     Joining(SessionId),
-    Refounding(SessionId),
+    Reforming(SessionId),
 }
 
 impl Purpose {
@@ -24,7 +24,7 @@ impl Purpose {
         Duration::from_secs(match self {
             Self::Founding => 30,
             Self::Joining(_) => 4,
-            Self::Refounding(_) => 2,
+            Self::Reforming(_) => 2,
         })
     }
 }
@@ -51,8 +51,8 @@ impl Offers {
 
     /// Repeats the standing offer to join `session`, and keeps it open a while longer.
     pub fn renew(&mut self, now: Time, session: SessionId) -> Option<MemberId> {
-        let standing = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
-        let (&member, offer) = self.0.iter_mut().find(|(_, offer)| standing(offer))?;
+        let reply = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
+        let (&member, offer) = self.0.iter_mut().find(|(_, offer)| reply(offer))?;
         offer.until = now + offer.purpose.life();
         Some(member)
     }
@@ -67,11 +67,11 @@ impl Offers {
         self.0.get(&member).map(|offer| (offer.purpose, offer.needs))
     }
 
-    /// Taking a seat withdraws every other offer for the session.
+    /// Joining a crew withdraws every other offer for the session.
     pub fn take(&mut self, member: MemberId, session: SessionId) {
         self.0.retain(|&offered, offer| {
             offered != member
-                && ![Purpose::Joining(session), Purpose::Refounding(session)].contains(&offer.purpose)
+                && ![Purpose::Joining(session), Purpose::Reforming(session)].contains(&offer.purpose)
         });
     }
 

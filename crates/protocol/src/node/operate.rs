@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::Node;
 use super::offers::Purpose;
-use super::seat::Seat;
+use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{Charter, ClientId, Ending, Progress, SessionId, Time, Upgrade};
+use crate::{ClientId, Ending, Progress, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -25,7 +25,7 @@ impl Node {
                     }
                 }
             }
-            Request::Found(charter) => self.found(now, charter),
+            Request::Found(spec) => self.found(now, spec),
             Request::Speed => return self.speed_report(now).map_or(Response::Pending, Response::Speed),
             Request::Status => return Response::Status(self.status(now)),
             Request::Move { session, to } => {
@@ -62,15 +62,15 @@ impl Node {
     }
 
     pub(super) fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
-        let source = self.seats.get_mut(&session).and_then(|seat| {
-            seat.wake = now;
-            seat.source.as_mut()
+        let source = self.replicas.get_mut(&session).and_then(|replica| {
+            replica.wake = now;
+            replica.source.as_mut()
         });
         source.ok_or_else(|| format!("this host is not the source of session {session}"))
     }
 
     fn bar(&mut self, now: Time, session: SessionId, client: ClientId) -> Response {
-        let ledger = self.seats.get(&session).and_then(|seat| seat.member.ledger());
+        let ledger = self.replicas.get(&session).and_then(|replica| replica.member.ledger());
         if ledger.is_some_and(|it| it.clients.departed(client).is_some()) {
             return Response::Done;
         }
@@ -82,7 +82,7 @@ impl Node {
 
     /// Any member with a copy can give the outcome. Until then the operator must find the source, if this is not it.
     fn upgrade(&mut self, now: Time, session: SessionId, upgrade: Upgrade) -> Response {
-        let Some(Seat { member, source, wake, .. }) = self.seats.get_mut(&session) else {
+        let Some(Replica { member, source, wake, .. }) = self.replicas.get_mut(&session) else {
             return Response::Pending;
         };
         if let Some(outcome) = member.ledger().and_then(|ledger| ledger.upgrades.outcome(upgrade)) {
@@ -94,17 +94,17 @@ impl Node {
     }
 
     fn trace(&self, session: SessionId) -> Trace {
-        if let Some(member) = self.seats.get(&session).map(|seat| &seat.member) {
-            let charter = Charter::clone(&member.consensus.charter).into();
+        if let Some(member) = self.replicas.get(&session).map(|replica| &replica.member) {
+            let spec = SessionSpec::clone(&member.consensus.spec).into();
             Trace::Held {
-                charter,
+                spec,
                 progress: member.ledger().map(Progress::of),
                 confirmed: member.is_confirmed(),
                 owner: self.logged_owner(session),
             }
-        } else if let Some(remnant) = self.remnants.get(&session) {
+        } else if let Some(recovered) = self.recovered_replicas.get(&session) {
             Trace::Held {
-                charter: Charter::clone(&remnant.papers.charter).into(),
+                spec: SessionSpec::clone(&recovered.metadata.spec).into(),
                 progress: None,
                 confirmed: false,
                 owner: None,
@@ -125,9 +125,13 @@ impl Node {
 
     pub fn status(&mut self, now: Time) -> HostStatus {
         let mut sessions = Vec::new();
-        sessions.extend(self.seats.iter().map(|(&session, seat)| seat.status(&self.host.at(now, session))));
         sessions.extend(
-            self.remnants.iter().map(|(&session, remnant)| remnant.status(&self.host.at(now, session))),
+            self.replicas.iter().map(|(&session, replica)| replica.status(&self.host.at(now, session))),
+        );
+        sessions.extend(
+            self.recovered_replicas
+                .iter()
+                .map(|(&session, recovered)| recovered.status(&self.host.at(now, session))),
         );
         HostStatus { host: self.host.id, draining: self.host.draining, sessions }
     }

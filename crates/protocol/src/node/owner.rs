@@ -8,7 +8,7 @@ use crate::{Owner, SessionId, Time, Write};
 
 impl Node {
     pub(super) fn logged_owner(&self, session: SessionId) -> Option<Owner> {
-        self.seats.get(&session)?.member.ledger()?.ownership.recorded
+        self.replicas.get(&session)?.member.ledger()?.ownership.recorded
     }
 
     pub(super) fn log_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {

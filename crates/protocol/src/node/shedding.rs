@@ -132,7 +132,7 @@ impl Shedder {
 
 impl Node {
     fn claims(&self) -> Vec<Claim> {
-        self.seats.iter().map(|(&session, seat)| seat.claim(session, &self.host)).collect()
+        self.replicas.iter().map(|(&session, replica)| replica.claim(session, &self.host)).collect()
     }
 
     pub(super) fn shed_if_due(&mut self, now: Time) {
@@ -140,8 +140,10 @@ impl Node {
             return;
         }
         let mut claims = self.claims();
-        let copies = claims.iter().zip(self.seats.values_mut());
-        self.shedder.waiting.judge(now, copies.map(|(it, seat)| (it.cores, seat.member.take_activity(now))));
+        let copies = claims.iter().zip(self.replicas.values_mut());
+        self.shedder
+            .waiting
+            .judge(now, copies.map(|(it, replica)| (it.cores, replica.member.take_activity(now))));
         // Idle cores are counted from one trial to the next, so two bracket the shortfall.
         if self.shedder.waiting.shortfall_has_begun() || self.shedder.falls_short(&claims) {
             self.start_trial();
@@ -158,9 +160,9 @@ impl Node {
     fn shed(&mut self, now: Time, claims: &mut [Claim]) {
         self.shedder.choose(claims);
         for claim in claims {
-            let seat = self.seats.get_mut(&claim.session).expect("only seats have claims");
-            if seat.member.is_paused == claim.is_running {
-                (seat.member.is_paused, seat.wake) = (!claim.is_running, now);
+            let replica = self.replicas.get_mut(&claim.session).expect("only replicas have claims");
+            if replica.member.is_paused == claim.is_running {
+                (replica.member.is_paused, replica.wake) = (!claim.is_running, now);
                 self.host.at(now, claim.session).notice(Notice::Paused(!claim.is_running));
             }
         }

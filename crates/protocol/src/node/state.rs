@@ -17,7 +17,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
         (Closure::Closing, _) => {
             let owed = member
-                .visitors()
+                .local_clients()
                 .iter()
                 .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
             State::Closing { clients: owed.map(|(&client, _)| client).collect(), unconfirmed }

@@ -77,7 +77,7 @@ impl Node {
     }
 
     pub(super) fn start_trial_if_due(&mut self, now: Time) {
-        if !self.seats.is_empty() && now >= self.trials.due() {
+        if !self.replicas.is_empty() && now >= self.trials.due() {
             self.start_trial();
         }
     }
@@ -94,13 +94,13 @@ impl Node {
         let span = self.trials.latest.map_or(Duration::ZERO, |(_, at)| now.since(at));
         let held = self.trials.record(now, speed);
         let (mut replayed, mut used) = (Vec::new(), Duration::ZERO);
-        for seat in self.seats.values_mut() {
-            let work = seat.member.take_work();
+        for replica in self.replicas.values_mut() {
+            let work = replica.member.take_work();
             used += work.running;
-            match (held, &mut seat.source) {
+            match (held, &mut replica.source) {
                 (None, _) => {}
-                (Some(speed), Some(source)) => source.on_work(&mut seat.member, work, span, speed),
-                (Some(_), None) => replayed.push((seat.member.needs(), work)),
+                (Some(speed), Some(source)) => source.on_work(&mut replica.member, work, span, speed),
+                (Some(_), None) => replayed.push((replica.member.needs(), work)),
             }
         }
         if let Some(speed) = held {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use statite_sky::{Advice, BusyShares};
 
-use super::roster::{Follower, Roster};
+use super::follower_tracker::{Follower, FollowerTracker};
 use crate::context::Context;
 use crate::wire::PeerBody;
 use crate::{Footprint, HostId, MemberId, Needs, Room};
@@ -67,11 +67,11 @@ impl Candidates {
         &mut self,
         ctx: &mut Context,
         needs: Needs,
-        roster: &Roster,
+        tracker: &FollowerTracker,
         is_outrun: bool,
     ) -> BusyShares {
         ctx.host.peer_speeds.forget_old(ctx.now);
-        let (me, hot) = (ctx.host.id, roster.hot_hosts(ctx.now));
+        let (me, hot) = (ctx.host.id, tracker.hot_hosts(ctx.now));
         let own = ctx.host.speed.iter().map(|own| (me, own));
         let reports: Vec<_> = ctx.host.peer_speeds.reports().chain(own).collect();
         let mut shares = BusyShares::default();
@@ -81,7 +81,7 @@ impl Candidates {
                 member.host() == host && follower.report.as_ref().is_none_or(|report| !report.is_paused)
             };
             let room =
-                if host == me || roster.iter().any(is_counted) { Room::default() } else { report.room };
+                if host == me || tracker.iter().any(is_counted) { Room::default() } else { report.room };
             let footprint = Footprint { cores: share.min(1.0), state_bytes: needs.state_bytes };
             let share = match share {
                 share if host == me && is_outrun => share.max(1.0),
@@ -93,7 +93,7 @@ impl Candidates {
             shares.full.extend((share.min(1.0) > room.as_follower).then_some(host));
         }
         let is_a_discovery = |host| {
-            roster.iter().any(|(member, _)| member.host() == host)
+            tracker.iter().any(|(member, _)| member.host() == host)
                 && self.shares.by_host.contains_key(&host)
                 && !self.is_last_resort(host)
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::effects::Effects;
 use crate::context::Context;
-use crate::member::Visitors;
+use crate::member::LocalClients;
 use crate::wire::{Hello, Resume};
 use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
 
@@ -13,7 +13,7 @@ use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, T
 const OBJECTIONS: Duration = Duration::from_millis(300);
 
 pub(super) struct Confirmation {
-    refounded: Term,
+    reformed: Term,
     is_final: bool,
     vouched_at: Option<Time>,
     /// As of the newest entry.
@@ -24,10 +24,10 @@ pub(super) struct Confirmation {
 
 impl Confirmation {
     /// `None` if the log needs none.
-    pub fn of(newest: &Ledger, refounded: Term) -> Option<Self> {
+    pub fn of(newest: &Ledger, reformed: Term) -> Option<Self> {
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
-        (newest.vouched < refounded).then_some(Self {
-            refounded,
+        (newest.vouched < reformed).then_some(Self {
+            reformed,
             is_final,
             vouched_at: None,
             dispute,
@@ -70,12 +70,12 @@ impl Confirmation {
     pub fn hear_objections(
         &mut self,
         ledger: &Ledger,
-        visitors: &Visitors,
+        local_clients: &LocalClients,
         effects: &Effects,
     ) -> Option<Note> {
         let before = (self.dispute.clients.len(), self.dispute.service);
-        for (&client, visitor) in visitors {
-            if let Some(objection) = objection(&ledger.clients, client, &visitor.hello) {
+        for (&client, local_client) in local_clients {
+            if let Some(objection) = objection(&ledger.clients, client, &local_client.hello) {
                 self.dispute.clients.entry(client).or_insert(objection);
             }
         }
@@ -94,14 +94,14 @@ impl Confirmation {
         ctx: &mut Context,
         (term, lease): (Term, Time),
         ledger: &Ledger,
-        visitors: &Visitors,
+        local_clients: &LocalClients,
         effects: &mut Effects,
     ) -> Option<Vec<Note>> {
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),
             // Its clients have been told of the close and have gone, and none can have seen more than it holds.
             None if self.is_final => self.dispute.is_empty(),
-            None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, visitors),
+            None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, local_clients),
         };
         if !clients_agree || self.dispute.service.is_some() {
             return None;
@@ -113,15 +113,16 @@ impl Confirmation {
             return None;
         }
         let barred = self.waiver.iter().flat_map(|resume| &resume.bar).copied().map(Note::Barred);
-        let accepted = self.waiver.as_ref().map(|_| Note::LossAccepted(self.refounded));
-        Some(barred.chain(accepted).chain([Note::Vouched(self.refounded)]).collect())
+        let accepted = self.waiver.as_ref().map(|_| Note::LossAccepted(self.reformed));
+        Some(barred.chain(accepted).chain([Note::Vouched(self.reformed)]).collect())
     }
 
-    fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, visitors: &Visitors) -> bool {
+    fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
         let mut vouching = 0;
-        for (&client, visitor) in visitors.iter().filter(|(_, it)| it.hello.is_final(self.refounded)) {
+        for (&client, local_client) in local_clients.iter().filter(|(_, it)| it.hello.is_final(self.reformed))
+        {
             // A newcomer has seen nothing, and nor has a process that lost the client's state.
-            let remembers = clients.get(client).is_some_and(|it| visitor.hello.remembers(clients, it));
+            let remembers = clients.get(client).is_some_and(|it| local_client.hello.remembers(clients, it));
             vouching += usize::from(remembers);
             if remembers || clients.iter().len() == 0 {
                 self.vouched_at.get_or_insert(ctx.now);

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::gate::{BRAKE, Gate};
+use super::channel::{BRAKE, ClientChannel};
 use super::queue::Queue;
 use crate::context::Context;
-use crate::member::Visitors;
+use crate::member::LocalClients;
 use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{Account, ClientId, Clients, Closure, Ending, Event, Holder, Ledger, Note, Seq, Term, Time};
 
@@ -25,8 +25,8 @@ const SHARED_BRAKE: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct Connections {
-    /// No client has both a gate and a claim.
-    gates: BTreeMap<ClientId, Gate>,
+    /// No client has both a channel and a claim.
+    channels: BTreeMap<ClientId, ClientChannel>,
     claims: BTreeMap<ClientId, Claim>,
     queue: Queue,
     /// For the next entry, in order.
@@ -39,7 +39,7 @@ struct Claim {
 }
 
 impl Connections {
-    /// `newest` includes entries that are not committed yet. Whoever those touch needs a gate or a claim from
+    /// `newest` includes entries that are not committed yet. Whoever those touch needs a channel or a claim from
     /// the start, since one that is made later is made from the committed ledger.
     pub fn new(now: Time, committed: &Clients, newest: &Clients) -> Self {
         let mut connections = Self::default();
@@ -48,16 +48,16 @@ impl Connections {
             if before.map_or(Holder::default(), |before| before.holder) != account.holder {
                 connections.claims.insert(client, Claim { holder: account.holder, logged: true });
             } else if account.away_since.is_none() || before.is_none_or(|it| it.inputs != account.inputs) {
-                connections.gates.insert(client, Gate::new(now, newest, account));
+                connections.channels.insert(client, ClientChannel::new(now, newest, account));
             }
         }
         connections
     }
 
     pub fn on_inputs(&mut self, now: Time, committed: &Clients, client: ClientId, inputs: Inputs) {
-        if let (Some(gate), Some(account)) = (self.gates.get_mut(&client), committed.get(client)) {
+        if let (Some(channel), Some(account)) = (self.channels.get_mut(&client), committed.get(client)) {
             let queue = |payload| self.queue.push_back(Event::Input { client, payload });
-            gate.on_inputs(now, (committed, account), inputs, queue);
+            channel.on_inputs(now, (committed, account), inputs, queue);
         }
     }
 
@@ -73,7 +73,7 @@ impl Connections {
     pub fn pop(&mut self) -> Option<Event> {
         let event = self.queue.pop_front()?;
         if let Event::Input { client, payload } = &event {
-            self.gates.entry(*client).and_modify(|gate| gate.dequeued(payload));
+            self.channels.entry(*client).and_modify(|channel| channel.dequeued(payload));
         }
         Some(event)
     }
@@ -81,8 +81,8 @@ impl Connections {
     /// Puts back an event that was taken and not run, unless its sender has been displaced since.
     pub fn put_back(&mut self, event: Event) {
         if let Event::Input { client, payload } = &event {
-            let Some(gate) = self.gates.get_mut(client) else { return };
-            gate.requeued(payload);
+            let Some(channel) = self.channels.get_mut(client) else { return };
+            channel.requeued(payload);
         }
         self.queue.push_front(event);
     }
@@ -97,30 +97,30 @@ impl Connections {
 
     /// Whether some client's inputs are to be [paced](super::pacer).
     pub fn has_backlog(&self, now: Time) -> bool {
-        self.gates.values().any(|gate| gate.is_behind(now))
+        self.channels.values().any(|channel| channel.is_behind(now))
     }
 
     pub fn is_behind(&self, now: Time, client: ClientId) -> bool {
-        self.gates.get(&client).is_some_and(|gate| gate.is_behind(now))
+        self.channels.get(&client).is_some_and(|channel| channel.is_behind(now))
     }
 
     /// Holds those clients' inputs too, until the next [`brake`](Self::brake).
     pub fn hold_backlogs(&mut self, now: Time) {
-        let behind = self.gates.iter().filter(|(_, gate)| gate.is_behind(now));
+        let behind = self.channels.iter().filter(|(_, channel)| channel.is_behind(now));
         self.queue.hold_too(behind.map(|(&client, _)| client));
     }
 
     fn waits_for_a_client(&self, now: Time, committed: &Clients) -> bool {
-        self.gates
+        self.channels
             .iter()
-            .any(|(&client, gate)| gate.is_prompt(now) && committed.unconfirmed(client) > SHARED_BRAKE)
+            .any(|(&client, channel)| channel.is_prompt(now) && committed.unconfirmed(client) > SHARED_BRAKE)
     }
 
     /// `None` with nothing to log. Otherwise, whether anyone is waiting for it to be logged.
     pub fn has_notes(&self, committed: &Clients) -> Option<bool> {
         let claims =
             self.claims.iter().filter(|&(&client, it)| !it.logged && committed.get(client).is_some());
-        let confirming = self.gates.iter().filter(|(_, gate)| gate.has_confirmation());
+        let confirming = self.channels.iter().filter(|(_, channel)| channel.has_confirmation());
         // Only a confirmation that is in the log lets a braked client go on.
         let is_braked = |client| committed.unconfirmed(client) > BRAKE || self.queue.is_held(client);
         let confirmations = confirming.map(|(&client, _)| is_braked(client));
@@ -134,14 +134,15 @@ impl Connections {
                 notes.push(Note::Claimed(client, Box::new(claim.holder)));
             }
         }
-        let confirmed =
-            |(&client, gate): (_, &mut Gate)| Some(Note::Confirmed(client, gate.take_confirmation()?));
-        notes.extend(self.gates.iter_mut().filter_map(confirmed));
+        let confirmed = |(&client, channel): (_, &mut ClientChannel)| {
+            Some(Note::Confirmed(client, channel.take_confirmation()?))
+        };
+        notes.extend(self.channels.iter_mut().filter_map(confirmed));
     }
 
-    /// Drops a client's gate and whatever it had queued. It was never told that those inputs were saved.
+    /// Drops a client's channel and whatever it had queued. It was never told that those inputs were saved.
     pub fn disconnect(&mut self, client: ClientId) {
-        self.gates.remove(&client);
+        self.channels.remove(&client);
         self.queue.remove(client);
     }
 
@@ -149,18 +150,18 @@ impl Connections {
     pub fn serve(
         &mut self,
         ctx: &mut Context,
-        (term, refounded, since): (Term, Term, Time),
+        (term, reformed, since): (Term, Term, Time),
         ledger: &Ledger,
-        visitors: &mut Visitors,
+        local_clients: &mut LocalClients,
         is_overloaded: bool,
     ) {
         let clients = &ledger.clients;
-        self.follow_ledger(ctx.now, clients, visitors);
-        let is_crowded = self.gates.len() + self.claims.len() >= MOST_CONNECTED;
-        let is_away = |client, gate: &Gate| {
-            let silence = ctx.now.since(gate.heard_at.max(since));
-            let has_left = !gate.is_shared || silence > SHARED_AWAY_AFTER;
-            !visitors.contains_key(&client) && ((is_crowded && has_left) || silence > AWAY_AFTER)
+        self.follow_ledger(ctx.now, clients, local_clients);
+        let is_crowded = self.channels.len() + self.claims.len() >= MOST_CONNECTED;
+        let is_away = |client, channel: &ClientChannel| {
+            let silence = ctx.now.since(channel.heard_at.max(since));
+            let has_left = !channel.is_shared || silence > SHARED_AWAY_AFTER;
+            !local_clients.contains_key(&client) && ((is_crowded && has_left) || silence > AWAY_AFTER)
         };
         self.let_go(clients, is_away);
 
@@ -169,19 +170,19 @@ impl Connections {
         let halt = halt.or((is_overloaded && ledger.closure == Closure::Open).then_some(Reason::Overloaded));
         // Clients that were not told would complain, and each new source would wait for the same client afresh.
         let is_braked = self.waits_for_a_client(ctx.now, clients);
-        for (&client, visitor) in visitors.iter_mut() {
-            let hello = &visitor.hello;
-            if hello.term > term || !hello.is_final(refounded) {
+        for (&client, local_client) in local_clients.iter_mut() {
+            let hello = &local_client.hello;
+            if hello.term > term || !hello.is_final(reformed) {
                 continue;
             }
-            let is_new = !std::mem::replace(&mut visitor.answered, true);
+            let is_new = !std::mem::replace(&mut local_client.answered, true);
             let verdict =
                 if is_new { self.admit(ctx.now, client, hello, ledger, halt.as_ref()) } else { Ok(()) };
-            if let (Some(gate), Some(account)) = (self.gates.get_mut(&client), clients.get(client))
-                && gate.admitted
-                && !gate.out_of_step
+            if let (Some(channel), Some(account)) = (self.channels.get_mut(&client), clients.get(client))
+                && channel.admitted
+                && !channel.out_of_step
             {
-                gate.emit(ctx, (term, client), (clients, account), halt.as_ref(), is_braked);
+                channel.emit(ctx, (term, client), (clients, account), halt.as_ref(), is_braked);
             }
             if let Err(reason) = verdict {
                 let refusal = Refusal { reason, saved_through: hello.saved_through(clients, client) };
@@ -190,28 +191,29 @@ impl Connections {
         }
     }
 
-    /// Opens a gate for each claim that has been committed, and forgets the clients that have been removed.
-    fn follow_ledger(&mut self, now: Time, clients: &Clients, visitors: &mut Visitors) {
+    /// Opens a channel for each claim that has been committed, and forgets the clients that have been removed.
+    fn follow_ledger(&mut self, now: Time, clients: &Clients, local_clients: &mut LocalClients) {
         self.claims.retain(|&client, claim| match clients.get(client) {
             Some(account) if account.holder == claim.holder => {
-                self.gates.insert(client, Gate::new(now, clients, account));
-                visitors.entry(client).and_modify(|visitor| visitor.answered = false);
+                self.channels.insert(client, ClientChannel::new(now, clients, account));
+                local_clients.entry(client).and_modify(|local_client| local_client.answered = false);
                 false
             }
             _ => clients.departed(client).is_none(),
         });
-        for (client, _) in self.gates.extract_if(.., |&client, _| clients.departed(client).is_some()) {
+        for (client, _) in self.channels.extract_if(.., |&client, _| clients.departed(client).is_some()) {
             self.queue.remove(client);
         }
     }
 
-    /// A gate may go only when all that it let through is committed, because the next starts from there.
-    fn let_go(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &Gate) -> bool) {
-        while let Some((&client, gate)) = self.gates.iter_mut().find(|(client, gate)| {
-            let has_settled = |it: &Account| gate.taken_through() - self.queue.count(**client) <= it.inputs;
-            is_away(**client, gate) && clients.get(**client).is_some_and(has_settled)
+    /// A channel may go only when all that it let through is committed, because the next starts from there.
+    fn let_go(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &ClientChannel) -> bool) {
+        while let Some((&client, channel)) = self.channels.iter_mut().find(|(client, channel)| {
+            let has_settled =
+                |it: &Account| channel.taken_through() - self.queue.count(**client) <= it.inputs;
+            is_away(**client, channel) && clients.get(**client).is_some_and(has_settled)
         }) {
-            self.notes.extend(gate.take_confirmation().map(|through| Note::Confirmed(client, through)));
+            self.notes.extend(channel.take_confirmation().map(|through| Note::Confirmed(client, through)));
             self.notes.push(Note::Left(client));
             self.disconnect(client);
         }
@@ -240,21 +242,21 @@ impl Connections {
         if self.claims.contains_key(&client) {
             return Ok(());
         }
-        self.gates.entry(client).and_modify(|gate| gate.is_shared |= gate.holder != hello.holder);
-        let gate = self.gates.get(&client);
-        check(hello, ledger, client, gate)?;
-        if gate.is_none() && self.gates.len() + self.claims.len() >= MOST_CONNECTED {
+        self.channels.entry(client).and_modify(|channel| channel.is_shared |= channel.holder != hello.holder);
+        let channel = self.channels.get(&client);
+        check(hello, ledger, client, channel)?;
+        if channel.is_none() && self.channels.len() + self.claims.len() >= MOST_CONNECTED {
             return Err(Reason::TooManyClients);
         }
 
         if let Some(account) = account.filter(|account| account.holder == hello.holder) {
-            let gate = self.gates.entry(client).or_insert_with(|| {
+            let channel = self.channels.entry(client).or_insert_with(|| {
                 self.notes.push(Note::Returned(client));
-                Gate::new(now, clients, account)
+                ClientChannel::new(now, clients, account)
             });
-            gate.greet(now, hello);
+            channel.greet(now, hello);
         } else {
-            if account.is_none() && gate.is_none() {
+            if account.is_none() && channel.is_none() {
                 self.queue.push_back(Event::Joined { client });
             }
             self.disconnect(client);
@@ -265,17 +267,22 @@ impl Connections {
 
     pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
         let number = |(client, payloads): (ClientId, Vec<_>)| {
-            let gate = &self.gates[&client];
-            let first = gate.taken_through().next() - payloads.len() as u64;
+            let channel = &self.channels[&client];
+            let first = channel.taken_through().next() - payloads.len() as u64;
             let (outputs, confirmed) = (Received::default(), Seq(0));
-            (client, Inputs { holder: gate.holder, first, payloads, outputs, confirmed })
+            (client, Inputs { holder: channel.holder, first, payloads, outputs, confirmed })
         };
         self.queue.into_inputs().map(number).collect()
     }
 }
 
 /// Whether this process may be served as `client`. One that may not does not disturb the one that is.
-fn check(hello: &Hello, ledger: &Ledger, client: ClientId, gate: Option<&Gate>) -> Result<(), Reason> {
+fn check(
+    hello: &Hello,
+    ledger: &Ledger,
+    client: ClientId,
+    channel: Option<&ClientChannel>,
+) -> Result<(), Reason> {
     let (clients, unknown) = (&ledger.clients, Account::default());
     let account = clients.get(client).unwrap_or(&unknown);
     let out_of_step = Reason::OutOfStep { outputs: clients.outputs(account).settled() };
@@ -283,15 +290,15 @@ fn check(hello: &Hello, ledger: &Ledger, client: ClientId, gate: Option<&Gate>) 
     if !is_holder && hello.holder.generation <= account.holder.generation {
         return Err(Reason::Displaced { generation: account.holder.generation });
     }
-    let is_admitted = is_holder && gate.is_some_and(|gate| gate.admitted);
+    let is_admitted = is_holder && channel.is_some_and(|channel| channel.admitted);
     if !is_admitted && !hello.is_held_by(clients, client) {
         let was_recovered = ledger.vouched > Term(0);
         return Err(if was_recovered { Reason::Ended(Ending::Lost) } else { out_of_step });
     }
     let fits = if is_holder {
-        gate.is_none_or(|gate| !gate.out_of_step)
+        channel.is_none_or(|channel| !channel.out_of_step)
     } else {
-        let is_used = gate.is_some_and(|gate| gate.taken_through() > Seq(0));
+        let is_used = channel.is_some_and(|channel| channel.taken_through() > Seq(0));
         hello.can_continue(clients, account) && !(hello.fresh && is_used)
     };
     if fits { Ok(()) } else { Err(out_of_step) }

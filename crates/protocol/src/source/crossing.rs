@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
+use super::follower_tracker::{FollowerTracker, SAFE_BASES};
 use super::placement::Placement;
-use super::roster::{Roster, SAFE_BASES};
 use crate::context::Context;
 use crate::member::Member;
 use crate::{Crew, HostId, MemberId, Time};
@@ -45,9 +45,15 @@ impl Crossing {
     }
 
     /// Keeps open the routes that are needed now.
-    pub fn advance(&mut self, ctx: &mut Context, member: &Member, roster: &Roster, placement: &Placement) {
-        let (now, site) = (ctx.now, member.consensus.charter.site);
-        let is_nearest = |host| roster.nearest().is_none_or(|(nearest, _)| nearest.host() == host);
+    pub fn advance(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        tracker: &FollowerTracker,
+        placement: &Placement,
+    ) {
+        let (now, site) = (ctx.now, member.consensus.spec.site);
+        let is_nearest = |host| tracker.nearest().is_none_or(|(nearest, _)| nearest.host() == host);
         self.came_from.take_if(|&mut (host, until)| now >= until || !is_nearest(host));
         self.came_from.into_iter().for_each(|(host, _)| ctx.route_via_site(site, host, host));
 
@@ -55,7 +61,7 @@ impl Crossing {
         let Some((plan, next)) = plan.zip(placement.next(now).filter(|next| next.after < LEAD)) else {
             return self.opened = None;
         };
-        let is_ready = roster.iter().any(|(it, follower)| {
+        let is_ready = tracker.iter().any(|(it, follower)| {
             it.host() == next.to && follower.is_hot(now) && member.consensus.crew().voters.contains(&it)
         });
         self.opened = self.opened.filter(|&(to, _)| to == next.to).or(is_ready.then_some((next.to, now)));
@@ -66,19 +72,25 @@ impl Crossing {
     }
 
     /// Whether a planned fence would gain nothing by waiting. That is always so if it is no crossing.
-    pub fn is_prepared(&self, now: Time, member: &Member, roster: &Roster, placement: &Placement) -> bool {
+    pub fn is_prepared(
+        &self,
+        now: Time,
+        member: &Member,
+        tracker: &FollowerTracker,
+        placement: &Placement,
+    ) -> bool {
         let Some((plan, next)) = placement.crossing().zip(placement.next(now)) else { return true };
         let votes = |host| member.consensus.crew().voters.iter().any(|voter| voter.host() == host);
         (!plan.via_site || self.opened.is_some_and(|(_, since)| now.since(since) >= OPENING))
-            && (plan.voter.is_none_or(votes) || swap(now, member, roster, placement, next.to).is_some())
+            && (plan.voter.is_none_or(votes) || swap(now, member, tracker, placement, next.to).is_some())
     }
 }
 
-/// The joint crew that gives the third seat to the voter near `successor`, if the plan has one and it is ready.
+/// The joint crew that gives the third vote to the voter near `successor`, if the plan has one and it is ready.
 pub(super) fn swap(
     now: Time,
     member: &Member,
-    roster: &Roster,
+    tracker: &FollowerTracker,
     placement: &Placement,
     successor: HostId,
 ) -> Option<Crew> {
@@ -86,11 +98,11 @@ pub(super) fn swap(
     let is_planned = placement.next(now).is_some_and(|next| next.to == successor);
     let host = placement.crossing().filter(|_| is_planned && member.consensus.can_change_crew(now))?.voter?;
     let (learner, follower) =
-        roster.iter().find(|(it, _)| it.host() == host && crew.learners.contains(it))?;
+        tracker.iter().find(|(it, _)| it.host() == host && crew.learners.contains(it))?;
     let is_third = |voter: &&MemberId| **voter != me && voter.host() != successor;
     let third = *crew.voters.iter().find(is_third)?;
     // A recovery asks only the voters' hosts, so the bases must stay among them.
-    let bases = roster.base_holders(member).into_iter().filter(|&holder| holder != third).count();
+    let bases = tracker.base_holders(member).into_iter().filter(|&holder| holder != third).count();
     let is_safe =
         bases + usize::from(follower.has_base()) >= SAFE_BASES && ![me.host(), successor].contains(&host);
     (is_safe && !crew.is_joint() && follower.keeps_up(now)).then(|| crew.swapping(third, learner))

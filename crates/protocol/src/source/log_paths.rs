@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use statite_sky::LogPath;
 
-use super::roster::{Follower, Roster};
+use super::follower_tracker::{Follower, FollowerTracker};
 use crate::member::Via;
 use crate::{Crew, HostId, MemberId, Time};
 
@@ -23,21 +23,27 @@ pub(super) struct LogPaths {
 }
 
 impl LogPaths {
-    pub fn choose(&mut self, now: Time, roster: &mut Roster, crew: &Crew, advised: &[(HostId, LogPath)]) {
+    pub fn choose(
+        &mut self,
+        now: Time,
+        tracker: &mut FollowerTracker,
+        crew: &Crew,
+        advised: &[(HostId, LogPath)],
+    ) {
         self.direct_until.retain(|_, &mut until| now < until);
         let is_stalled = |&&(member, via): &&(MemberId, Via)| {
             let is_waited_for = matches!(via, Via::Member(other) if crew.voters.contains(&other) && crew.voters.contains(&member));
             let limit = if is_waited_for { BOTH_VOTERS_STALLED_AFTER } else { STALLED_AFTER };
-            roster.get(member).is_some_and(|follower| follower.stalled_for(now) > limit)
+            tracker.get(member).is_some_and(|follower| follower.stalled_for(now) > limit)
         };
         let stalled = self.indirect.iter().filter(is_stalled);
         self.direct_until.extend(stalled.map(|&(member, _)| (member, now + DIRECT_FOR)));
 
         let streaming_on =
-            |host| roster.iter().find(|(it, follower)| it.host() == host && follower.is_streaming(now));
+            |host| tracker.iter().find(|(it, follower)| it.host() == host && follower.is_streaming(now));
         // A link may end at a member, and right after an election that may be the one that was lost.
         let is_unheard = |host| {
-            let mut members = roster.iter().filter(|(it, _)| it.host() == host).peekable();
+            let mut members = tracker.iter().filter(|(it, _)| it.host() == host).peekable();
             members.peek().is_some() && members.all(|(_, follower)| follower.current(now).is_none())
         };
         let path = |&(host, path): &(HostId, LogPath)| {
@@ -58,9 +64,9 @@ impl LogPaths {
         let can_commit = |(it, follower): (_, &Follower)| {
             crew.voters.contains(&it) && follower.is_streaming(now) && !is_relayed(it)
         };
-        if !roster.iter().any(can_commit) {
+        if !tracker.iter().any(can_commit) {
             self.indirect.retain(|(member, _)| !crew.voters.contains(member));
         }
-        roster.set_indirect(self.indirect.iter().map(|&(member, _)| member).collect());
+        tracker.set_indirect(self.indirect.iter().map(|&(member, _)| member).collect());
     }
 }

@@ -2,24 +2,24 @@
 //! when to stop for a fence.
 
 mod candidates;
+mod channel;
 mod confirmation;
 mod connections;
 mod crossing;
 mod demand;
 mod effects;
-mod gate;
+mod follower_tracker;
 mod handover;
+mod hello;
 mod log_paths;
+mod membership;
 mod overload;
 mod pacer;
+mod pipeline;
 mod placement;
 mod queue;
 mod rebuild;
-mod reshape;
-mod roster;
-mod service;
 mod strain;
-mod testimony;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -31,25 +31,27 @@ use statite_sky::{Advice, Move};
 
 use self::crossing::Crossing;
 use self::demand::Demand;
+use self::follower_tracker::FollowerTracker;
 pub(crate) use self::handover::Handover;
 use self::log_paths::LogPaths;
+use self::membership::MembershipManager;
 use self::overload::Overload;
 use self::pacer::Pacer;
+use self::pipeline::Pipeline;
 use self::placement::Placement;
-use self::reshape::Reshaper;
-use self::roster::Roster;
-use self::service::Service;
 use self::strain::{Load, Strain};
 use self::upgrade::Upgrader;
 use crate::context::Context;
-use crate::member::{Member, Sending, Upkeep, Urgency, Work};
-use crate::wire::{Brief, Duty, Enquiry, Inputs, MemberMessage, PeerBody, Report, Resume, Role, Tombstone};
+use crate::member::{Member, Requirements, Sending, Urgency, Work};
+use crate::wire::{
+    Directive, Duty, Inputs, MemberMessage, PeerBody, RecoveryProbe, Report, Resume, Role, Tombstone,
+};
 use crate::{
-    ClientId, Closure, Ending, Event, HostId, Index, MemberId, Note, Notice, Owner, Ran, ServiceAnswer,
-    SessionId, Shunned, Speed, Term, Time, Upgrade, Usage,
+    ClientId, Closure, Ending, Event, Exclusion, HostId, Index, MemberId, Note, Notice, Owner, Ran,
+    ServiceAnswer, SessionId, Speed, Term, Time, Upgrade, Usage,
 };
 
-const BRIEF_INTERVAL: Duration = Duration::from_millis(45);
+const DIRECTIVE_INTERVAL: Duration = Duration::from_millis(45);
 /// If clients have a backlog, it has shown by this long after they are first served.
 const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
 /// While a session lacks a steady source or its standby, transfers that are due later than this are postponed.
@@ -74,9 +76,9 @@ pub(crate) struct Source {
     inherited: Index,
     /// The source whose silence led to this one's election.
     predecessor: Option<MemberId>,
-    roster: Roster,
+    tracker: FollowerTracker,
     placement: Placement,
-    reshaper: Reshaper,
+    membership: MembershipManager,
     crossing: Crossing,
     strain: Strain,
     pacer: Pacer,
@@ -84,7 +86,7 @@ pub(crate) struct Source {
     overload: Overload,
     upgrader: Upgrader,
     /// Opens once the copy has reached the end of the log.
-    service: Option<Service>,
+    pipeline: Option<Pipeline>,
     /// What an operator has asked for, which is logged once the service is open.
     closure: Closure,
     turns_wait: Duration,
@@ -94,7 +96,7 @@ pub(crate) struct Source {
     lingers: bool,
     /// The session was already closed when this source took over.
     inherits_close: bool,
-    brief_at: Time,
+    directive_at: Time,
     unhurried: Vec<MemberId>,
     log_paths: LogPaths,
     /// Something has changed that may call for a fence or a change of crew.
@@ -118,20 +120,20 @@ impl Source {
             since: ctx.now,
             inherited: member.consensus.end().index - 1,
             predecessor: member.consensus.last_followed().filter(|_| after_loss),
-            roster: if after_loss {
-                Roster::after_election(ctx.now, &member.consensus)
+            tracker: if after_loss {
+                FollowerTracker::after_election(ctx.now, &member.consensus)
             } else {
-                Roster::default()
+                FollowerTracker::default()
             },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
-            reshaper: Reshaper::new(ctx.now),
+            membership: MembershipManager::new(ctx.now),
             crossing: Crossing::new(ctx, fenced_from),
             strain: Strain::new(ctx.now),
             pacer: Pacer::default(),
             demand: Demand::default(),
             overload: Overload::default(),
             upgrader: Upgrader::default(),
-            service: None,
+            pipeline: None,
             closure: Closure::Open,
             turns_wait: Duration::ZERO,
             barred: BTreeSet::new(),
@@ -139,7 +141,7 @@ impl Source {
             ended_at: None,
             lingers: true,
             inherits_close: member.consensus.knows_closed(),
-            brief_at: ctx.now,
+            directive_at: ctx.now,
             unhurried: Vec::new(),
             log_paths: LogPaths::default(),
             review: true,
@@ -154,17 +156,17 @@ impl Source {
         client: ClientId,
         inputs: Inputs,
     ) -> Option<Inputs> {
-        let Some(service) = &mut self.service else { return Some(inputs) };
-        service.on_inputs(now, member, client, inputs);
+        let Some(pipeline) = &mut self.pipeline else { return Some(inputs) };
+        pipeline.on_inputs(now, member, client, inputs);
         None
     }
 
     /// Logs the turns that the copy has run.
     pub fn on_ran(&mut self, ctx: &mut Context, member: &mut Member, mut ran: Ran, usage: Usage) {
-        let Some(service) = self.service.as_mut().filter(|_| member.expects(&ran)) else {
+        let Some(pipeline) = self.pipeline.as_mut().filter(|_| member.expects(&ran)) else {
             return member.drop_copy(ctx);
         };
-        service.on_ran(ctx.now, &mut ran);
+        pipeline.on_ran(ctx.now, &mut ran);
         upgrade::notice(&ran.outcome).into_iter().for_each(|notice| ctx.notice(notice));
         let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
         member.log_turns(ctx, ran, usage);
@@ -192,20 +194,20 @@ impl Source {
         }
         if !blamed {
             let is_in_range = |&host: &HostId| self.placement.is_in_range(host, ctx.now);
-            let has_second_host = self.roster.hot_hosts(ctx.now).iter().any(is_in_range);
+            let has_second_host = self.tracker.hot_hosts(ctx.now).iter().any(is_in_range);
             // Before the first turn, no copy has anything to catch up with.
             let has_second_host = has_second_host || matches!(failure.event, Event::Start { .. });
             let least = if has_second_host { SECOND_HOST_WITHIN } else { FIRST_RETRY };
             let is_repeated = ctx.now < self.turns_wait_until + LONGEST_RETRY;
             self.turns_wait = (self.turns_wait * 4 * u32::from(is_repeated)).clamp(least, LONGEST_RETRY);
             self.turns_wait_until = ctx.now + self.turns_wait;
-            self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
+            self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
         }
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
-        if let Some(service) = &mut self.service {
-            service.on_answer(now, answer);
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.on_answer(now, answer);
         }
     }
 
@@ -217,7 +219,7 @@ impl Source {
 
     pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
         self.pacer.on_round_trip(now, from, now.since(report.echo));
-        self.roster.on_report(now, from, report);
+        self.tracker.on_report(now, from, report);
         self.review = true;
     }
 
@@ -235,36 +237,36 @@ impl Source {
 
     pub fn on_accept(&mut self, now: Time, from: HostId, member: MemberId) {
         if member.host() == from {
-            self.roster.host_is_back_as(now, member);
+            self.tracker.host_is_back_as(now, member);
             self.placement.on_accept(now, from);
-            self.reshaper.on_accept(member);
+            self.membership.on_accept(member);
             self.review = true;
         }
     }
 
     pub fn on_decline(&mut self, ctx: &mut Context, from: HostId) {
-        if self.reshaper.on_decline(from) {
-            self.placement.shun(ctx, from, Shunned::Declined);
+        if self.membership.on_decline(from) {
+            self.placement.exclude(ctx, from, Exclusion::Declined);
         }
     }
 
     /// A former member may go once the crew no longer needs its vote or its data. One that may
     /// be invited back keeps its base meanwhile, or a short fault would cost a transfer for each session.
-    pub fn on_enquiry(&mut self, ctx: &mut Context, member: &Member, enquiry: &Enquiry) {
+    pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
         let crew = member.consensus.crew();
-        if crew.contains(enquiry.member) {
-            if !enquiry.alive {
-                self.roster.mark_dead(enquiry.member);
+        if crew.contains(probe.member) {
+            if !probe.alive {
+                self.tracker.mark_dead(probe.member);
             }
-        } else if crew.since >= enquiry.committed
-            && (member.may_overwrite() || !crew.was_recovered_without(enquiry.kept, enquiry.recovery))
-            && self.roster.is_self_sufficient(member)
-            && self.upgrader.is_replicated(ctx.now, member, &self.roster)
-            && !self.placement.may_invite(enquiry.member.host())
+        } else if crew.since >= probe.committed
+            && (member.may_overwrite() || !crew.was_recovered_without(probe.kept, probe.recovery))
+            && self.tracker.is_self_sufficient(member)
+            && self.upgrader.is_replicated(ctx.now, member, &self.tracker)
+            && !self.placement.may_invite(probe.member.host())
         {
             let tombstone =
                 Box::new(Tombstone { crew: crew.clone(), ending: None, progress: None, owner: None });
-            ctx.send(enquiry.member.host(), PeerBody::Release { member: enquiry.member, tombstone });
+            ctx.send(probe.member.host(), PeerBody::Release { member: probe.member, tombstone });
         }
     }
 
@@ -281,7 +283,7 @@ impl Source {
     }
 
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
-        self.service
+        self.pipeline
             .as_mut()
             .ok_or("the source is still loading the session's state; try again")?
             .resume(resume)
@@ -293,23 +295,23 @@ impl Source {
         if self.ended_at.is_some() {
             self.lingers = false;
         }
-        self.service.as_mut().map_or(Ok(()), |service| service.log_owner(owner, owner.session == session))
+        self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
     }
 
     /// Does nothing while the service is not open, since the operator asks until the outcome is committed.
     pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
-        let Some(service) = &self.service else { return Ok(()) };
+        let Some(pipeline) = &self.pipeline else { return Ok(()) };
         // One that has been run is only waiting for its commit, and must not be reported as refused.
-        if upgrade.number <= service.upgrades() {
+        if upgrade.number <= pipeline.upgrades() {
             return Ok(());
         }
         // One that cannot be run yet is not held, since that keeps former members from leaving.
-        let may_run = service.may_upgrade()? && upgrade.number == service.upgrades() + 1;
+        let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
         if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
     }
 
     pub fn awaits_service(&self) -> bool {
-        self.service.as_ref().is_some_and(Service::awaits_service)
+        self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
     }
 
     pub fn is_out_of_range(&self, ctx: &Context) -> bool {
@@ -323,8 +325,8 @@ impl Source {
     }
 
     /// The source's own sync hides behind the round trip to its nearest follower, but a fence needs it done.
-    pub fn sync_patience(&self, handover: &Handover) -> Duration {
-        let nearest = self.roster.nearest().filter(|_| !handover.is_poised());
+    pub fn longest_sync_delay(&self, handover: &Handover) -> Duration {
+        let nearest = self.tracker.nearest().filter(|_| !handover.is_about_to_stop());
         nearest.map_or(Duration::ZERO, |(_, round_trip)| round_trip / 2)
     }
 
@@ -334,25 +336,25 @@ impl Source {
 
     /// Inputs that were received and not run, for the successor.
     pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
-        self.service.map_or_else(Vec::new, Service::into_unrun_inputs)
+        self.pipeline.map_or_else(Vec::new, Pipeline::into_unrun_inputs)
     }
 
     fn drop_service(&mut self, member: &Member) {
-        (self.service, self.inherited) = (None, member.consensus.end().index);
+        (self.pipeline, self.inherited) = (None, member.consensus.end().index);
     }
 
     /// Opens the service if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
-        if self.service.as_ref().is_some_and(|service| !member.has_copy(service.copy)) {
+        if self.pipeline.as_ref().is_some_and(|pipeline| !member.has_copy(pipeline.copy)) {
             self.drop_service(member);
         }
-        if self.service.is_none()
+        if self.pipeline.is_none()
             && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
         {
-            self.service = Some(Service::open(now, copy, &member.consensus));
+            self.pipeline = Some(Pipeline::open(now, copy, &member.consensus));
             member.reopen_hellos();
         }
-        self.service.is_some()
+        self.pipeline.is_some()
     }
 
     pub fn poll(
@@ -366,27 +368,27 @@ impl Source {
             self.look_around(ctx, member);
         }
         let in_range = self.placement.is_in_range(ctx.host.id, ctx.now);
-        if let Some(service) = self.service.as_mut().filter(|_| in_range) {
-            service.emit(ctx, member, self.inherited, self.overload.refuses());
+        if let Some(pipeline) = self.pipeline.as_mut().filter(|_| in_range) {
+            pipeline.emit(ctx, member, self.inherited, self.overload.refuses());
         }
         if let Some(tombstone) = self.disband(ctx, member) {
             return Some(Departure::Disbanded(tombstone));
         }
 
         // A batch's position is chosen before it runs, so nothing else is logged until all have run.
-        self.review |= tick || handover.is_poised();
-        let is_running = self.service.as_ref().is_some_and(Service::is_running);
+        self.review |= tick || handover.is_about_to_stop();
+        let is_running = self.pipeline.as_ref().is_some_and(Pipeline::is_running);
         if !member.consensus.is_leader() || (is_running && self.review) {
             return None;
         }
         if std::mem::take(&mut self.review) {
-            let (now, roster, placement) = (ctx.now, &self.roster, &self.placement);
-            let is_prepared = self.crossing.is_prepared(now, member, roster, placement);
-            handover.consider(ctx, member, roster, placement, self.service.as_ref(), is_prepared);
+            let (now, tracker, placement) = (ctx.now, &self.tracker, &self.placement);
+            let is_prepared = self.crossing.is_prepared(now, member, tracker, placement);
+            handover.consider(ctx, member, tracker, placement, self.pipeline.as_ref(), is_prepared);
             handover
-                .swap_at_fence(ctx, member, |member, to| crossing::swap(now, member, roster, placement, to));
-            if !handover.is_stopping() && !handover.is_poised() {
-                self.reshaper.reshape(ctx, member, &mut self.roster, &mut self.placement);
+                .swap_at_fence(ctx, member, |member, to| crossing::swap(now, member, tracker, placement, to));
+            if !handover.is_stopping() && !handover.is_about_to_stop() {
+                self.membership.reshape(ctx, member, &mut self.tracker, &mut self.placement);
                 member.advance(ctx, true);
             }
         }
@@ -395,24 +397,24 @@ impl Source {
             if let Some(tombstone) = member.tombstone().filter(|_| self.inherits_close) {
                 return Some(Departure::Disbanded(tombstone));
             }
-            return handover.try_fence(ctx, &mut member.consensus, &self.roster);
+            return handover.try_fence(ctx, &mut member.consensus, &self.tracker);
         }
-        if let Some(service) = &mut self.service {
-            service.bar(&self.barred, member);
-            service.close(self.closure);
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.bar(&self.barred, member);
+            pipeline.close(self.closure);
             let may_run_turns = in_range && !member.is_paused && ctx.now >= self.turns_wait_until;
-            let upgrade = self.upgrader.poll(ctx.now, member, &self.roster, service.upgrades());
-            match upgrade.filter(|_| service.may_upgrade() == Ok(true)) {
-                Some(bundle) => service.upgrade(ctx, member, bundle),
-                None => service.run(ctx, member, &mut self.pacer, may_run_turns),
+            let upgrade = self.upgrader.poll(ctx.now, member, &self.tracker, pipeline.upgrades());
+            match upgrade.filter(|_| pipeline.may_upgrade() == Ok(true)) {
+                Some(bundle) => pipeline.upgrade(ctx, member, bundle),
+                None => pipeline.run(ctx, member, &mut self.pacer, may_run_turns),
             }
         }
         None
     }
 
     fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
-        self.roster.observe(ctx.now, &member.consensus);
-        let backlog = self.service.as_ref().and_then(|service| service.backlog(member));
+        self.tracker.observe(ctx.now, &member.consensus);
+        let backlog = self.pipeline.as_ref().and_then(|pipeline| pipeline.backlog(member));
         let usual_rate = Some(member.needs().turn_rate).filter(|&rate| rate > 0.0);
         let is_gaining =
             member.copy().zip(usual_rate).is_some_and(|(copy, usual)| copy.meter.turn_rate > usual);
@@ -429,46 +431,47 @@ impl Source {
             self.strain = Strain::new(ctx.now);
         }
         if is_stranded {
-            self.placement.forgive(Shunned::TooSlow);
+            self.placement.forgive(Exclusion::TooSlow);
             // Clients cannot wait to see whether the last source has come back since the election.
-            self.predecessor.take().into_iter().for_each(|it| self.roster.end_roll_call(ctx.now, it));
+            self.predecessor.take().into_iter().for_each(|it| self.tracker.end_roll_call(ctx.now, it));
         }
         self.pass_over_slow_disks(ctx, is_stranded);
         if self.is_stopped(ctx, member) {
-            self.roster.excuse_everything();
+            self.tracker.excuse_everything();
         } else if load == Load::CatchingUp {
             // It runs turns faster than they arrive, which is no fair test of the others.
-            self.roster.excuse_slowness();
+            self.tracker.excuse_slowness();
         }
-        for (host, why) in self.roster.unfit_hosts(ctx.now) {
-            self.placement.shun(ctx, host, why);
+        for (host, why) in self.tracker.unfit_hosts(ctx.now) {
+            self.placement.exclude(ctx, host, why);
         }
         let is_outrun = load == Load::Outrun || is_overloaded;
         if is_outrun || ctx.now < self.turns_wait_until {
-            self.placement.shun(ctx, ctx.host.id, Shunned::TooSlow);
+            self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
         }
-        self.placement.ask_if_due(ctx, member, &self.roster, ctx.now.since(self.since), is_outrun);
-        self.crossing.advance(ctx, member, &self.roster, &self.placement);
+        self.placement.ask_if_due(ctx, member, &self.tracker, ctx.now.since(self.since), is_outrun);
+        self.crossing.advance(ctx, member, &self.tracker, &self.placement);
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
-        let is_prompt = |member| self.roster.is_prompt(member, crew, ctx.host.settings.prompt_within);
+        let is_prompt = |member| self.tracker.is_prompt(member, crew, ctx.host.settings.prompt_within);
         self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
         let advised = if self.crossing.is_open() { &[] } else { self.placement.log_paths() };
-        self.log_paths.choose(ctx.now, &mut self.roster, crew, advised);
-        if self.placement.has_advice() && ctx.now >= self.brief_at {
-            self.brief_at = ctx.now + BRIEF_INTERVAL;
-            self.brief(ctx, member, load);
+        self.log_paths.choose(ctx.now, &mut self.tracker, crew, advised);
+        if self.placement.has_advice() && ctx.now >= self.directive_at {
+            self.directive_at = ctx.now + DIRECTIVE_INTERVAL;
+            self.send_directives(ctx, member, load);
         }
     }
 
     fn is_stopped(&self, ctx: &Context, member: &Member) -> bool {
-        self.service.is_none() || self.is_out_of_range(ctx) || member.is_paused
+        self.pipeline.is_none() || self.is_out_of_range(ctx) || member.is_paused
     }
 
     /// Whether a host that can run the session is ready to take it, or it is not known yet whether there is one.
     fn may_leave_now(&self, ctx: &Context) -> bool {
-        let is_ready = |next: Move| next.after.is_zero() && self.roster.hot_hosts(ctx.now).contains(&next.to);
+        let is_ready =
+            |next: Move| next.after.is_zero() && self.tracker.hot_hosts(ctx.now).contains(&next.to);
         !self.placement.has_advice_avoiding(ctx.host.id)
             || self.placement.relief(ctx.now).is_some_and(is_ready)
     }
@@ -477,31 +480,31 @@ impl Source {
     /// is in range, and if this host's disk is slow too, since the others' may well be.
     fn pass_over_slow_disks(&mut self, ctx: &mut Context, is_stranded: bool) {
         let tolerated = if is_stranded { Duration::ZERO } else { SLOW_DISK_FOR };
-        for (member, follower) in self.roster.iter() {
+        for (member, follower) in self.tracker.iter() {
             if follower.current(ctx.now).is_some_and(|report| report.slow_disk_for > tolerated)
                 && ctx.host.sync_times.slow_for(ctx.now).is_zero()
                 && self.placement.has_alternative_to(ctx.now, [ctx.host.id, member.host()])
             {
-                self.placement.shun(ctx, member.host(), Shunned::Stalled);
+                self.placement.exclude(ctx, member.host(), Exclusion::Stalled);
             }
         }
     }
 
     /// Tells each follower what to hold, and holds itself to the same.
-    fn brief(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
+    fn send_directives(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
         let turn_rate = member.copy().map_or(0.0, |copy| copy.meter.turn_rate);
-        if self.service.is_some() {
+        if self.pipeline.is_some() {
             member.measure_needs();
         }
         let bundle = self.upgrader.wanted(member);
-        let trim_through = self.roster.trim_point(member);
-        let hot_followers = self.roster.hot_hosts(ctx.now);
+        let trim_through = self.tracker.trim_point(member);
+        let hot_followers = self.tracker.hot_hosts(ctx.now);
         let crew = member.consensus.crew();
-        let serving_since = self.service.as_ref().and_then(Service::serving_since);
+        let serving_since = self.pipeline.as_ref().and_then(Pipeline::serving_since);
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
         // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
-        let catching_up = self.service.is_some() && !is_steady && !self.is_stopped(ctx, member);
+        let catching_up = self.pipeline.is_some() && !is_steady && !self.is_stopped(ctx, member);
         let is_hot = |host| hot_followers.contains(&host);
         let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
@@ -511,7 +514,7 @@ impl Source {
                 ctx.now.since(self.since),
                 is_steady,
                 member,
-                &self.roster,
+                &self.tracker,
                 &self.placement,
             )
         } else {
@@ -519,22 +522,22 @@ impl Source {
         };
 
         for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
-            let duty = match self.service {
-                Some(_) => self.placement.duty(ctx, follower, &self.roster),
+            let duty = match self.pipeline {
+                Some(_) => self.placement.duty(ctx, follower, &self.tracker),
                 // Whoever has a copy first will serve.
                 None => Duty::Standby,
             };
             let is_near = matches!(duty, Duty::Successor { near: true, .. });
-            let is_prompt = self.roster.is_prompt(follower, crew, ctx.host.settings.prompt_within);
+            let is_prompt = self.tracker.is_prompt(follower, crew, ctx.host.settings.prompt_within);
             // A base is cut from a projection where there is one, to leave the source undisturbed.
             let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
-            let mut donors: Vec<_> = others.chain(self.service.is_some().then_some(ctx.host.id)).collect();
+            let mut donors: Vec<_> = others.chain(self.pipeline.is_some().then_some(ctx.host.id)).collect();
             let mut seed_within = self.placement.seed_within(ctx.now, follower.host());
             if crew.voters.contains(&follower) {
                 seed_within = seed_within.min(VOTER_BASE_WITHIN);
             }
             let can_wait = match duty {
-                Duty::Witness => is_short_handed,
+                Duty::Follower => is_short_handed,
                 // It would have to replay all of the backlog that is run while its base is on the way.
                 Duty::Successor { standby: false, .. } => catching_up,
                 Duty::Successor { .. } | Duty::Standby => false,
@@ -542,7 +545,7 @@ impl Source {
             if (can_wait && seed_within > CAN_WAIT) || self.placement.must_wait(follower.host()) {
                 donors.clear();
             }
-            let brief = Brief {
+            let directive = Directive {
                 term: self.term,
                 stamp: ctx.now,
                 duty,
@@ -558,15 +561,15 @@ impl Source {
                 via_site: self.crossing.is_via_site(follower.host()),
                 bundle,
             };
-            ctx.tell(member.consensus.me, follower, MemberMessage::Brief(brief));
+            ctx.tell(member.consensus.me, follower, MemberMessage::Directive(directive));
         }
 
-        let donors = if self.service.is_some() { &[][..] } else { &hot_followers };
+        let donors = if self.pipeline.is_some() { &[][..] } else { &hot_followers };
         let urgency = Urgency { within: Duration::ZERO, vital: true };
         let waits_to_load = waiting.contains(&member.consensus.me);
         member.keep_up(
             ctx,
-            &Upkeep { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up, bundle },
+            &Requirements { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up, bundle },
         );
     }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 use statite_sky::{Advice, Crossing, LogPath, Move, Situation};
 
 use super::candidates::Candidates;
-use super::roster::Roster;
+use super::follower_tracker::FollowerTracker;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::Duty;
-use crate::{Action, HostId, MemberId, MoveCause, Notice, Shunned, Time};
+use crate::{Action, Exclusion, HostId, MemberId, MoveCause, Notice, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long before a fence its successor starts to replay each entry at once.
@@ -24,8 +24,8 @@ const REQUEST_LIFE: Duration = Duration::from_secs(120);
 /// For a member that the advice gives no deadline.
 const SEED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a host is passed over, and how long if trying it again would cost a base.
-const SHUN: Duration = Duration::from_secs(3);
-const SHUN_SLOW: Duration = Duration::from_secs(20);
+const EXCLUDE_FOR: Duration = Duration::from_secs(3);
+const EXCLUDE_SLOW_FOR: Duration = Duration::from_secs(20);
 /// A host is taken back early only once in this long. It may answer invitations and nothing else.
 const PROBATION: Duration = Duration::from_secs(10);
 
@@ -37,7 +37,7 @@ pub(super) struct Placement {
     /// What was being avoided when the advice came.
     avoided: Vec<HostId>,
     candidates: Candidates,
-    shunned: BTreeMap<HostId, (Shunned, Time)>,
+    excluded: BTreeMap<HostId, (Exclusion, Time)>,
     /// The hosts that were taken back early, and until when they will not be again.
     on_probation: BTreeMap<HostId, Time>,
     /// The log's length in bytes when advice was last asked for, and how fast it grows.
@@ -50,7 +50,7 @@ pub(super) struct Placement {
 
 impl Placement {
     pub fn new(now: Time, by_fence: bool) -> Self {
-        let (avoiding, shunned) = Default::default();
+        let (avoiding, excluded) = Default::default();
         Self {
             advice: None,
             advised_at: now,
@@ -58,7 +58,7 @@ impl Placement {
             avoiding,
             avoided: Vec::new(),
             candidates: Candidates::default(),
-            shunned,
+            excluded,
             on_probation: BTreeMap::new(),
             log_bytes: 0,
             log_bytes_per_second: None,
@@ -67,31 +67,32 @@ impl Placement {
         }
     }
 
-    pub fn shun(&mut self, ctx: &mut Context, host: HostId, why: Shunned) {
+    pub fn exclude(&mut self, ctx: &mut Context, host: HostId, why: Exclusion) {
         // The advice has such a member only for want of a better, and its replacement would be as slow.
-        if why == Shunned::TooSlow && host != ctx.host.id && self.candidates.is_last_resort(host) {
+        if why == Exclusion::TooSlow && host != ctx.host.id && self.candidates.is_last_resort(host) {
             return;
         }
-        let span = if why == Shunned::TooSlow && host != ctx.host.id { SHUN_SLOW } else { SHUN };
-        if self.shunned.insert(host, (why, ctx.now + span)).is_none() {
+        let span =
+            if why == Exclusion::TooSlow && host != ctx.host.id { EXCLUDE_SLOW_FOR } else { EXCLUDE_FOR };
+        if self.excluded.insert(host, (why, ctx.now + span)).is_none() {
             ctx.notice(Notice::PassedOver { host, why });
         }
     }
 
-    pub fn forgive(&mut self, reason: Shunned) {
-        self.shunned.retain(|_, &mut (why, _)| why != reason);
+    pub fn forgive(&mut self, reason: Exclusion) {
+        self.excluded.retain(|_, &mut (why, _)| why != reason);
     }
 
     /// The hosts that are passed over only until they answer an invitation.
     pub fn awaited(&self) -> impl Iterator<Item = HostId> {
-        let silent = self.shunned.iter().filter(|(_, (why, _))| *why == Shunned::Silent);
+        let silent = self.excluded.iter().filter(|(_, (why, _))| *why == Exclusion::Silent);
         silent.map(|(&host, _)| host).filter(|host| !self.on_probation.contains_key(host))
     }
 
     /// An acceptance shows that messages pass both ways, which nothing that the host says unasked would.
     pub fn on_accept(&mut self, now: Time, host: HostId) {
         if self.awaited().any(|awaited| awaited == host) {
-            self.shunned.remove(&host);
+            self.excluded.remove(&host);
             self.on_probation.insert(host, now + PROBATION);
         }
     }
@@ -99,11 +100,11 @@ impl Placement {
     /// Whether a host in range, other than these two, could be asked to serve.
     pub fn has_alternative_to(&self, now: Time, hosts: [HostId; 2]) -> bool {
         let mut in_range = self.advice.iter().flat_map(|advice| &advice.in_range).map(|&(host, _)| host);
-        in_range.any(|host| !hosts.contains(&host) && !self.is_shunned(host) && self.is_in_range(host, now))
+        in_range.any(|host| !hosts.contains(&host) && !self.is_excluded(host) && self.is_in_range(host, now))
     }
 
-    pub fn is_shunned(&self, host: HostId) -> bool {
-        self.shunned.contains_key(&host)
+    pub fn is_excluded(&self, host: HostId) -> bool {
+        self.excluded.contains_key(&host)
     }
 
     /// Whether the advice may yet turn away from `host`, on hearing how fast it is.
@@ -113,8 +114,8 @@ impl Placement {
 
     /// Whether `host` is about to be invited, or may be as soon as its silence is forgiven.
     pub fn may_invite(&self, host: HostId) -> bool {
-        match self.shunned.get(&host) {
-            Some(&(why, _)) => why == Shunned::Silent,
+        match self.excluded.get(&host) {
+            Some(&(why, _)) => why == Exclusion::Silent,
             None => self.wanted().contains(&host) || self.upcoming().contains(&host),
         }
     }
@@ -130,7 +131,7 @@ impl Placement {
         } else if ctx.host.draining {
             Some(MoveCause::Draining)
         } else {
-            self.is_shunned(ctx.host.id).then_some(MoveCause::TooSlow)
+            self.is_excluded(ctx.host.id).then_some(MoveCause::TooSlow)
         }
     }
 
@@ -138,17 +139,17 @@ impl Placement {
         &mut self,
         ctx: &mut Context,
         member: &Member,
-        roster: &Roster,
+        tracker: &FollowerTracker,
         tenure: Duration,
         is_outrun: bool,
     ) {
         let me = ctx.host.id;
-        self.shunned.retain(|_, &mut (_, until)| ctx.now < until);
+        self.excluded.retain(|_, &mut (_, until)| ctx.now < until);
         self.on_probation.retain(|_, until| ctx.now < *until);
         self.request.take_if(|&mut (to, until)| ctx.now >= until || to == Some(me));
 
-        let silent = roster.iter().filter(|(_, follower)| follower.is_missing(ctx.now));
-        let mut avoid: Vec<_> = self.shunned.keys().copied().chain(silent.map(|(m, _)| m.host())).collect();
+        let silent = tracker.iter().filter(|(_, follower)| follower.is_missing(ctx.now));
+        let mut avoid: Vec<_> = self.excluded.keys().copied().chain(silent.map(|(m, _)| m.host())).collect();
         avoid.extend((ctx.host.draining || matches!(self.request, Some((None, _)))).then_some(me));
         avoid.sort();
         avoid.dedup();
@@ -160,19 +161,19 @@ impl Placement {
         (self.avoiding, self.asked_at) = (avoid.clone(), Some(ctx.now));
         let (consensus, successor) = (&member.consensus, self.next(ctx.now).map(|next| next.to));
         let situation = Situation {
-            site: consensus.charter.site,
+            site: consensus.spec.site,
             salt: u128::from_le_bytes(ctx.session.0) as u64,
             source: me,
             tenure,
             members: consensus.crew().hosts().into_iter().filter(|&host| host != me).collect(),
             successor,
-            hot: roster.hot_hosts(ctx.now),
-            fetching: roster.fetching(consensus.crew()),
+            hot: tracker.hot_hosts(ctx.now),
+            fetching: tracker.fetching(consensus.crew()),
             state_bytes: member.needs().state_bytes,
             log_bytes_per_second: self.log_bytes_per_second.unwrap_or_default() as u64,
             bookings: ctx.host.bookings.view(ctx.now),
             avoid,
-            busy: self.candidates.shares(ctx, member.needs(), roster, is_outrun),
+            busy: self.candidates.shares(ctx, member.needs(), tracker, is_outrun),
             pinned: self.request.and_then(|(to, _)| to),
         };
         ctx.act(Action::Plan { session: ctx.session, situation });
@@ -281,12 +282,12 @@ impl Placement {
         able
     }
 
-    pub fn duty(&self, ctx: &Context, member: MemberId, roster: &Roster) -> Duty {
+    pub fn duty(&self, ctx: &Context, member: MemberId, tracker: &FollowerTracker) -> Duty {
         let (now, host) = (ctx.now, member.host());
         // Until the advised standby is hot, any copy that is in range stays on in its place.
-        let relieved = roster.iter().any(|(other, f)| Some(other.host()) == self.standby() && f.is_hot(now));
+        let relieved = tracker.iter().any(|(other, f)| Some(other.host()) == self.standby() && f.is_hot(now));
         let has_copy =
-            roster.get(member).and_then(|f| f.report.as_ref()).is_none_or(|report| report.lag.is_some());
+            tracker.get(member).and_then(|f| f.report.as_ref()).is_none_or(|report| report.lag.is_some());
         // With the source about to set, it is even worth making one: whichever is hot first will serve.
         let setting = self.window(ctx.host.id, now) < SETTING;
         let stands_in = !relieved && (has_copy || setting) && !self.window(host, now).is_zero();
@@ -294,7 +295,7 @@ impl Placement {
         match self.next(now) {
             Some(next) if next.to == host => Duty::Successor { standby, near: self.is_fence_near(now) },
             _ if standby => Duty::Standby,
-            _ => Duty::Witness,
+            _ => Duty::Follower,
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{ClientId, Event};
 
-/// The gates bound each client's share, and only one effect is answered at a time.
+/// The channels bound each client's share, and only one effect is answered at a time.
 #[derive(Default)]
 pub(super) struct Queue {
     urgent: VecDeque<Event>,

@@ -8,15 +8,15 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::follower_tracker::FollowerTracker;
 use super::placement::Placement;
-use super::roster::Roster;
 use crate::member::Member;
 use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
-const ROLL_CALL: Duration = Duration::from_millis(200);
+const LOST_AFTER_ELECTION: Duration = Duration::from_millis(200);
 /// Nobody waits longer than this for each of those ahead, whose disks may be slow or damaged.
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 /// A host with this much of its window left can load, serve and hand on.
 const LONG_ENOUGH: Duration = Duration::from_secs(10);
 
@@ -26,20 +26,20 @@ pub(super) fn waiting(
     waited: Duration,
     is_steady: bool,
     member: &Member,
-    roster: &Roster,
+    tracker: &FollowerTracker,
     placement: &Placement,
 ) -> Vec<MemberId> {
-    if waited > PATIENCE * (1 + u32::from(is_steady)) {
+    if waited > TIMEOUT * (1 + u32::from(is_steady)) {
         return Vec::new();
     }
     let crew = member.consensus.crew();
-    let mut bases = roster.bases(member);
-    if waited < ROLL_CALL && bases.len() < crew.voters.len() {
+    let mut bases = tracker.bases(member);
+    if waited < LOST_AFTER_ELECTION && bases.len() < crew.voters.len() {
         return crew.members().collect();
     }
     let window = |holder: MemberId| placement.window(holder.host(), now);
     bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
-    let holders = || bases.iter().map(|&(holder, _)| (holder, stage(now, holder, member, roster)));
+    let holders = || bases.iter().map(|&(holder, _)| (holder, stage(now, holder, member, tracker)));
 
     let in_range =
         |wanted| holders().filter(|&(holder, stage)| stage == wanted && !window(holder).is_zero()).count();
@@ -48,7 +48,7 @@ pub(super) fn waiting(
         return Vec::new();
     }
     let can_lead = |holder| {
-        roster.get(holder).is_none_or(|it| it.is_hot(now) && member.consensus.can_fence_with(holder))
+        tracker.get(holder).is_none_or(|it| it.is_hot(now) && member.consensus.can_fence_with(holder))
     };
     let can_serve = holders()
         .any(|(holder, stage)| stage == Stage::Hot && window(holder) >= LONG_ENOUGH && can_lead(holder));
@@ -67,8 +67,8 @@ enum Stage {
     Hot,
 }
 
-fn stage(now: Time, holder: MemberId, member: &Member, roster: &Roster) -> Stage {
-    let (has_copy, lag) = match roster.get(holder) {
+fn stage(now: Time, holder: MemberId, member: &Member, tracker: &FollowerTracker) -> Stage {
+    let (has_copy, lag) = match tracker.get(holder) {
         Some(follower) => follower.current(now).map_or((false, None), |report| (report.has_copy, report.lag)),
         None => (member.copy().is_some(), member.lag(now)),
     };

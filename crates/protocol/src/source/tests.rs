@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 
+use super::channel::BRAKE;
 use super::connections::Connections;
 use super::effects::Effects;
-use super::gate::BRAKE;
 use crate::context::Host;
 use crate::fixtures::ms;
-use crate::member::{Visitor, Visitors};
+use crate::member::{LocalClient, LocalClients};
 use crate::wire::{Emit, Hello, HostMessage, Inputs, Received};
 use crate::*;
 
@@ -16,11 +16,11 @@ const HOLDER: Holder = Holder { nonce: 7, generation: 1 };
 
 struct Harness {
     now: u64,
-    refounded: Term,
+    reformed: Term,
     host: Host,
     ledger: Ledger,
     connections: Connections,
-    visitors: Visitors,
+    local_clients: LocalClients,
 }
 
 fn hello() -> Hello {
@@ -29,9 +29,9 @@ fn hello() -> Hello {
 
 impl Harness {
     fn new() -> Self {
-        let (ledger, connections, visitors) = Default::default();
+        let (ledger, connections, local_clients) = Default::default();
         let host = Host::new(HostId(0), Settings::default(), 0);
-        Self { now: 0, refounded: Term(0), host, ledger, connections, visitors }
+        Self { now: 0, reformed: Term(0), host, ledger, connections, local_clients }
     }
 
     fn connected() -> Self {
@@ -54,9 +54,9 @@ impl Harness {
         let ctx = &mut self.host.at(ms(self.now), SessionId::default());
         self.connections.serve(
             ctx,
-            (Term(5), self.refounded, ms(0)),
+            (Term(5), self.reformed, ms(0)),
             &self.ledger,
-            &mut self.visitors,
+            &mut self.local_clients,
             false,
         );
         let emit = |action| match action {
@@ -67,9 +67,9 @@ impl Harness {
     }
 
     fn greet(&mut self, hello: Hello) -> Vec<Emit> {
-        self.visitors.insert(
+        self.local_clients.insert(
             CLIENT,
-            Visitor { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
+            LocalClient { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
         );
         self.serve()
     }
@@ -142,7 +142,7 @@ fn a_hello_from_a_later_term_or_from_before_a_recovery_is_not_answered() {
         [(6, 0, false), (2, 2, false), (2, 3, true), (3, 0, true), (5, 0, true)]
     {
         let mut it = Harness::connected();
-        it.refounded = Term(3);
+        it.reformed = Term(3);
         let answers = it.greet(Hello { term: Term(term), recovery: Term(recovery), ..hello() });
         assert_eq!(answers.len(), usize::from(is_answered));
     }
@@ -155,7 +155,7 @@ fn a_silent_client_is_away_after_two_seconds_once_all_of_its_inputs_that_ran_are
         it.ledger.output(Some(CLIENT), b"output");
         it.serve();
         it.receive(1, vec![Bytes::new(); 2], (1, 1));
-        it.visitors.clear();
+        it.local_clients.clear();
         it.now = 2000;
         it.serve();
         assert_eq!(it.connections.waiting(), 2);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::roster::Roster;
+use super::follower_tracker::FollowerTracker;
 use crate::member::Member;
 use crate::{BundleHash, MemberId, Note, Notice, Outcome, Step, Time, Upgrade};
 
@@ -51,42 +51,53 @@ impl Upgrader {
     /// The bundle that every member should have ready.
     pub fn wanted(&self, member: &Member) -> Option<BundleHash> {
         let uncommitted = member.copy().and_then(|copy| copy.newest_upgrade());
-        let is_upgraded =
-            member.upgraded_at().is_some() || member.bundle() != member.consensus.charter.bundle;
+        let is_upgraded = member.upgraded_at().is_some() || member.bundle() != member.consensus.spec.bundle;
         let committed = is_upgraded.then(|| member.bundle());
         uncommitted.or(self.pending.as_ref().map(|pending| pending.upgrade.bundle)).or(committed)
     }
 
     /// The upgrade, if it may be run now. `attempts` includes those that are not committed yet.
-    pub fn poll(&mut self, now: Time, member: &Member, roster: &Roster, attempts: u64) -> Option<BundleHash> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        member: &Member,
+        tracker: &FollowerTracker,
+        attempts: u64,
+    ) -> Option<BundleHash> {
         let committed = member.ledger().map_or(0, |ledger| ledger.upgrades.attempts);
         self.pending.take_if(|pending| now >= pending.lapses_at || pending.upgrade.number <= committed);
         let pending = self.pending.as_mut().filter(|pending| pending.upgrade.number == attempts + 1)?;
         let (bundle, since) = (pending.upgrade.bundle, &mut pending.on_majority_since);
         let is_safe =
-            member.preparation.ready() == Some(bundle) && is_on_majority(now, member, roster, bundle);
+            member.preparation.ready() == Some(bundle) && is_on_majority(now, member, tracker, bundle);
         *since = is_safe.then(|| since.unwrap_or(now));
-        let mut present = roster.iter().filter(|(_, follower)| !follower.is_lost(now));
-        let all_are_ready = present.all(|(other, _)| holds(now, member, roster, other, bundle));
+        let mut present = tracker.iter().filter(|(_, follower)| !follower.is_lost(now));
+        let all_are_ready = present.all(|(other, _)| holds(now, member, tracker, other, bundle));
         (all_are_ready || now.since((*since)?) >= STRAGGLERS).then_some(bundle).filter(|_| is_safe)
     }
 
     /// Whether a former member's bundles are no longer needed. While a request is pending, members report its
     /// bundle, which says nothing about the one that runs.
-    pub fn is_replicated(&self, now: Time, member: &Member, roster: &Roster) -> bool {
+    pub fn is_replicated(&self, now: Time, member: &Member, tracker: &FollowerTracker) -> bool {
         self.pending.as_ref().is_none_or(|pending| now >= pending.lapses_at)
-            && self.wanted(member).is_none_or(|bundle| is_on_majority(now, member, roster, bundle))
+            && self.wanted(member).is_none_or(|bundle| is_on_majority(now, member, tracker, bundle))
     }
 }
 
 /// A crew that has been proposed counts too, since the upgrade may commit under it.
-fn is_on_majority(now: Time, member: &Member, roster: &Roster, bundle: BundleHash) -> bool {
+fn is_on_majority(now: Time, member: &Member, tracker: &FollowerTracker, bundle: BundleHash) -> bool {
     let crews = [member.consensus.crew(), member.consensus.log().newest_crew()];
-    crews.iter().all(|crew| crew.majority(|voter| holds(now, member, roster, voter, bundle)))
+    crews.iter().all(|crew| crew.majority(|voter| holds(now, member, tracker, voter, bundle)))
 }
 
-fn holds(now: Time, member: &Member, roster: &Roster, holder: MemberId, bundle: BundleHash) -> bool {
-    let reported = || roster.get(holder)?.current(now)?.bundle;
+fn holds(
+    now: Time,
+    member: &Member,
+    tracker: &FollowerTracker,
+    holder: MemberId,
+    bundle: BundleHash,
+) -> bool {
+    let reported = || tracker.get(holder)?.current(now)?.bundle;
     Some(bundle) == if holder == member.consensus.me { member.preparation.ready() } else { reported() }
 }
 

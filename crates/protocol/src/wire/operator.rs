@@ -7,7 +7,7 @@ use statite_sky::{HostId, SiteName};
 
 use super::{Duty, Tombstone};
 use crate::{
-    Charter, ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
+    ClientId, Crew, Dispute, Index, MemberId, Needs, Owner, Position, Progress, SessionId, SessionSpec,
     SpeedReport, Term, Upgrade,
 };
 
@@ -19,9 +19,9 @@ pub const OVERLOADED: &str = "its processors are overloaded";
 pub enum Request {
     /// The first half of creating a session: get an identity from each of three hosts.
     Reserve(Needs),
-    /// The second half: give each of them the charter that names those identities. If it has ancestors,
+    /// The second half: give each of them the session spec that names those identities. If it has ancestors,
     /// the base at its start must be on the host's disk already.
-    Found(Charter),
+    Found(SessionSpec),
     Status,
     /// To the source: move to this host, or with `None` to any other.
     Move {
@@ -102,7 +102,7 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trace {
     Held {
-        charter: Box<Charter>,
+        spec: Box<SessionSpec>,
         /// What is committed, if the host has a live copy.
         progress: Option<Progress>,
         /// If not, the log was recovered from disks and may show less than was acknowledged.
@@ -130,7 +130,7 @@ pub struct SessionStatus {
     pub bundle: [u8; 32],
     /// How many upgrades have been tried; `None` while the host has no copy to read that from.
     pub upgrades: Option<u64>,
-    /// The charter's ancestors.
+    /// The session spec's ancestors.
     pub restored_from: Vec<SessionId>,
     pub role: Role,
     pub term: Term,
@@ -155,11 +155,11 @@ impl SessionStatus {
 
     /// Whether this host's crew waits for its recovered log to be confirmed, while another crew of the session needs no
     /// such thing. Then old disks have brought this one back, however high its term.
-    pub fn is_revived<'a>(&self, all: impl Iterator<Item = &'a Self> + Clone) -> bool {
+    pub fn is_stale_crew<'a>(&self, all: impl Iterator<Item = &'a Self> + Clone) -> bool {
         let has_source = |of_own_crew: bool, unconfirmed: bool| {
             all.clone().any(|it| {
                 matches!(it.role, Role::Source { .. })
-                    && (it.crew.refounded == self.crew.refounded) == of_own_crew
+                    && (it.crew.reformed == self.crew.reformed) == of_own_crew
                     && it.state.as_ref().map(State::is_unconfirmed) == Some(unconfirmed)
             })
         };
@@ -250,5 +250,5 @@ pub enum Role {
     },
     Follower(Duty),
     /// Holds data from before a restart, and no vote.
-    Remnant,
+    Recovered,
 }

@@ -8,8 +8,8 @@ use statite_sky::{Booking, HostId};
 
 use super::Inputs;
 use crate::{
-    BundleHash, Charter, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress,
-    SessionId, SpeedReport, Term, Time,
+    BundleHash, ClientId, Crew, Ending, Entry, Index, MemberId, Needs, Owner, Position, Progress, SessionId,
+    SessionSpec, SpeedReport, Term, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,8 +45,8 @@ pub enum PeerBody {
     /// The invited host is now a member, by a source's decision or by a recovery.
     Welcome(Box<Welcome>),
     /// From a member without a leader, or from a host that restarted: what has become of the session?
-    Enquire(Enquiry),
-    Standing(Box<Standing>),
+    RecoveryProbe(RecoveryProbe),
+    ProbeReply(Box<ProbeReply>),
     /// From a source: others hold everything that this former member holds, so it may delete it.
     Release {
         member: MemberId,
@@ -59,10 +59,10 @@ pub enum MemberMessage {
     Raft(RaftMessage),
     Relay(Relay),
     Fence(Fence),
-    Brief(Brief),
+    Directive(Directive),
     Report(Report),
-    /// To the host that is refounding the crew: the sender has taken its seat.
-    Seated,
+    /// To the host that is re-forming the crew: the sender has joined.
+    Joined,
     /// Inputs that reached a host which is no longer the source.
     Forward {
         client: ClientId,
@@ -122,7 +122,7 @@ pub struct Fence {
 
 /// What the source wants of a follower.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Brief {
+pub struct Directive {
     pub term: Term,
     /// The source's clock, echoed in the report.
     pub stamp: Time,
@@ -149,7 +149,7 @@ pub struct Brief {
     pub bundle: Option<BundleHash>,
 }
 
-impl Brief {
+impl Directive {
     /// The rate that will go on once any backlog has been run. The session's usual rate may date from an idle spell.
     pub(crate) fn lasting_rate(&self) -> f32 {
         let usual = self.needs.turn_rate.max(self.turn_rate / 4.0);
@@ -160,14 +160,15 @@ impl Brief {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
     /// Keeps the log, a base and a copy, but is not expected to take over.
-    Witness,
+    #[serde(alias = "Witness")]
+    Follower,
     /// Keeps a hot copy too, and stands first in an election.
     Standby,
     /// Keeps a hot copy for the next fence. Once that is `near` it replays each entry at once.
     Successor { standby: bool, near: bool },
 }
 
-/// A follower's answer to a brief.
+/// A follower's answer to a directive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The follower's clock.
@@ -201,7 +202,7 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
     pub member: MemberId,
-    pub charter: Arc<Charter>,
+    pub spec: Arc<SessionSpec>,
     pub crew: Crew,
     /// Where a member with nothing to reuse starts its log. It is committed.
     pub start: Position,
@@ -210,7 +211,7 @@ pub struct Welcome {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enquiry {
+pub struct RecoveryProbe {
     /// Echoed in the answer, so that an old answer is not taken for a new one.
     pub round: u64,
     /// The identity under which the asker holds its data.
@@ -228,7 +229,7 @@ pub struct Enquiry {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ProbeReply {
     pub round: u64,
     pub holding: Holding,
 }
@@ -236,13 +237,13 @@ pub struct Standing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Holding {
     /// A live member, with the newest crew in its log and the leader that it hears from.
-    Seat {
+    Replica {
         member: MemberId,
         crew: Crew,
         leader: Option<HostId>,
     },
     /// Data under an identity that will never vote again. `spare` is a new one, for a recovery.
-    Remnant {
+    Recovered {
         crew: Crew,
         log: Position,
         has_base: bool,

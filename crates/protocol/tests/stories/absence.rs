@@ -96,7 +96,7 @@ fn outages_and_suspensions_do_not_count_towards_expiry() {
     }
 }
 
-/// A gate that is made afresh starts from the committed ledger, and would take those inputs again.
+/// A channel that is made afresh starts from the committed ledger, and would take those inputs again.
 #[test]
 fn a_client_that_leaves_and_returns_before_its_inputs_are_committed_has_them_run_once() {
     let mut stage = Stage::without_clients();
@@ -155,7 +155,7 @@ fn ten_thousand_clients_in_turn_leave_at_most_64_bytes_each() {
 fn a_client_that_is_barred_in_mid_stream_is_refused_by_later_sources_and_the_others_carry_on() {
     let mut stage = Stage::without_clients();
     let [barred, other] = [1, 2].map(|client| stage.join(client));
-    let bar = wire::Request::Bar { session: stage.charter.id(), client: ClientId(1) };
+    let bar = wire::Request::Bar { session: stage.spec.id(), client: ClientId(1) };
     stage.send_many(barred, "input", 30);
     stage.send_many(other, "input", 30);
     stage.run(2);

@@ -46,7 +46,7 @@ fn a_removed_member_votes_until_the_new_voters_have_applied_its_removal() {
 
     stage.kill(0);
     stage.expect_service();
-    assert!(stage.notices.iter().all(|(_, notice)| !matches!(notice, Notice::Refounded { .. })));
+    assert!(stage.notices.iter().all(|(_, notice)| !matches!(notice, Notice::Reformed { .. })));
 }
 
 /// Raft lets a leader that has applied its own removal go on leading a crew that it is not in.
@@ -67,7 +67,7 @@ fn a_source_leaves_the_crew_only_after_fencing() {
 #[test]
 fn a_lost_voter_is_replaced_before_its_replacement_has_a_base() {
     let mut stage = Stage::serving();
-    stage.hosts[3].courier_stalled = true;
+    stage.hosts[3].transfers_stalled = true;
     stage.kill(2);
     stage.wanted = vec![0, 1, 3];
     stage.run_until("host 3 votes", |stage| stage.voters(3) == Some(vec![0, 1, 3]));
@@ -113,8 +113,8 @@ fn the_crew_does_not_change_before_the_terms_first_commit() {
 #[test]
 fn the_log_is_trimmed_only_below_a_base_on_two_disks() {
     let mut stage = Stage::serving();
-    stage.hosts[1].courier_stalled = true;
-    stage.hosts[2].courier_stalled = true;
+    stage.hosts[1].transfers_stalled = true;
+    stage.hosts[2].transfers_stalled = true;
     stage.run_until("host 0 has a base", |stage| !stage.hosts[0].disk.bases.is_empty());
     stage.run(1000);
     assert_eq!(stage.hosts[0].disk.start, Position::GENESIS);
@@ -127,8 +127,8 @@ fn the_log_is_trimmed_only_below_a_base_on_two_disks() {
 /// Host 1 dies and host 3, which cannot get a base, takes its place.
 fn with_bases_on_hosts_0_and_2_only() -> Stage {
     let mut stage = Stage::serving();
-    stage.hosts[3].courier_stalled = true;
-    stage.hosts[4].courier_stalled = true;
+    stage.hosts[3].transfers_stalled = true;
+    stage.hosts[4].transfers_stalled = true;
     stage.kill(1);
     stage.wanted = vec![0, 2, 3];
     stage.run_until("host 1 is replaced", |stage| stage.voters(0) == Some(vec![0, 2, 3]));
@@ -140,12 +140,12 @@ fn with_bases_on_hosts_0_and_2_only() -> Stage {
 fn a_member_retires_only_once_two_others_hold_a_base() {
     let mut stage = with_bases_on_hosts_0_and_2_only();
     stage.restart_with(2, Default::default());
-    stage.hosts[2].courier_stalled = true;
+    stage.hosts[2].transfers_stalled = true;
     stage.run(3000);
     stage.start(1);
     stage.run(5000);
     assert!(!stage.hosts[1].disk.is_retired());
-    stage.hosts[3].courier_stalled = false;
+    stage.hosts[3].transfers_stalled = false;
     stage.run_until("host 1 has retired", |stage| stage.hosts[1].disk.is_retired());
 }
 
@@ -157,7 +157,7 @@ fn a_lost_voter_is_not_replaced_while_it_holds_one_of_two_bases() {
     stage.wanted = vec![0, 3, 4];
     stage.run(5000);
     assert_eq!(stage.voters(0), Some(vec![0, 2, 3]));
-    stage.hosts[4].courier_stalled = false;
+    stage.hosts[4].transfers_stalled = false;
     stage.run_until("host 2 is replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
 }
 
@@ -186,8 +186,8 @@ fn a_repeated_creation_makes_no_second_crew() {
     });
     stage.restart_with(2, Disk::default());
 
-    assert_eq!(stage.operate(1, Request::Found(stage.charter.clone())), Response::Done);
-    assert!(matches!(stage.operate(2, Request::Found(stage.charter.clone())), Response::Refused(_)));
+    assert_eq!(stage.operate(1, Request::Found(stage.spec.clone())), Response::Done);
+    assert!(matches!(stage.operate(2, Request::Found(stage.spec.clone())), Response::Refused(_)));
     stage.isolate(0);
     stage.expect_service();
     assert_eq!((stage.status(1), stage.status(2), stage.status(5)), (None, None, None));
@@ -198,7 +198,7 @@ fn a_repeated_creation_makes_no_second_crew() {
 #[test]
 fn a_seeding_outlasts_trimming_and_a_change_of_term() {
     let mut stage = Stage::serving();
-    stage.hosts[3].courier_stalled = true;
+    stage.hosts[3].transfers_stalled = true;
     stage.wanted = vec![0, 1, 3];
     stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch.is_some());
     let joined_at = stage.status(0).unwrap().log_end.index;
@@ -206,7 +206,7 @@ fn a_seeding_outlasts_trimming_and_a_change_of_term() {
     stage.wanted_source = Some(1);
     stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
 
-    stage.hosts[3].courier_stalled = false;
+    stage.hosts[3].transfers_stalled = false;
     stage.wanted_source = Some(3);
     stage.run_until("host 3 leads", |stage| stage.source() == Some(3));
     stage.expect_service();

@@ -33,7 +33,7 @@ fn a_member_with_unreadable_entries_counts_as_no_disk_until_a_new_base_replaces_
 #[test]
 fn nothing_is_trimmed_while_no_base_replaces_the_damage() {
     let mut stage = Stage::serving();
-    stage.hosts[1].courier_stalled = true;
+    stage.hosts[1].transfers_stalled = true;
     let first = stage.hosts[1].disk.entries[0].position;
     stage.rot(1, recent_entry(&stage, 1));
     stage.run(1000);
@@ -84,7 +84,7 @@ fn a_log_that_nobody_can_read_is_refused_and_kept() {
     stage.heal();
     stage.expect_no_service_for(4000);
     assert!(
-        !stage.refusals.is_empty() && !stage.noticed(1, |notice| matches!(notice, Notice::Refounded { .. }))
+        !stage.refusals.is_empty() && !stage.noticed(1, |notice| matches!(notice, Notice::Reformed { .. }))
     );
     assert_eq!(stage.hosts[1].disk.entries, kept);
 }

@@ -222,17 +222,17 @@ fn a_recovery_takes_a_later_term_only_if_the_service_has_heard_from_one() {
         stage.expect_exact_service(pid);
         let source = stage.source().unwrap();
         let status = stage.status(source).unwrap();
-        assert!(status.term > heard && (heard > Term(0) || status.term == status.crew.refounded));
+        assert!(status.term > heard && (heard > Term(0) || status.term == status.crew.reformed));
     }
 }
 
-fn refoundings(stage: &Stage) -> usize {
-    stage.notices.iter().filter(|(_, notice)| matches!(notice, Notice::Refounded { .. })).count()
+fn reformings(stage: &Stage) -> usize {
+    stage.notices.iter().filter(|(_, notice)| matches!(notice, Notice::Reformed { .. })).count()
 }
 
 /// The session lives on hosts 3, 4 and 5. The founders have come back `restarts` times from disks that
 /// were copied before it left, and have lost their tombstones with that.
-fn with_an_old_crew_revived(restarts: usize) -> (Stage, Pid) {
+fn with_an_old_crew_restarted(restarts: usize) -> (Stage, Pid) {
     let (mut stage, [pid]) = used_by();
     let mut disks: [Disk; 3] = stage.disks();
     stage.wanted = vec![3, 4, 5];
@@ -243,9 +243,9 @@ fn with_an_old_crew_revived(restarts: usize) -> (Stage, Pid) {
     stage.processes[pid].cut_off = true;
     stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     for _ in 0..restarts {
-        let before = refoundings(&stage);
+        let before = reformings(&stage);
         stage.restart_with_disks(disks);
-        stage.run_until("the old crew is refounded", |stage| refoundings(stage) > before);
+        stage.run_until("the old crew is re-formed", |stage| reformings(stage) > before);
         stage.run(500);
         disks = stage.disks();
     }
@@ -254,9 +254,9 @@ fn with_an_old_crew_revived(restarts: usize) -> (Stage, Pid) {
 
 /// The sky advises the old crew to move to the very hosts that hold the real one.
 #[test]
-fn a_crew_that_old_disks_revived_neither_overwrites_nor_releases_the_real_members() {
+fn a_crew_restarted_from_old_disks_neither_overwrites_nor_releases_the_real_members() {
     for (restarts, are_restarted) in [(1, false), (1, true), (2, false), (2, true), (6, false)] {
-        let (mut stage, pid) = with_an_old_crew_revived(restarts);
+        let (mut stage, pid) = with_an_old_crew_restarted(restarts);
         stage.heal();
         if are_restarted {
             // Without its third host, the real crew cannot be recovered yet.
@@ -274,19 +274,19 @@ fn a_crew_that_old_disks_revived_neither_overwrites_nor_releases_the_real_member
     }
 }
 
-/// Simulator seed 22022877, in which the operator kept closing the revived crew, because its term was higher.
+/// Simulator seed 22022877, in which the operator kept closing the stale crew, because its term was higher.
 #[test]
-fn an_operator_can_tell_a_revived_crew_from_the_real_one() {
-    let (mut stage, _) = with_an_old_crew_revived(1);
-    let revived = |all: &[SessionStatus]| Vec::from_iter(all.iter().map(|it| it.is_revived(all.iter())));
+fn an_operator_can_tell_a_stale_crew_from_the_real_one() {
+    let (mut stage, _) = with_an_old_crew_restarted(1);
+    let stale = |all: &[SessionStatus]| Vec::from_iter(all.iter().map(|it| it.is_stale_crew(all.iter())));
     let all: Vec<_> = (0..6).filter_map(|host| stage.status(host)).collect();
-    assert_eq!(revived(&all), [true, true, true, false, false, false]);
-    assert_eq!(revived(&all[..3]), [false; 3], "alone, it may be the real one");
+    assert_eq!(stale(&all), [true, true, true, false, false, false]);
+    assert_eq!(stale(&all[..3]), [false; 3], "alone, it may be the real one");
 }
 
 /// Only the real client could contradict the old crew, and it is away when a newcomer confirms the empty log.
 #[test]
-fn a_revived_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alone() {
+fn a_stale_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alone() {
     let mut stage = Stage::without_clients();
     stage.run(600);
     let old = stage.disks();
@@ -315,9 +315,9 @@ fn a_revived_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alon
     stage.expect_exact_service(pid);
 }
 
-/// One real member's host is among those with old disks, so the others hear of the revived crew from it.
+/// One real member's host is among those with old disks, so the others hear of the stale crew from it.
 #[test]
-fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {
+fn a_crew_restarted_from_old_disks_does_not_release_a_real_member_that_asks_it() {
     for restarts in [1, 2] {
         let (mut stage, [pid]) = used_by();
         let mut disks = stage.disks();
@@ -334,7 +334,7 @@ fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {
             stage.run(2000);
             disks = stage.disks();
         }
-        assert_eq!(refoundings(&stage), restarts);
+        assert_eq!(reformings(&stage), restarts);
         let log = stage.hosts[3].disk.entries.clone();
         (3..5).for_each(|host| stage.start(host));
         stage.run(5000);
@@ -342,9 +342,9 @@ fn a_crew_that_old_disks_revived_does_not_release_a_real_member_that_asks_it() {
     }
 }
 
-/// The revived crew jumps past the client's term, and then looks newer than the real one in every way.
+/// The stale crew jumps past the client's term, and then looks newer than the real one in every way.
 #[test]
-fn a_revived_crew_that_has_passed_the_real_crews_term_still_leaves_its_members_alone() {
+fn a_stale_crew_that_has_passed_the_real_crews_term_still_leaves_its_members_alone() {
     let (mut stage, [pid]) = used_by();
     let old = stage.disks();
     stage.wanted = vec![3, 4, 5];

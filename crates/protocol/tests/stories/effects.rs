@@ -50,7 +50,7 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
     stage.run_until("the client is told", |stage| {
         stage.refusals.iter().any(|refusal| matches!(refusal.reason, Reason::Disputed { .. }))
     });
-    let (source, session) = (stage.source().unwrap(), stage.charter.id());
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
     let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
     assert!(matches!(stage.operate(source, Request::Resume { session, resume }), Response::Refused(_)));
     stage.expect_no_service_for(15_000);

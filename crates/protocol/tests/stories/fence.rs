@@ -88,7 +88,7 @@ fn a_fence_waits_for_the_successors_disk() {
 }
 
 /// A transfer is abandoned, and its message then arrives (raft-rs issue 234). By then the crew has
-/// elected someone, and the old fence must not unseat them.
+/// elected someone, and the old fence must not depose them.
 #[test]
 fn a_fence_that_arrives_after_an_election_does_nothing() {
     let mut stage = Stage::serving();

@@ -10,7 +10,7 @@ use crate::stage::Stage;
 #[test]
 fn a_report_from_a_copy_that_was_discarded_does_not_touch_its_replacement() {
     let mut stage = Stage::serving();
-    let (session, copy) = (stage.charter.id(), stage.hosts[1].copy_id);
+    let (session, copy) = (stage.spec.id(), stage.hosts[1].copy_id);
     let report = CopyReport::Failed("it was dropped".into());
     stage.hosts[1].inbox.push_back(Input::Copy(JobReport {
         session,
@@ -29,7 +29,7 @@ fn an_answer_to_a_call_of_an_earlier_term_is_not_logged() {
     (stage.payload, stage.sink_away) = ("effect", true);
     stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
     let answer = ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() };
-    stage.hosts[0].inbox.push_back(Input::Service { session: stage.charter.id(), term: Term(0), answer });
+    stage.hosts[0].inbox.push_back(Input::Service { session: stage.spec.id(), term: Term(0), answer });
     stage.run(500);
     assert_eq!(stage.applied.len(), 1);
 }

@@ -70,7 +70,7 @@ fn a_winner_waits_out_the_promise_that_came_with_a_vote() {
 #[test]
 fn a_fence_passes_on_its_senders_wait_for_an_earlier_lease() {
     let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving());
-    stage.operate(1, Request::Move { session: stage.charter.id(), to: Some(HostId(2)) });
+    stage.operate(1, Request::Move { session: stage.spec.id(), to: Some(HostId(2)) });
     stage.run_until("host 1 has fenced", |stage| has_fenced(stage, 1));
     expect_to_emit_in_turn(&mut stage, 0, 2);
 }
@@ -79,7 +79,7 @@ fn a_fence_passes_on_its_senders_wait_for_an_earlier_lease() {
 #[test]
 fn a_winner_does_not_change_the_crew_while_an_earlier_lease_may_run() {
     let mut stage = Stage::serving();
-    (stage.wanted, stage.hosts[3].courier_stalled) = (vec![0, 1, 3], true);
+    (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
     stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
     stage.wanted = vec![0, 1, 2];
     let mut stage = with_host_1_elected_during_host_0s_lease(stage);

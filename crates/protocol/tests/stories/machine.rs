@@ -12,11 +12,11 @@ fn input(client: u32, payload: &'static str) -> Event {
 }
 
 fn fresh() -> Machine<Tally> {
-    Machine::new(Tally::default(), Bookmark::default())
+    Machine::new(Tally::default(), BaseMetadata::default())
 }
 
 fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
-    let position = Position { term: Term(1), index: machine.bookmark.position.index.next() };
+    let position = Position { term: Term(1), index: machine.base_metadata.position.index.next() };
     Batch {
         position,
         host: HostId(0),
@@ -63,7 +63,7 @@ impl App for Fixed {
 }
 
 fn emitting(emission: Emission) -> Machine<Fixed> {
-    Machine::new(Fixed { emits: Some(emission), ..Fixed::default() }, Bookmark::default())
+    Machine::new(Fixed { emits: Some(emission), ..Fixed::default() }, BaseMetadata::default())
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_copy_that_emits_anything_else_diverges_and_names_the_turn() {
 #[test]
 fn a_copy_whose_state_differs_diverges_when_the_sweep_reaches_that_slice() {
     let [mut source, mut copy] =
-        [1, 2].map(|state| Machine::new(Fixed { state, ..Fixed::default() }, Bookmark::default()));
+        [1, 2].map(|state| Machine::new(Fixed { state, ..Fixed::default() }, BaseMetadata::default()));
     let ran = source.run(batch(&source, vec![input(1, ""); 600]));
     assert!(copy.replay(&entry(&ran)).unwrap_err().why.starts_with("turn 512 "));
 }
@@ -124,7 +124,7 @@ fn a_batch_stops_at_its_size_and_the_one_sent_behind_it_runs_nothing() {
 
 #[test]
 fn a_timer_that_is_always_due_still_lets_inputs_in() {
-    let mut machine = Machine::new(Fixed { is_restless: true, ..Fixed::default() }, Bookmark::default());
+    let mut machine = Machine::new(Fixed { is_restless: true, ..Fixed::default() }, BaseMetadata::default());
     let ran = machine.run(Batch { most_bytes: 10_000, ..batch(&machine, vec![input(1, "")]) });
     assert_eq!((ran.outcome.turns, ran.left_over.len(), ran.next_timer), (65, 0, Some(Duration::ZERO)));
 }

@@ -19,14 +19,14 @@ fn suspended() -> (Stage, Pid) {
 }
 
 fn ask_source(stage: &mut Stage, owner: Owner) -> Response {
-    let session = stage.charter.id();
+    let session = stage.spec.id();
     stage
         .source()
         .map_or(Response::Pending, |source| stage.operate(source, Request::LogOwner { session, owner }))
 }
 
 fn resume_at_once(stage: &mut Stage) -> Response {
-    let (source, session) = (stage.source().unwrap(), stage.charter.id());
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
     stage.operate(source, Request::Resume { session, resume: Resume::default() })
 }
 
@@ -36,7 +36,7 @@ fn log(stage: &mut Stage, owner: Owner) {
 }
 
 fn store(stage: &mut Stage, host: usize, owner: Owner) -> Response {
-    stage.operate(host, Request::StoreOwner { session: stage.charter.id(), owner })
+    stage.operate(host, Request::StoreOwner { session: stage.spec.id(), owner })
 }
 
 fn is_refused(response: Response) -> bool {
@@ -82,7 +82,7 @@ fn a_recovered_session_gives_its_state_away_only_while_it_is_disputed() {
         stage.run(1000);
         if is_resumed {
             let resume = Resume { accept_loss: true, bar: vec![ClientId(1)], without_service: false };
-            let (source, session) = (stage.source().unwrap(), stage.charter.id());
+            let (source, session) = (stage.source().unwrap(), stage.spec.id());
             assert_eq!(stage.operate(source, Request::Resume { session, resume }), Response::Done);
         }
         assert_eq!(is_refused(ask_source(&mut stage, copy(1, 1))), !is_disputed || is_resumed);
@@ -104,7 +104,7 @@ fn the_state_is_given_away_only_by_a_commit_and_stays_so_until_it_is_given_back(
     assert!(is_refused(stage.resume(Resume::default())));
     assert!(is_refused(ask_source(&mut stage, copy(1, 2))));
 
-    let own = Owner { epoch: 2, session: stage.charter.id() };
+    let own = Owner { epoch: 2, session: stage.spec.id() };
     log(&mut stage, own);
     // A slow operator's request does not take it away again.
     assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
@@ -120,7 +120,7 @@ fn an_owner_in_the_log_is_carried_into_every_tombstone() {
     close_and_delete(&mut stage);
     stage.cut_power();
     for host in 0..3 {
-        let trace = stage.operate(host, Request::Inspect(stage.charter.id()));
+        let trace = stage.operate(host, Request::Inspect(stage.spec.id()));
         assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.owner == Some(copy(1, 1))));
         assert!(is_refused(store(&mut stage, host, copy(1, 2))));
     }

@@ -9,8 +9,8 @@ fn disks(stage: &Stage) -> [Disk; 3] {
     [0, 1, 2].map(|host| stage.hosts[host].disk.clone())
 }
 
-fn anyone_refounded(stage: &Stage) -> bool {
-    stage.notices.iter().any(|(_, notice)| matches!(notice, Notice::Refounded { .. }))
+fn anyone_reformed(stage: &Stage) -> bool {
+    stage.notices.iter().any(|(_, notice)| matches!(notice, Notice::Reformed { .. }))
 }
 
 fn told_of_loss(stage: &mut Stage) -> bool {
@@ -40,7 +40,7 @@ fn a_wiped_host_does_not_vote() {
 #[test]
 fn a_restarted_host_rejoins_under_a_new_identity_with_its_old_log() {
     let mut stage = Stage::serving();
-    let founder = stage.charter.founders[1];
+    let founder = stage.spec.founders[1];
     stage.restart_with(1, stage.hosts[1].disk.clone());
     stage.run_until("host 1 votes again", |stage| {
         stage.voters(0) == Some(vec![0, 1, 2]) && !stage.status(0).unwrap().crew.contains(founder)
@@ -63,7 +63,7 @@ fn recovery_waits_for_every_member() {
     stage.restart_with(1, old);
     stage.start(2);
     stage.expect_no_service_for(4000);
-    assert!(!anyone_refounded(&stage));
+    assert!(!anyone_reformed(&stage));
     assert_eq!(stage.refusals.last().map(|refusal| &refusal.reason), Some(&Reason::Recovering));
     stage.start(0);
     stage.expect_service();
@@ -77,7 +77,7 @@ fn a_survivor_is_sealed_before_its_log_is_counted() {
     let [_, one, two] = disks(&stage);
     stage.restart_with(1, one);
     stage.restart_with(2, two);
-    stage.run_until("the crew is refounded", |stage| anyone_refounded(stage));
+    stage.run_until("the crew is re-formed", |stage| anyone_reformed(stage));
     assert!(stage.noticed(0, |notice| *notice == Notice::Sealed));
     stage.expect_service();
 }
@@ -96,8 +96,8 @@ fn a_tombstone_stops_old_disks_from_resurrecting_a_session() {
     stage.restart_with(0, zero);
     stage.restart_with(1, one);
     stage.run(5000);
-    assert!(!anyone_refounded(&stage));
-    assert_eq!(stage.status(0).map(|status| status.role), Some(Role::Remnant));
+    assert!(!anyone_reformed(&stage));
+    assert_eq!(stage.status(0).map(|status| status.role), Some(Role::Recovered));
     stage.heal();
     stage.run_until("they are released", |stage| (0..2).all(|host| stage.hosts[host].disk.is_retired()));
 }
@@ -112,7 +112,7 @@ fn knowing_nothing_is_no_vote_for_an_old_log() {
     stage.restart_with(1, Disk::default());
     stage.heal();
     stage.run_until("the client is told", told_of_loss);
-    assert!(!anyone_refounded(&stage));
+    assert!(!anyone_reformed(&stage));
 }
 
 /// Every disk is put back, and they all agree. Only the client knows better.
@@ -130,7 +130,7 @@ fn a_client_that_saw_more_than_was_recovered_suspends_the_session() {
         stage.refusals.iter().any(is_honest)
     });
     stage.run(15_000);
-    assert!(anyone_refounded(&stage) && (0..3).all(|host| !stage.hosts[host].disk.is_retired()));
+    assert!(anyone_reformed(&stage) && (0..3).all(|host| !stage.hosts[host].disk.is_retired()));
     assert_eq!(stage.emissions.len(), emitted);
 }
 
@@ -222,7 +222,7 @@ fn a_learner_that_kept_its_base_waits_for_the_first_copy_too() {
 fn a_closed_session_is_deleted_even_if_its_crew_is_lost_before_it_has_disbanded() {
     for survivor_restarts in [false, true] {
         let mut stage = Stage::serving();
-        stage.operate(0, Request::Close { session: stage.charter.id(), force: true });
+        stage.operate(0, Request::Close { session: stage.spec.id(), force: true });
         stage.run_until("host 2 knows", |stage| stage.status(2).is_some_and(|status| status.is_closed()));
         stage.run(200);
         [0, 1].into_iter().for_each(|host| stage.restart_with(host, Disk::default()));

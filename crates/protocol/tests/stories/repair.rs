@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use raft::eraftpb::MessageType::MsgAppend;
-use statite_protocol::wire::{Brief, MemberMessage, PeerBody};
-use statite_protocol::{HostId, Notice, Shunned, Start};
+use statite_protocol::wire::{Directive, MemberMessage, PeerBody};
+use statite_protocol::{Exclusion, HostId, Notice, Start};
 
 use crate::stage::{Disk, Fate, Stage, is_raft};
 
@@ -53,7 +53,7 @@ fn a_host_that_answers_only_invitations_is_taken_back_early_only_once() {
         })
     });
     stage.run(4000);
-    let silent = Notice::PassedOver { host: HostId(2), why: Shunned::Silent };
+    let silent = Notice::PassedOver { host: HostId(2), why: Exclusion::Silent };
     assert_eq!(stage.notices.iter().filter(|(_, notice)| *notice == silent).count(), 2);
 }
 
@@ -74,7 +74,7 @@ fn a_source_that_cannot_serve_does_not_wait_for_the_one_that_it_replaced() {
 #[test]
 fn a_source_that_cannot_serve_fences_to_a_voter_that_has_just_caught_up_before_it_changes_the_crew() {
     let mut stage = Stage::serving();
-    (stage.wanted, stage.hosts[3].courier_stalled) = (vec![0, 1, 3], true);
+    (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
     stage.run(1000);
     (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], vec![1]);
     stage.meddle(|_, to, body| if to == 2 && is_raft(body, MsgAppend) { Fate::Lose } else { Fate::Deliver });
@@ -135,17 +135,19 @@ fn a_second_process_with_its_token_does_not_hide_a_clients_complaint() {
 }
 
 /// What the source last told `host` in the next half second.
-fn next_brief(stage: &mut Stage, host: usize) -> Brief {
+fn next_directive(stage: &mut Stage, host: usize) -> Directive {
     let latest = Rc::new(RefCell::new(None));
     let seen = latest.clone();
     stage.meddle(move |_, to, body| {
-        if let (true, PeerBody::Member { message: MemberMessage::Brief(brief), .. }) = (to == host, body) {
-            seen.replace(Some(brief.clone()));
+        if let (true, PeerBody::Member { message: MemberMessage::Directive(directive), .. }) =
+            (to == host, body)
+        {
+            seen.replace(Some(directive.clone()));
         }
         Fate::Deliver
     });
     stage.run(500);
-    latest.take().expect("the source briefs every member")
+    latest.take().expect("the source sends every member a directive")
 }
 
 /// Simulator seed 9161997. No follower fetches changed pages while its source says that it is catching up.
@@ -156,7 +158,7 @@ fn a_source_that_has_set_does_not_say_that_it_is_working_off_a_backlog() {
     stage.kill(0);
     stage.run_until("another host leads", |stage| stage.source().is_some());
     let follower = 3 - stage.source().unwrap();
-    assert!(!next_brief(&mut stage, follower).catching_up);
+    assert!(!next_directive(&mut stage, follower).catching_up);
 }
 
 /// Simulator seed 40008496.
@@ -164,8 +166,8 @@ fn a_source_that_has_set_does_not_say_that_it_is_working_off_a_backlog() {
 fn a_voter_without_a_base_does_not_wait_until_the_sky_needs_it() {
     let mut stage = Stage::serving();
     (stage.wanted, stage.notice_period) = (vec![0, 1, 3], Duration::from_secs(60));
-    stage.hosts[3].courier_stalled = true;
+    stage.hosts[3].transfers_stalled = true;
     stage.kill(2);
     stage.run_until("host 3 votes", |stage| stage.voters(3) == Some(vec![0, 1, 3]));
-    assert!(next_brief(&mut stage, 3).seed_within <= Duration::from_secs(10));
+    assert!(next_directive(&mut stage, 3).seed_within <= Duration::from_secs(10));
 }

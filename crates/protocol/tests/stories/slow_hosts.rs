@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::Duty;
-use statite_protocol::{HostId, Notice, Shunned};
+use statite_protocol::{Exclusion, HostId, Notice};
 
 use crate::stage::Stage;
 
@@ -25,7 +25,7 @@ fn has_caught_up_once(stage: &mut Stage, host: usize) -> bool {
 }
 
 fn too_slow(stage: &Stage, host: u32) -> bool {
-    let verdict = Notice::PassedOver { host: HostId(host), why: Shunned::TooSlow };
+    let verdict = Notice::PassedOver { host: HostId(host), why: Exclusion::TooSlow };
     stage.notices.iter().any(|(_, notice)| *notice == verdict)
 }
 
@@ -119,7 +119,7 @@ fn a_client_whose_backlog_is_being_served_is_not_refused() {
 #[test]
 fn no_host_is_judged_by_the_rate_at_which_the_source_replays() {
     let mut stage = Stage::serving();
-    (0..3).for_each(|host| stage.hosts[host].courier_stalled = true);
+    (0..3).for_each(|host| stage.hosts[host].transfers_stalled = true);
     stage.run(22_000);
     stage.client_idle = true;
     power_cut(&mut stage, 0);
@@ -150,7 +150,7 @@ fn a_slow_host_serves_when_no_other_is_in_range() {
 #[test]
 fn a_source_that_has_set_keeps_every_learner_in_range() {
     let mut stage = Stage::serving();
-    (stage.hosts[3].transfer, stage.hosts[4].courier_stalled) = (4000, true);
+    (stage.hosts[3].transfer, stage.hosts[4].transfers_stalled) = (4000, true);
     (stage.wanted, stage.out_of_range) = (vec![0, 1, 3], vec![0, 1, 2]);
     stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch.is_some());
     let learner = stage.status(0).unwrap().crew.learners[0];
@@ -206,11 +206,11 @@ fn a_new_source_that_is_out_of_range_invites_a_host_in_range_at_once() {
     assert!(stage.status(3).is_some());
 }
 
-/// The stage's hosts may not leap. This one has 20 s of replay ahead of it, beside two hot copies.
+/// The stage's hosts may not delta-sync. This one has 20 s of replay ahead of it, beside two hot copies.
 #[test]
 fn a_host_whose_own_base_is_very_old_fetches_a_new_one() {
     let mut stage = Stage::serving();
-    (0..3).for_each(|host| stage.hosts[host].courier_stalled = true);
+    (0..3).for_each(|host| stage.hosts[host].transfers_stalled = true);
     stage.run(10_000);
     stage.restart_with(2, stage.hosts[2].disk.clone());
     set_turn_micros(&mut stage, [0, 0, 1300]);

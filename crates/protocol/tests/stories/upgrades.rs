@@ -13,10 +13,7 @@ const THIRD: BundleHash = [3; 32];
 fn ask(stage: &mut Stage, number: u64, bundle: BundleHash) -> Response {
     let Some(source) = stage.source() else { return Response::Pending };
     stage.hosts[source].disk.bundles.push(bundle);
-    stage.operate(
-        source,
-        Request::Upgrade { session: stage.charter.id(), upgrade: Upgrade { number, bundle } },
-    )
+    stage.operate(source, Request::Upgrade { session: stage.spec.id(), upgrade: Upgrade { number, bundle } })
 }
 
 /// Asks again and again for this long, or until there is an outcome.
@@ -74,9 +71,9 @@ fn an_upgrade_is_run_once_whenever_a_fault_or_a_handover_meets_it() {
 #[test]
 fn nothing_is_logged_until_a_majority_has_the_bundle() {
     let mut stage = Stage::serving();
-    stage.hosts[1..].iter_mut().for_each(|host| host.courier_stalled = true);
+    stage.hosts[1..].iter_mut().for_each(|host| host.transfers_stalled = true);
     assert_eq!(ask_for(&mut stage, 5000, 1, SECOND), Response::Pending);
-    stage.hosts[2].courier_stalled = false;
+    stage.hosts[2].transfers_stalled = false;
     assert_eq!(ask_for(&mut stage, 1500, 1, SECOND), Response::Pending, "the standby is waited for a while");
     upgrade(&mut stage, 1, SECOND);
     assert!(stage.worst_wait < 50, "{} ms", stage.worst_wait);
@@ -85,11 +82,11 @@ fn nothing_is_logged_until_a_majority_has_the_bundle() {
 #[test]
 fn a_request_that_is_not_repeated_lapses() {
     let mut stage = Stage::serving();
-    stage.hosts[1..].iter_mut().for_each(|host| host.courier_stalled = true);
+    stage.hosts[1..].iter_mut().for_each(|host| host.transfers_stalled = true);
     ask(&mut stage, 1, SECOND);
     assert!(refusal(&mut stage, 1, THIRD).contains("under way"));
     stage.run(4000);
-    stage.hosts.iter_mut().for_each(|host| host.courier_stalled = false);
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
     stage.run(4000);
     assert!(upgrades(&mut stage).is_empty());
     assert_eq!(kept_by(&stage, 1), [FIRST]);
@@ -137,7 +134,7 @@ fn a_suspended_session_can_be_upgraded_and_a_closing_one_cannot() {
 fn a_host_keeps_the_old_bundle_for_as_long_as_its_base_is_of_that_version_even_across_a_restart() {
     let mut stage = Stage::serving();
     stage.hosts[2].disk.bundles.push(SECOND);
-    stage.hosts[2].courier_stalled = true;
+    stage.hosts[2].transfers_stalled = true;
     upgrade(&mut stage, 1, SECOND);
     stage.run_until("host 1 has no use for the old version", |stage| kept_by(stage, 1) == [SECOND]);
     stage.run(1000);
@@ -151,7 +148,7 @@ fn a_host_keeps_the_old_bundle_for_as_long_as_its_base_is_of_that_version_even_a
 #[test]
 fn a_follower_that_was_away_keeps_the_bundle_of_every_upgrade_that_it_replays() {
     let mut stage = Stage::serving();
-    stage.hosts[2].courier_stalled = true;
+    stage.hosts[2].transfers_stalled = true;
     stage.isolate(2);
     upgrade(&mut stage, 1, SECOND);
     upgrade(&mut stage, 2, THIRD);

@@ -7,7 +7,7 @@ use statite_protocol::Notice;
 use crate::dice::{Dice, ms};
 use crate::host::Damage;
 use crate::network::{Meddling, Topic};
-use crate::plan::{Plan, Weather};
+use crate::plan::{Intensity, Plan};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
@@ -24,9 +24,9 @@ pub enum Harm {
     Kill,
     PowerLoss,
     /// A power loss, after which the disk is not what it was.
-    Wreck(Damage),
+    DamageDisk(Damage),
     /// Every disk is backed up, and put back a moment later. What was emitted in between is still on
-    /// its way, so the recovery finds no witness to it at first.
+    /// its way, so the recovery finds nobody who saw it at first.
     Rewind,
     Freeze,
     SlowDisk,
@@ -69,7 +69,7 @@ pub enum Aim {
     Voter,
     AnyHost,
     /// The host whose notice sprang the trap.
-    Herald,
+    Reporter,
     TwoVoters,
     Crew,
     Plane,
@@ -79,28 +79,28 @@ pub enum Aim {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Phase {
     Seeding,
-    Leaping,
+    DeltaSyncing,
     CrewProposed,
     Joint,
     Fence,
     TakingOver,
     Retiring,
     Sealing,
-    Refounding,
+    Reforming,
 }
 
 impl Phase {
     pub fn of(notice: &Notice) -> Option<Self> {
         Some(match notice {
             Notice::Seeding { .. } => Self::Seeding,
-            Notice::Leaping { .. } => Self::Leaping,
+            Notice::DeltaSyncing { .. } => Self::DeltaSyncing,
             Notice::CrewProposed(_) => Self::CrewProposed,
             Notice::CrewChanged(crew) if crew.is_joint() => Self::Joint,
             Notice::Fencing { .. } => Self::Fence,
             Notice::TookOver { .. } => Self::TakingOver,
             Notice::Retired => Self::Retiring,
             Notice::Sealed => Self::Sealing,
-            Notice::Refounded { .. } => Self::Refounding,
+            Notice::Reformed { .. } => Self::Reforming,
             _ => return None,
         })
     }
@@ -108,11 +108,11 @@ impl Phase {
     pub fn name(self) -> &'static str {
         match self {
             Self::Seeding => "faults aimed at seeding",
-            Self::Leaping => "faults aimed at a leap",
+            Self::DeltaSyncing => "faults aimed at a delta sync",
             Self::CrewProposed | Self::Joint | Self::Retiring => "faults aimed at a change of crew",
             Self::Fence => "faults aimed at a fence",
             Self::TakingOver => "faults aimed at a takeover",
-            Self::Sealing | Self::Refounding => "faults aimed at a recovery",
+            Self::Sealing | Self::Reforming => "faults aimed at a recovery",
         }
     }
 }
@@ -122,9 +122,11 @@ impl Harm {
         match self {
             Self::Kill => "faults: kill",
             Self::PowerLoss => "faults: power loss",
-            Self::Wreck(Damage::Emptied) => "faults: empty disk",
-            Self::Wreck(Damage::Old | Damage::Recent | Damage::Ancient) | Self::Rewind => "faults: old disk",
-            Self::Wreck(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
+            Self::DamageDisk(Damage::Emptied) => "faults: empty disk",
+            Self::DamageDisk(Damage::Old | Damage::Recent | Damage::Ancient) | Self::Rewind => {
+                "faults: old disk"
+            }
+            Self::DamageDisk(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
             Self::Freeze => "faults: freeze",
             Self::SlowDisk | Self::FullDisk => "faults: slow or full disk",
             Self::Packets(Meddling::Cut, ..) => "faults: partition",
@@ -139,11 +141,11 @@ impl Harm {
     fn draw(dice: &mut Dice, rough: bool) -> Self {
         use Meddling::{Cut, Duplicate, Echo, Hold, Lose, Reorder, Straggle};
         use Reach::{Clients, Everyone, Hosts, OneVoter, Sink};
-        use Topic::{Control, Duties, Enquiries, Entries, Fence, Joining};
+        use Topic::{Control, Duties, Entries, Fence, Joining, RecoveryProbes};
         match dice.below(if rough { 24 } else { 20 }) {
             0..2 => Self::Kill,
             2..5 => Self::PowerLoss,
-            5..7 => Self::wreck(dice),
+            5..7 => Self::damage_disk(dice),
             7..9 => Self::Freeze,
             9..11 => dice.pick(&[Self::SlowDisk, Self::FullDisk]),
             11..17 => Self::Packets(
@@ -157,38 +159,40 @@ impl Harm {
             18..20 => dice.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
             _ => Self::Packets(
                 dice.pick(&[Cut, Hold, Hold, Echo, Straggle]),
-                Reach::About(dice.pick(&[Control, Duties, Enquiries, Entries, Fence, Joining])),
+                Reach::About(dice.pick(&[Control, Duties, RecoveryProbes, Entries, Fence, Joining])),
                 dice.pick(&[Way::Both, Way::Out, Way::In]),
             ),
         }
     }
 
-    fn wreck(dice: &mut Dice) -> Self {
+    fn damage_disk(dice: &mut Dice) -> Self {
         use Damage::{BasesRotten, Emptied, LogsCutShort, Old};
-        Self::Wreck(dice.pick(&[Emptied, Emptied, Old, Old, LogsCutShort, BasesRotten]))
+        Self::DamageDisk(dice.pick(&[Emptied, Emptied, Old, Old, LogsCutShort, BasesRotten]))
     }
 }
 
 /// A run's faults. Each run draws on only a few kinds, since a kind that is one in twenty everywhere
 /// never meets itself.
 pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
-    use Aim::{AnyHost, Crew, EveryHost, Herald, Plane, Source, Standby, Successor, TwoVoters, Voter};
-    use Phase::{CrewProposed, Fence, Joint, Leaping, Refounding, Retiring, Sealing, Seeding, TakingOver};
-    let rough = plan.weather >= Weather::Storm;
-    let count = match plan.weather {
-        Weather::Calm => 0,
-        Weather::Single => dice.number(1..=2),
-        Weather::Storm | Weather::Disaster => dice.number(2..=14),
+    use Aim::{AnyHost, Crew, EveryHost, Plane, Reporter, Source, Standby, Successor, TwoVoters, Voter};
+    use Phase::{
+        CrewProposed, DeltaSyncing, Fence, Joint, Reforming, Retiring, Sealing, Seeding, TakingOver,
+    };
+    let rough = plan.intensity >= Intensity::Storm;
+    let count = match plan.intensity {
+        Intensity::Calm => 0,
+        Intensity::Single => dice.number(1..=2),
+        Intensity::Storm | Intensity::Disaster => dice.number(2..=14),
     };
     let mut harms: Vec<_> = (0..dice.number(2..=8)).map(|_| Harm::draw(dice, rough)).collect();
-    if plan.weather == Weather::Disaster {
-        harms.extend([Harm::wreck(dice), Harm::wreck(dice)]);
+    if plan.intensity == Intensity::Disaster {
+        harms.extend([Harm::damage_disk(dice), Harm::damage_disk(dice)]);
     }
-    let mut aims = vec![Source, Source, Source, Successor, Standby, Voter, AnyHost, Herald, Herald];
-    let mut phases = vec![Seeding, Leaping, CrewProposed, Joint, Fence, Fence, TakingOver, Retiring];
+    let mut aims = vec![Source, Source, Source, Successor, Standby, Voter, AnyHost, Reporter, Reporter];
+    let mut phases = vec![Seeding, DeltaSyncing, CrewProposed, Joint, Fence, Fence, TakingOver, Retiring];
     if rough {
         aims.extend([TwoVoters, Crew, Plane, EveryHost]);
-        phases.extend([Sealing, Refounding, Refounding]);
+        phases.extend([Sealing, Reforming, Reforming]);
     }
     let fault = |_| {
         let (delay, usual) = (ms(dice.pick(&[0, 0, 4, 12, 60])), dice.pick(&[30, 300, 600, 1_500, 4_000]));
@@ -207,7 +211,7 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
         let aim = dice.pick(&[TwoVoters, Crew, EveryHost]);
         faults[0] = Fault { harm: Harm::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };
     }
-    if plan.weather == Weather::Disaster && dice.percent(30) {
+    if plan.intensity == Intensity::Disaster && dice.percent(30) {
         faults.truncate(dice.below(faults.len()));
         faults.push(Fault {
             session: 0,

@@ -12,21 +12,21 @@ pub use self::draw::{Fault, Phase, draw};
 use crate::dice::ms;
 use crate::host::{Damage, HostEvent};
 use crate::network::{End, Ends, Meddling, Rule};
-use crate::plan::Weather;
+use crate::plan::Intensity;
 use crate::report::Checked;
 use crate::trace::tell;
 use crate::world::{Event, World};
 
 /// A fault whose phase has not come by then strikes anyway.
-const TRAP_PATIENCE: Duration = ms(3_000);
+const TRAP_TIMEOUT: Duration = ms(3_000);
 /// How long a crew has to replace a host that died. It covers a base that trickles in.
 pub const REPAIR: Duration = ms(15_000);
 
 #[derive(Debug)]
 pub enum FaultEvent {
     Arm(Fault),
-    Tire { trap: u64 },
-    Strike { fault: Fault, herald: Option<HostId> },
+    Expire { trap: u64 },
+    Strike { fault: Fault, reporter: Option<HostId> },
     Restart(HostId),
     Undrain(HostId),
 }
@@ -57,15 +57,15 @@ impl World {
             FaultEvent::Arm(fault) => {
                 let trap = self.dice.bits();
                 self.faults.traps.push((trap, fault));
-                self.agenda.after(TRAP_PATIENCE, Event::Fault(FaultEvent::Tire { trap }));
+                self.agenda.after(TRAP_TIMEOUT, Event::Fault(FaultEvent::Expire { trap }));
                 // A move brings most phases about.
                 self.request_move(self.sessions[fault.session].id)
             }
-            FaultEvent::Tire { trap } => {
+            FaultEvent::Expire { trap } => {
                 let tired = self.faults.traps.extract_if(.., |(other, _)| *other == trap).next();
                 tired.map_or(Ok(()), |(_, fault)| self.strike(fault, None))
             }
-            FaultEvent::Strike { fault, herald } => self.strike(fault, herald),
+            FaultEvent::Strike { fault, reporter } => self.strike(fault, reporter),
             FaultEvent::Restart(host) => {
                 tell!(self, Story, "host {} starts again", host.0);
                 self.start(host)
@@ -89,17 +89,17 @@ impl World {
         let Some((_, fault)) = self.faults.traps.extract_if(.., sprung).next() else { return Ok(()) };
         self.tally.count(phase.name());
         let delay = fault.trap.map_or(Duration::ZERO, |(_, delay)| delay);
-        // The rest of the herald's actions are still to come. A death or a rule can get in before them.
+        // The rest of the reporter's actions are still to come. A death or a rule can get in before them.
         if delay.is_zero()
-            && matches!(fault.harm, Harm::Kill | Harm::PowerLoss | Harm::Wreck(_) | Harm::Packets(..))
+            && matches!(fault.harm, Harm::Kill | Harm::PowerLoss | Harm::DamageDisk(_) | Harm::Packets(..))
         {
             return self.strike(fault, Some(host));
         }
-        self.agenda.after(delay, Event::Fault(FaultEvent::Strike { fault, herald: Some(host) }));
+        self.agenda.after(delay, Event::Fault(FaultEvent::Strike { fault, reporter: Some(host) }));
         Ok(())
     }
 
-    fn strike(&mut self, fault: Fault, herald: Option<HostId>) -> Checked {
+    fn strike(&mut self, fault: Fault, reporter: Option<HostId>) -> Checked {
         let until = self.agenda.now() + fault.lasts;
         self.faults.pending -= 1;
         self.faults.over_at = self.faults.over_at.max(until);
@@ -112,7 +112,7 @@ impl World {
             self.rewind(fault, until);
             return Ok(());
         }
-        let (victims, voters) = self.take_aim(fault, herald);
+        let (victims, voters) = self.take_aim(fault, reporter);
         let numbers: Vec<_> = victims.iter().map(|host| host.0).collect();
         tell!(
             self,
@@ -153,7 +153,7 @@ impl World {
         let (to, meddling) =
             (Ends::ALL.without(Ends::HOSTS), self.dice.pick(&[Meddling::Linger, Meddling::Cut]));
         self.network.impose(Rule { from: Ends::HOSTS, to, meddling, only: None, until });
-        self.schedule(fault.lasts, Fault { harm: Harm::Wreck(Damage::Recent), ..fault });
+        self.schedule(fault.lasts, Fault { harm: Harm::DamageDisk(Damage::Recent), ..fault });
     }
 
     fn meddle(&mut self, outward: Rule, way: Way) {
@@ -166,7 +166,7 @@ impl World {
     }
 
     /// The victims, and the voters.
-    fn take_aim(&mut self, fault: Fault, herald: Option<HostId>) -> (Vec<HostId>, Vec<HostId>) {
+    fn take_aim(&mut self, fault: Fault, reporter: Option<HostId>) -> (Vec<HostId>, Vec<HostId>) {
         let survey = self.survey(self.sessions[fault.session].id);
         let (everyone, mut voters) = (self.sky.hosts().collect::<Vec<_>>(), survey.voters());
         if voters.is_empty() {
@@ -183,12 +183,12 @@ impl World {
         };
         let one = |host: Option<HostId>| vec![host.unwrap_or(voters[0])];
         let victims = match fault.aim {
-            Aim::Source => one(source.or(herald)),
+            Aim::Source => one(source.or(reporter)),
             Aim::Successor => one(successor),
             Aim::Standby => one(standby),
             Aim::Voter => one(None),
             Aim::AnyHost => one(Some(self.dice.pick(&everyone))),
-            Aim::Herald => one(herald.or(source)),
+            Aim::Reporter => one(reporter.or(source)),
             Aim::TwoVoters => voters.iter().copied().take(2).collect(),
             Aim::Crew => voters.clone(),
             Aim::Plane => {
@@ -204,19 +204,20 @@ impl World {
         let host = self.host(id);
         let Some(process) = &mut host.process else { return Ok(()) };
         match fault.harm {
-            Harm::Kill | Harm::PowerLoss | Harm::Wreck(_) => {
+            Harm::Kill | Harm::PowerLoss | Harm::DamageDisk(_) => {
                 self.kill(id, fault.harm != Harm::Kill)?;
-                if let Harm::Wreck(damage) = fault.harm
-                    && (self.plan.weather != Weather::Storm || self.faults.damaged_disks == 0)
+                if let Harm::DamageDisk(damage) = fault.harm
+                    && (self.plan.intensity != Intensity::Storm || self.faults.damaged_disks == 0)
                 {
                     tell!(self, Story, "host {}'s disk is damaged: {damage:?}", id.0);
                     self.hosts[id.0 as usize].disk.damage(damage, &mut self.dice);
                     self.faults.damaged_disks += 1;
-                    let may_lose = self.plan.weather == Weather::Disaster && self.faults.damaged_disks > 1;
+                    let may_lose =
+                        self.plan.intensity == Intensity::Disaster && self.faults.damaged_disks > 1;
                     self.sessions.iter_mut().for_each(|session| session.oracle.may_lose |= may_lose);
                 }
                 let back = self.dice.span(now + fault.lasts / 2, until);
-                if self.plan.weather == Weather::Single && back > now + REPAIR {
+                if self.plan.intensity == Intensity::Single && back > now + REPAIR {
                     self.faults.unrepaired_since = Some(now);
                 }
                 self.agenda.at(back, Event::Fault(FaultEvent::Restart(id)));

@@ -15,7 +15,7 @@ use statite_sky::{LogPath, Situation};
 
 use crate::dice::Dice;
 use crate::network::{End, Topic};
-use crate::plan::Weather;
+use crate::plan::Intensity;
 use crate::report::{Checked, ensure};
 use crate::terminal::{Terminal, TerminalEvent};
 use crate::trace::tell;
@@ -46,19 +46,19 @@ impl World {
             Action::Send { to, message } => self.send(id, to, message)?,
             Action::SendViaSite { to, message, route } => self.send_forwarded([id, route.via, to], message),
             Action::Reply { session, client, message, .. } => self.reply(id, session, client, message)?,
-            Action::Write { ticket, writes, patience } => {
+            Action::Write { ticket, writes, longest_delay } => {
                 self.write(id, ticket, writes)?;
-                if patience.is_zero() {
+                if longest_delay.is_zero() {
                     self.flush(id, ticket)
                 } else {
-                    self.later(id, patience, HostEvent::Flush(ticket))
+                    self.later(id, longest_delay, HostEvent::Flush(ticket))
                 }
             }
             Action::ReadLog { session, from, max_bytes } => {
                 let delay = self.disk_delay(id);
                 self.later(id, delay, HostEvent::Read { session, from, max_bytes });
             }
-            Action::Build(blueprint) => self.build(id, blueprint),
+            Action::Build(copy_spec) => self.build(id, copy_spec),
             Action::Order { session, job } => self.order(id, session, job),
             Action::DropCopy { session } => {
                 _ = self.process(id).map(|process| process.copies.remove(&session))
@@ -78,7 +78,7 @@ impl World {
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
             Action::Trial => {
                 // While the faults of some rough seeds last, most hosts have time for only one copy.
-                let is_short = self.plan.weather > Weather::Single
+                let is_short = self.plan.intensity > Intensity::Single
                     && self.plan.seed.is_multiple_of(3)
                     && !(self.plan.seed / 3 + u64::from(id.0)).is_multiple_of(4)
                     && self.agenda.now() < self.faults.over_at;
@@ -195,7 +195,7 @@ impl World {
         Ok(())
     }
 
-    /// Begins to sync, unless a later write with less patience has done so already.
+    /// Begins to sync, unless a later write with a shorter delay has done so already.
     pub(super) fn flush(&mut self, id: HostId, ticket: Ticket) {
         let now = self.agenda.now();
         let done = now.max(self.host(id).full_disk_until) + self.disk_delay(id);
@@ -252,8 +252,8 @@ impl World {
             Notice::TookOver { fenced_from: None, .. } => self.tally.count("elections won"),
             Notice::CrewProposed(_) => self.tally.count("crew changes"),
             Notice::Seeding { .. } => self.tally.count("seedings"),
-            Notice::Leaping { .. } => self.tally.count("leaps"),
-            Notice::Refounded { .. } => self.tally.count("recoveries"),
+            Notice::DeltaSyncing { .. } => self.tally.count("delta syncs"),
+            Notice::Reformed { .. } => self.tally.count("recoveries"),
             Notice::Retired => self.tally.count("retirements"),
             Notice::Ended(_) => self.check_close(id, session)?,
             Notice::Diverged { position, why } => {

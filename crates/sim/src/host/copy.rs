@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::{
-    Blueprint, Bookmark, CopyId, CopyReport, HostId, Input, Job, JobReport, Machine, Note, Order, Origin,
+    BaseMetadata, CopyId, CopyReport, CopySpec, HostId, Input, Job, JobReport, Machine, Note, Order, Origin,
     Runner, SessionId, Time, Usage, wire,
 };
 
 use super::HostEvent;
-use super::courier::Errand;
 use super::disk::Base;
+use super::transfers::PendingOperation;
 use crate::app::{Mixer, State, Surroundings};
 use crate::dice::{ms, us};
 use crate::world::World;
@@ -35,15 +35,15 @@ pub struct LiveCopy {
 pub(super) enum Await {
     Disk,
     Fetch,
-    Leap,
+    DeltaSync,
 }
 
 impl LiveCopy {
     /// A copy cannot be cut while it is being patched.
     pub(super) fn cut(&self) -> Option<Base> {
         let machine = self.runner.machine().filter(|_| self.awaits.is_none())?;
-        let bytes = wire::encode(&(&machine.bookmark, &machine.app.state));
-        Some(Base { position: machine.bookmark.position, bytes })
+        let bytes = wire::encode(&(&machine.base_metadata, &machine.app.state));
+        Some(Base { position: machine.base_metadata.position, bytes })
     }
 }
 
@@ -52,7 +52,7 @@ impl World {
         self.process(id)?.copies.get_mut(&session)
     }
 
-    pub(super) fn build(&mut self, id: HostId, Blueprint { session, copy, from, .. }: Blueprint) {
+    pub(super) fn build(&mut self, id: HostId, CopySpec { session, copy, from, .. }: CopySpec) {
         let awaits = Some(if from == Origin::Fetch { Await::Fetch } else { Await::Disk });
         let live = LiveCopy {
             id: copy,
@@ -68,20 +68,21 @@ impl World {
             Origin::Fetch => return,
             Origin::Base(position) => self.host(id).disk.base(session, position),
             Origin::Genesis => {
-                let bytes = wire::encode(&(Bookmark::default(), State::default()));
+                let bytes = wire::encode(&(BaseMetadata::default(), State::default()));
                 Some(Base { position: Default::default(), bytes })
             }
         };
         let delay = self.disk_delay(id) + self.plan.transfer / 4;
-        self.later(id, delay, HostEvent::Errand(session, Errand::Restore { copy, base }));
+        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Restore { copy, base }));
     }
 
     /// Ends a copy's wait with the state in `base`, or with failure.
     pub(super) fn restore(&mut self, id: HostId, session: SessionId, base: Option<&Base>) {
         let (surroundings, policy) = (self.surroundings(id, session), self.plan.incidents.policy);
-        let decoded = base.and_then(|base| wire::decode::<(Bookmark, State)>(&base.bytes).ok());
-        let machine = decoded
-            .map(|(bookmark, state)| Machine::new(Mixer::restore(state, surroundings, policy), bookmark));
+        let decoded = base.and_then(|base| wire::decode::<(BaseMetadata, State)>(&base.bytes).ok());
+        let machine = decoded.map(|(base_metadata, state)| {
+            Machine::new(Mixer::restore(state, surroundings, policy), base_metadata)
+        });
         self.install(id, session, machine);
     }
 
@@ -128,13 +129,16 @@ impl World {
             let report = match order {
                 Order::Run(batch) => copy.runner.run(number, batch, usage),
                 Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),
-                Order::Leap { donor } => {
-                    copy.awaits = Some(Await::Leap);
+                Order::DeltaSync { donor } => {
+                    copy.awaits = Some(Await::DeltaSync);
                     let (copy, delay) = (copy.id, self.network.hop() + self.plan.transfer / 8);
                     return self.later(
                         id,
                         delay,
-                        HostEvent::Errand(session, Errand::CutForLeap { copy, donor }),
+                        HostEvent::PendingOperation(
+                            session,
+                            PendingOperation::CutForDeltaSync { copy, donor },
+                        ),
                     );
                 }
             };

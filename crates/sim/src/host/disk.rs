@@ -16,7 +16,7 @@ pub struct Base {
 
 #[derive(Clone, Debug)]
 enum Record {
-    Member { papers: Bytes, log: Log },
+    Member { metadata: Bytes, log: Log },
     Retired(Bytes),
 }
 
@@ -59,9 +59,9 @@ impl Records {
     fn apply(&mut self, session: SessionId, write: &Write) -> Checked {
         match (write, self.0.get_mut(&session)) {
             (Write::Retire(tombstone), _) => _ = self.0.insert(session, Record::Retired(tombstone.clone())),
-            (Write::Papers(new), Some(Record::Member { papers, .. })) => *papers = new.clone(),
-            (Write::Papers(papers), _) => {
-                self.0.insert(session, Record::Member { papers: papers.clone(), log: Log::default() });
+            (Write::Metadata(new), Some(Record::Member { metadata, .. })) => *metadata = new.clone(),
+            (Write::Metadata(metadata), _) => {
+                self.0.insert(session, Record::Member { metadata: metadata.clone(), log: Log::default() });
             }
             (Write::Restart(start), Some(Record::Member { log, .. })) => {
                 *log = Log { start: *start, entries: VecDeque::new() };
@@ -84,7 +84,7 @@ impl Records {
                     log.entries.push_back(entry.clone());
                 }
             }
-            _ => return Promise::Contract.broken("a session's log was written before its papers".into()),
+            _ => return Promise::Contract.broken("a session's log was written before its metadata".into()),
         }
         Ok(())
     }
@@ -170,10 +170,10 @@ impl Disk {
         self.durable.bases.retain(|&(session, _), _| self.written.log(session).is_some());
         let stored = |(&session, record): (&SessionId, &Record)| match record {
             Record::Retired(tombstone) => Stored::Retired { session, tombstone: tombstone.clone() },
-            Record::Member { papers, log } => {
+            Record::Member { metadata, log } => {
                 let bases =
                     self.durable.bases.keys().filter(|key| key.0 == session).map(|key| key.1).collect();
-                Stored::Member { session, papers: papers.clone(), log: log.outline(), bases }
+                Stored::Member { session, metadata: metadata.clone(), log: log.outline(), bases }
             }
         };
         self.written.0.iter().map(stored).collect()
@@ -229,8 +229,8 @@ impl Disk {
     pub fn bytes(&self) -> usize {
         let record = |record: &Record| match record {
             Record::Retired(tombstone) => tombstone.len(),
-            Record::Member { papers, log } => {
-                papers.len() + log.entries.iter().map(|e| e.data.len()).sum::<usize>()
+            Record::Member { metadata, log } => {
+                metadata.len() + log.entries.iter().map(|e| e.data.len()).sum::<usize>()
             }
         };
         self.durable.records.0.values().map(record).chain(self.durable.bases.values().map(Bytes::len)).sum()

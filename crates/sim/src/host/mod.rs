@@ -2,8 +2,8 @@
 
 mod actions;
 mod copy;
-mod courier;
 mod disk;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,8 +12,8 @@ use statite_protocol::{BundleHash, Driver, HostId, Index, Input, SessionId, Tick
 
 pub use self::actions::Request;
 use self::copy::LiveCopy;
-use self::courier::{Errand, Incoming};
 pub use self::disk::{Damage, Disk};
+use self::transfers::{Incoming, PendingOperation};
 use crate::agenda::Alarm;
 use crate::dice::{Dice, us};
 use crate::report::{Checked, ensure};
@@ -84,7 +84,7 @@ pub enum HostEvent {
     Flush(Ticket),
     Sync(Ticket),
     Read { session: SessionId, from: Index, max_bytes: usize },
-    Errand(SessionId, Errand),
+    PendingOperation(SessionId, PendingOperation),
 }
 
 impl Host {
@@ -199,7 +199,9 @@ impl World {
                 self.flush(id, ticket);
                 return Ok(());
             }
-            HostEvent::Errand(session, errand) => return self.run_errand(id, session, errand),
+            HostEvent::PendingOperation(session, operation) => {
+                return self.run_operation(id, session, operation);
+            }
             HostEvent::Input(input) => {
                 if let Input::BundlePrepared { bundle, outcome: Ok(()), .. } = input {
                     self.host(id).bundles.insert(bundle);

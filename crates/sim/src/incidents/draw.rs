@@ -7,7 +7,7 @@ use statite_protocol::{Digest, Policy};
 use crate::app::{Hazard, Target};
 use crate::dice::{Dice, ms};
 use crate::faults::Phase;
-use crate::plan::{Plan, Weather};
+use crate::plan::{Intensity, Plan};
 
 #[derive(Clone, Debug, Default)]
 pub struct Incidents {
@@ -81,7 +81,7 @@ pub enum What {
         sink_is_down: bool,
     },
     /// Once the session has left its founders, their first disks are put back, and they recover it a second time.
-    Revival,
+    OldCrewRestart,
     /// An operator asks for a new version of the app.
     Upgrade {
         broken: bool,
@@ -107,7 +107,7 @@ impl What {
             Self::Hazard { .. } => "incidents: turn that traps",
             Self::Burst { .. } => "incidents: burst of output",
             Self::Close { .. } => "incidents: close",
-            Self::Revival => "incidents: revival of an old crew",
+            Self::OldCrewRestart => "incidents: restart of an old crew",
             Self::Upgrade { .. } => "incidents: upgrade",
         }
     }
@@ -140,7 +140,7 @@ impl Incidents {
     /// Half of all seeds have some. They have dice of their own, so the rest of a plan does not depend on them.
     pub(crate) fn draw(plan: &Plan) -> Self {
         let Plan { seed, sessions, span, .. } = *plan;
-        use Phase::{Fence, Refounding, Sealing, TakingOver};
+        use Phase::{Fence, Reforming, Sealing, TakingOver};
         let dice = &mut Dice::new(Digest(seed).chain(b"incidents").0);
         if dice.percent(50) {
             return Self::default();
@@ -156,13 +156,14 @@ impl Incidents {
             whats.push(What::Close { force: dice.percent(15), sink_is_down: dice.percent(70) });
         }
         // Without the sink's word, a client that has seen little could confirm the old crew.
-        if plan.sink_keeps_position && plan.weather >= Weather::Storm && sessions == 1 && dice.percent(10) {
-            whats.push(What::Revival);
+        if plan.sink_keeps_position && plan.intensity >= Intensity::Storm && sessions == 1 && dice.percent(10)
+        {
+            whats.push(What::OldCrewRestart);
         }
         let incident = |what, dice: &mut Dice| {
             let lasts = ms(dice.pick(&[50, 400, 1_500, 4_000, 9_000]));
             let when = if dice.percent(30) {
-                When::During(dice.pick(&[Fence, TakingOver, Sealing, Refounding, Refounding]))
+                When::During(dice.pick(&[Fence, TakingOver, Sealing, Reforming, Reforming]))
             } else {
                 When::After(dice.span(Duration::ZERO, span))
             };

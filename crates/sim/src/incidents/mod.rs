@@ -15,7 +15,7 @@ use crate::dice::ms;
 use crate::faults::Phase;
 use crate::host::{Clock, Damage};
 use crate::network::{End, Ends, Meddling, Rule};
-use crate::plan::Finale;
+use crate::plan::PlannedEnd;
 use crate::report::Checked;
 use crate::terminal::{Conduct, Terminal, TerminalEvent};
 use crate::trace::tell;
@@ -26,16 +26,16 @@ use crate::world::{Event, World};
 const MOST_TERMINALS: usize = 28;
 /// Together they ask for more output than the 32 MiB at which a client is removed.
 const BURST_INPUTS: u32 = 80;
-const REVIVAL_TRIES: u32 = 30;
+const OLD_CREW_TRIES: u32 = 30;
 const BETWEEN_TRIES: Duration = ms(500);
-/// Enough for a revived crew to try all that it can on the real one.
-const REVIVAL_LASTS: Duration = ms(10_000);
+/// Enough for a stale crew to try all that it can on the real one.
+const OLD_CREW_LASTS: Duration = ms(10_000);
 
 #[derive(Debug)]
 pub enum IncidentEvent {
     Begin(Incident),
     Leave { terminal: usize },
-    Revive { session: usize, tries: u32 },
+    RestartOldCrew { session: usize, tries: u32 },
 }
 
 #[derive(Debug, Default)]
@@ -84,7 +84,7 @@ impl World {
     pub(crate) fn on_incident_event(&mut self, event: IncidentEvent) -> Checked {
         match event {
             IncidentEvent::Begin(incident) => self.begin_incident(incident),
-            IncidentEvent::Revive { session, tries } => self.revive(session, tries),
+            IncidentEvent::RestartOldCrew { session, tries } => self.restart_old_crew(session, tries),
             IncidentEvent::Leave { terminal } => {
                 tell!(self, Story, "client {terminal} leaves");
                 self.maybe_say_goodbye(terminal);
@@ -123,7 +123,7 @@ impl World {
                 }
             }
             What::Burst { broadcast } => return self.burst(victim, broadcast, until.min(now + ms(300))),
-            What::Revival => return self.revive(session, REVIVAL_TRIES),
+            What::OldCrewRestart => return self.restart_old_crew(session, OLD_CREW_TRIES),
             What::Upgrade { broken } => {
                 let bundle = app::bundle(self.dice.bits(), broken);
                 self.sessions[session].upgrades.push(Wish { bundle, number: None });
@@ -135,7 +135,7 @@ impl World {
                     self.network.impose(Rule { from, to, meddling: Meddling::Cut, only: None, until });
                 }
                 let session = &mut self.sessions[session];
-                session.finale = Some(Finale::Close);
+                session.planned_end = Some(PlannedEnd::Close);
                 // Effects pile up first.
                 session.closes = Some((now + lasts / 2, force));
             }
@@ -204,20 +204,21 @@ impl World {
         }
     }
 
-    fn revive(&mut self, session: usize, tries: u32) -> Checked {
+    fn restart_old_crew(&mut self, session: usize, tries: u32) -> Checked {
         let (now, founders) = (self.agenda.now(), self.sessions[session].founders);
         let survey = self.survey(self.sessions[session].id);
         let is_free = |&host: &HostId| self.running(host).is_some() && survey.0.iter().all(|it| it.0 != host);
         if !founders.iter().all(is_free) {
             if let Some(tries) = tries.checked_sub(1) {
                 self.incidents.over_at = self.incidents.over_at.max(now + 2 * BETWEEN_TRIES);
-                self.agenda.after(BETWEEN_TRIES, Event::Incident(IncidentEvent::Revive { session, tries }));
+                self.agenda
+                    .after(BETWEEN_TRIES, Event::Incident(IncidentEvent::RestartOldCrew { session, tries }));
             }
             return Ok(());
         }
         tell!(self, Story, "the first disks of {founders:?} are put back");
-        self.tally.count("old crews revived");
-        self.incidents.over_at = self.incidents.over_at.max(now + REVIVAL_LASTS);
+        self.tally.count("old crews restarted");
+        self.incidents.over_at = self.incidents.over_at.max(now + OLD_CREW_LASTS);
         self.sessions[session].oracle.may_lose = true;
         founders.into_iter().try_for_each(|host| {
             self.kill(host, true)?;

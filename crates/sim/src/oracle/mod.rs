@@ -38,7 +38,7 @@ pub struct Oracle {
     seen: BTreeMap<Process, Index>,
     sink_seen: Index,
     /// Clients that saw something which a recovery then left out. They must never be served again.
-    bereft: BTreeSet<Process>,
+    contradicted: BTreeSet<Process>,
     abandoned: Vec<Abandoned>,
 }
 
@@ -62,7 +62,7 @@ impl Oracle {
             may_lose: false,
             seen: BTreeMap::new(),
             sink_seen: Index(0),
-            bereft: BTreeSet::new(),
+            contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
         }
     }
@@ -213,12 +213,12 @@ impl Oracle {
         let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
         let is_current = later.peek().is_none();
         ensure!(
-            !is_current || !self.bereft.contains(&client),
+            !is_current || !self.contradicted.contains(&client),
             HonestRefusal,
             "{client:?} is served from older state than it saw"
         );
         if later.any(|old| index > old.fork) {
-            self.bereft.insert(client);
+            self.contradicted.insert(client);
         }
         let seen = self.seen.entry(client).or_default();
         *seen = index.max(*seen);
@@ -257,7 +257,7 @@ impl Oracle {
             HonestRefusal,
             "the session went back to {fork}, behind its sink"
         );
-        self.bereft
+        self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index, replaced_in: term });

@@ -2,7 +2,7 @@
 //! concerns, and only while its cause lasts. docs/promises.md lists the same ones.
 
 use super::{Conduct, MOST_CONNECTED, RESUMPTION, Terminal};
-use crate::plan::Weather;
+use crate::plan::Intensity;
 use crate::world::World;
 
 impl World {
@@ -11,7 +11,7 @@ impl World {
     pub(super) fn is_gentle(&self, terminal: &Terminal) -> bool {
         let has_its_token =
             terminal.conduct != Conduct::Liar && !terminal.is_removed && !terminal.is_finished();
-        self.plan.weather <= Weather::Single && self.plan.always_standby && has_its_token
+        self.plan.intensity <= Intensity::Single && self.plan.always_standby && has_its_token
     }
 
     /// While there is an excuse, the limit starts afresh, after the time that the waiting inputs take to run.

@@ -5,7 +5,7 @@ use statite_protocol::{Ending, Removal};
 
 use super::{Conduct, MOST_CONNECTED, Terminal};
 use crate::dice::ms;
-use crate::plan::Weather;
+use crate::plan::Intensity;
 use crate::report::{Checked, ensure};
 use crate::world::World;
 
@@ -43,7 +43,7 @@ impl World {
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.conduct == Conduct::Liar), "refusals: disputed")
             }
-            Reason::Overloaded => (self.plan.weather > Weather::Single, "refusals: overloaded"),
+            Reason::Overloaded => (self.plan.intensity > Intensity::Single, "refusals: overloaded"),
             Reason::TooManyClients => (others.count() > MOST_CONNECTED, "refusals: too many clients"),
             Reason::Ended(Ending::Closed) => (orders.closed, "refusals: closed"),
             Reason::Ended(Ending::Lost) => (is_wrong, "refusals: lost"),
@@ -62,7 +62,7 @@ impl World {
     /// Whether nothing has kept a client from taking and confirming its outputs as they were sent.
     pub(crate) fn is_prompt(&self, terminal: &Terminal) -> bool {
         let is_shared = self.sessions[terminal.session].shared_tokens.contains(&terminal.id);
-        let is_undisturbed = self.plan.weather == Weather::Calm && terminal.excused_until.is_zero();
+        let is_undisturbed = self.plan.intensity == Intensity::Calm && terminal.excused_until.is_zero();
         let is_quick = self.plan.client_settings.confirm_on_delivery && self.plan.always_standby;
         terminal.conduct == Conduct::Regular && is_undisturbed && is_quick && !is_shared
     }

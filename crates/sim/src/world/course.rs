@@ -7,7 +7,7 @@ use statite_protocol::Seq;
 use super::{CAPABLE_SPEED, Event, Session, World};
 use crate::dice::ms;
 use crate::faults::REPAIR;
-use crate::plan::Weather;
+use crate::plan::Intensity;
 use crate::report::{Checked, ensure};
 use crate::terminal::{Conduct, Terminal};
 use crate::trace::tell;
@@ -56,10 +56,12 @@ impl World {
         let now = self.agenda.now();
         self.events_at_inspection = self.events;
         self.agenda.after(INSPECTION, Event::Inspect);
-        if let Some(finale) =
-            self.plan.finale.filter(|_| now > self.plan.span / 2 && !matches!(self.stage, Stage::Opening))
+        if let Some(planned_end) = self
+            .plan
+            .planned_end
+            .filter(|_| now > self.plan.span / 2 && !matches!(self.stage, Stage::Opening))
         {
-            self.begin_finale(finale);
+            self.begin_planned_end(planned_end);
         }
         for number in 0..self.sessions.len() {
             self.attend(number)?;
@@ -87,7 +89,7 @@ impl World {
         }
         self.agenda.after(self.plan.move_gap.unwrap_or_default(), Event::OperatorMoves);
         self.hosts.iter_mut().for_each(|host| host.disk.back_up());
-        if self.plan.weather >= Weather::Storm {
+        if self.plan.intensity >= Intensity::Storm {
             let within = self.plan.span / self.dice.pick(&[1, 1, 3, 10]);
             let begins = self.dice.span(Duration::ZERO, self.plan.span - within);
             for fault in std::mem::take(&mut self.faults.waiting) {
@@ -96,13 +98,13 @@ impl World {
             }
         }
         self.schedule_incidents();
-        let until = if self.plan.weather == Weather::Calm { now + self.plan.span } else { now };
+        let until = if self.plan.intensity == Intensity::Calm { now + self.plan.span } else { now };
         Ok(Stage::Faults { until })
     }
 
     fn continue_faults(&mut self, until: Duration) -> Checked<Stage> {
         let (now, over_at) = (self.agenda.now(), self.faults.over_at);
-        if self.plan.weather != Weather::Calm && self.dice.percent(10) {
+        if self.plan.intensity != Intensity::Calm && self.dice.percent(10) {
             self.hosts.iter_mut().for_each(|host| host.disk.back_up());
         }
         if let Some(since) = self.faults.unrepaired_since {
@@ -131,7 +133,7 @@ impl World {
     }
 
     fn defect(&mut self) -> Option<String> {
-        let living: Vec<_> = self.sessions.iter().filter(|s| s.finale.is_none()).map(|s| s.id).collect();
+        let living: Vec<_> = self.sessions.iter().filter(|s| s.planned_end.is_none()).map(|s| s.id).collect();
         living.into_iter().find_map(|session| self.survey(session).defect())
     }
 
@@ -206,7 +208,7 @@ impl World {
             goal.is_stopped = self.stays_suspended(number).unwrap_or(goal.is_stopped);
             let is_stopped = goal.is_stopped;
             let session = &self.sessions[number];
-            let may_refuse = session.finale.is_some() || session.oracle.may_lose;
+            let may_refuse = session.planned_end.is_some() || session.oracle.may_lose;
             let mut terminals = self.terminals.iter().filter(|it| it.session == number && !it.has_left);
             let refused = may_refuse && terminals.clone().any(|terminal| terminal.refusal.is_some());
             // Give a recovery its chance, or few disasters would get as far as one.
@@ -223,7 +225,7 @@ impl World {
                 );
                 recovered = false;
             }
-            if !refused && self.sessions[number].finale.is_none() {
+            if !refused && self.sessions[number].planned_end.is_none() {
                 let unrepaired = self.unrepaired(number, goal);
                 recovered &= unrepaired.is_none();
                 if let Some(what) = unrepaired {
@@ -236,7 +238,7 @@ impl World {
 
     fn unserved(&mut self, number: usize, goals: &[(Seq, Seq)], is_stopped: bool) -> Option<String> {
         let session = &self.sessions[number];
-        let (ends, may_lose) = (session.finale.is_some(), session.oracle.may_lose);
+        let (ends, may_lose) = (session.planned_end.is_some(), session.oracle.may_lose);
         let mut terminals = self
             .terminals
             .iter()

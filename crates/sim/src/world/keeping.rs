@@ -5,7 +5,7 @@ use statite_protocol::{Closure, HostId, Position, SessionId};
 
 use super::{Session, World};
 use crate::incidents::Operator;
-use crate::plan::Finale;
+use crate::plan::PlannedEnd;
 use crate::report::{Checked, ensure};
 use crate::terminal::{Conduct, Terminal};
 
@@ -13,7 +13,7 @@ impl World {
     /// Until an operator's close has gone through, some disks hold the whole history and a state to replay it on.
     pub(super) fn check_nothing_is_discarded(&mut self, number: usize) -> Checked {
         let Session { id, ref oracle, .. } = self.sessions[number];
-        // A revived crew damages none of the real one's disks, but an operator may take its side.
+        // A stale crew damages none of the real one's disks, but an operator may take its side.
         let is_overruled = oracle.orders.closed || oracle.orders.resumes > 0 || oracle.rollbacks() > 0;
         if oracle.may_lose && (self.faults.damaged_disks > 1 || is_overruled) {
             return Ok(());
@@ -99,15 +99,17 @@ impl World {
         let waits = match self.state(number)?.1 {
             State::Suspended { .. } => self.sessions[number].suspended_at.is_some(),
             State::Disputed(_) => is_doubtful,
-            State::Unconfirmed { awaits_service: false, .. } => self.may_lack_witnesses(number),
-            State::Closing { unconfirmed: true, .. } => is_doubtful || self.may_lack_witnesses(number),
+            State::Unconfirmed { awaits_service: false, .. } => self.may_lack_anyone_to_confirm(number),
+            State::Closing { unconfirmed: true, .. } => {
+                is_doubtful || self.may_lack_anyone_to_confirm(number)
+            }
             _ => false,
         };
         Some(waits && self.plan.incidents.operator == Operator::Absent)
     }
 
     /// Whether every client that could confirm a recovery may have been removed or displaced.
-    pub(crate) fn may_lack_witnesses(&self, number: usize) -> bool {
+    pub(crate) fn may_lack_anyone_to_confirm(&self, number: usize) -> bool {
         let (session, now) = (&self.sessions[number], self.agenda.now());
         let first = self.terminals[session.first_terminal].id;
         let is_barred = session.oracle.orders.barred.contains(&first);
@@ -123,7 +125,7 @@ impl World {
         if oracle.may_lose || is_unconfirmed {
             return None;
         }
-        if session.finale == Some(Finale::Close) {
+        if session.planned_end == Some(PlannedEnd::Close) {
             return (oracle.closure() != Closure::Closed).then(|| "the session has not closed".into());
         }
         if !oracle.is_suspended() {

@@ -21,7 +21,7 @@ use crate::forger::Forger;
 use crate::host::{Clock, Host, HostEvent, Request};
 use crate::incidents::{IncidentEvent, Pending};
 use crate::network::{End, Network, Topic};
-use crate::plan::{Plan, Weather};
+use crate::plan::{Intensity, Plan};
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
 use crate::terminal::{Conduct, Terminal, TerminalEvent};
 use crate::trace::{Trace, tell};
@@ -91,7 +91,7 @@ impl World {
         // The plan was drawn from the seed itself, so the run takes another stream.
         let mut dice = Dice::new(Digest(plan.seed).chain(b"run").0);
         let sky = plan.sky.build().expect("plans hold only valid skies");
-        let slowest = if plan.weather >= Weather::Storm { 0.2 } else { CAPABLE_SPEED };
+        let slowest = if plan.intensity >= Intensity::Storm { 0.2 } else { CAPABLE_SPEED };
         let hosts = sky.hosts().map(|_| Host::new(dice.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
         let mut agenda = Agenda::new();
         [Event::SkyMoves, Event::Begin, Event::Inspect]
@@ -136,8 +136,8 @@ impl World {
             "recoveries that lost an unseen tail",
             self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),
         );
-        let Self { plan: Plan { seed, weather, .. }, fingerprint, tally, .. } = self;
-        Report { seed, weather, elapsed: self.agenda.now(), fingerprint, tally, violation }
+        let Self { plan: Plan { seed, intensity, .. }, fingerprint, tally, .. } = self;
+        Report { seed, intensity, elapsed: self.agenda.now(), fingerprint, tally, violation }
     }
 
     /// Runs until there have been this many handovers in all.
@@ -178,10 +178,10 @@ impl World {
         tell!(self, Story, "{:?}", self.plan);
         self.sky.hosts().try_for_each(|host| self.start(host))?;
         for number in 0..self.plan.sessions {
-            let charter = self.draw_charter(number)?;
-            self.sessions.push(Session::new(&charter, self.terminals.len(), &self.plan));
-            for founder in charter.founders {
-                self.operate(founder.host(), Operation::Found(charter.clone()))?;
+            let spec = self.draw_spec(number)?;
+            self.sessions.push(Session::new(&spec, self.terminals.len(), &self.plan));
+            for founder in spec.founders {
+                self.operate(founder.host(), Operation::Found(spec.clone()))?;
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{Charter, ClientId, HostId, MemberId, SessionId};
+use statite_protocol::{ClientId, HostId, MemberId, SessionId, SessionSpec};
 
 use crate::dice::ms;
 use crate::incidents::Armed;
 use crate::oracle::Oracle;
-use crate::plan::{Finale, Plan};
+use crate::plan::{Plan, PlannedEnd};
 use crate::sink::Sink;
 use crate::terminal::RESUMPTION;
 use crate::upgrades::Wish;
@@ -23,7 +23,7 @@ pub(crate) struct Session {
     pub oracle: Oracle,
     pub sink: Sink,
     /// Set once the session has been asked to end, or is about to be.
-    pub finale: Option<Finale>,
+    pub planned_end: Option<PlannedEnd>,
     /// From when the operator asks for a close, and whether by force.
     pub closes: Option<(Duration, bool)>,
     /// Since when the operator has seen it wait for a recovery to be confirmed.
@@ -46,14 +46,14 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(charter: &Charter, first_terminal: usize, plan: &Plan) -> Self {
+    pub fn new(spec: &SessionSpec, first_terminal: usize, plan: &Plan) -> Self {
         Self {
-            id: charter.id(),
-            founders: charter.founders.map(MemberId::host),
+            id: spec.id(),
+            founders: spec.founders.map(MemberId::host),
             first_terminal,
             oracle: Oracle::new(plan.incidents.policy, plan.forgets),
             sink: Sink::default(),
-            finale: None,
+            planned_end: None,
             closes: None,
             unconfirmed_since: None,
             armed: None,

@@ -13,7 +13,7 @@ use crate::sky::Sky;
 /// In orbit time. Fences fall between steps, at their advised instants.
 const STEP_S: f64 = 2.0;
 /// How long a session stays away from a host that declined it, in orbit time.
-const SHUN_S: f64 = 30.0;
+const EXCLUDE_FOR_S: f64 = 30.0;
 const MBIT_PER_MIB: f64 = 8.388_608;
 /// As promised, in real time.
 const HOT_BEFORE_SET: Duration = Duration::from_secs(4);
@@ -41,7 +41,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         {
             let hosts = drained_hosts(sky, &drain.hosts, &sessions);
             for session in &mut sessions {
-                session.shunned.extend(hosts.iter().map(|&host| (host, drain.during.end)));
+                session.excluded.extend(hosts.iter().map(|&host| (host, drain.during.end)));
             }
         }
         for session in &mut sessions {
@@ -144,7 +144,7 @@ struct Session<'a> {
     demand: &'a SessionDemand,
     /// There is none until hosts have been found to create it on.
     crew: Option<Crew>,
-    shunned: Vec<(HostId, SkyTime)>,
+    excluded: Vec<(HostId, SkyTime)>,
 }
 
 struct Crew {
@@ -167,11 +167,11 @@ struct Learner {
 
 impl<'a> Session<'a> {
     fn new(index: usize, demand: &'a SessionDemand) -> Self {
-        Self { index, demand, crew: None, shunned: Vec::new() }
+        Self { index, demand, crew: None, excluded: Vec::new() }
     }
 
     fn step(&mut self, stage: &mut Stage, outlook: &mut SiteOutlook) {
-        self.shunned.retain(|&(_, until)| until > stage.now);
+        self.excluded.retain(|&(_, until)| until > stage.now);
         let Some(mut crew) = self.crew.take().or_else(|| self.create(stage)) else { return };
         let advice = loop {
             let advice = stage.sky.advise(&self.situation(&crew, stage), stage.now);
@@ -181,7 +181,7 @@ impl<'a> Session<'a> {
                 .chain(&advice.upcoming)
                 .filter(|&&host| !crew.members().any(|member| member == host));
             match joining.find(|&&host| !stage.load.has_room(host, self.demand)) {
-                Some(&full) => self.shun(full, stage),
+                Some(&full) => self.exclude(full, stage),
                 None => break advice,
             }
         };
@@ -198,7 +198,7 @@ impl<'a> Session<'a> {
         loop {
             let hosts = stage.sky.first_crew(self.demand.site, self.demand.salt, &self.avoid(), stage.now)?;
             if let Some(&full) = hosts.iter().find(|&&host| !stage.load.has_room(host, self.demand)) {
-                self.shun(full, stage);
+                self.exclude(full, stage);
                 continue;
             }
             hosts.iter().for_each(|&host| stage.hold(host, self, stage.now));
@@ -214,7 +214,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Brings the crew towards the advised one. A voter leaves only when a learner can take its seat.
+    /// Brings the crew towards the advised one. A voter leaves only when a learner can take its slot.
     fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
         let expected = |host| advice.crew.contains(&host) || advice.upcoming.contains(&host);
         for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
@@ -263,8 +263,8 @@ impl<'a> Session<'a> {
             }
             // Of two voters that are on their way out, one that is still in range goes last.
             let leaving = crew.voters.iter_mut().filter(|voter| !advice.crew.contains(voter));
-            let seat = leaving.min_by_key(|voter| advice.in_range.iter().any(|(host, _)| host == *voter));
-            let retired = seat.map_or(seeded.host, |seat| std::mem::replace(seat, seeded.host));
+            let slot = leaving.min_by_key(|voter| advice.in_range.iter().any(|(host, _)| host == *voter));
+            let retired = slot.map_or(seeded.host, |slot| std::mem::replace(slot, seeded.host));
             stage.release(retired, self);
         }
     }
@@ -274,14 +274,14 @@ impl<'a> Session<'a> {
         let (sky, source, at) = (stage.sky, crew.source, stage.now + next.after);
         let Some(route) = sky.route(source, next.to, at) else { return };
         let mesh = |from, to| Some(sky.route(from, to, at)?.delay);
-        let Some(seat) = crew.voters.iter().position(|&voter| voter == next.to) else { return };
-        let old_third = crew.voters[1 - seat];
+        let Some(slot) = crew.voters.iter().position(|&voter| voter == next.to) else { return };
+        let old_third = crew.voters[1 - slot];
         let is_ready = |it: &Learner| {
             it.missing_mbit < 1e-6 && advice.crossing.is_some_and(|plan| plan.voter == Some(it.host))
         };
         if let Some(learner) = crew.learners.iter().position(is_ready) {
             stage.release(old_third, self);
-            crew.voters[1 - seat] = crew.learners.remove(learner).host;
+            crew.voters[1 - slot] = crew.learners.remove(learner).host;
         }
 
         let ground = |host| sky.ground_delay(host, self.demand.site, at);
@@ -293,13 +293,13 @@ impl<'a> Session<'a> {
         // The worst-served input reaches the old source just after the fence, and is passed on. In a crossing it may
         // be the first that the old source leaves to its successor to release.
         let slowest =
-            commit(next.to, crew.voters[1 - seat]).max(advice.crossing.map_or(Duration::ZERO, |_| usual));
+            commit(next.to, crew.voters[1 - slot]).max(advice.crossing.map_or(Duration::ZERO, |_| usual));
         let pause = legs.map(|(old, new)| (across + slowest + new).saturating_sub(usual + old));
         let copies = forwarded.map_or(0.0, |crossing| if crossing.voter.is_some() { 2.0 } else { 1.0 });
         let forwarded_mbit = copies * self.demand.log_mbit;
         let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause, forwarded_mbit };
         stage.forecast.stays.push(self.stay(crew, at, Some(hop)));
-        std::mem::swap(&mut crew.voters[seat], &mut crew.source);
+        std::mem::swap(&mut crew.voters[slot], &mut crew.source);
         (crew.since, crew.successor, crew.log_paths) = (at, None, Vec::new());
     }
 
@@ -327,11 +327,11 @@ impl<'a> Session<'a> {
     }
 
     fn avoid(&self) -> Vec<HostId> {
-        self.shunned.iter().map(|&(host, _)| host).collect()
+        self.excluded.iter().map(|&(host, _)| host).collect()
     }
 
-    fn shun(&mut self, host: HostId, stage: &mut Stage) {
-        self.shunned.push((host, stage.now + stage.sky.timing.real(SHUN_S)));
+    fn exclude(&mut self, host: HostId, stage: &mut Stage) {
+        self.excluded.push((host, stage.now + stage.sky.timing.real(EXCLUDE_FOR_S)));
         stage.forecast.declined += 1;
     }
 

@@ -16,7 +16,7 @@ pub const FIRST_SALT: f64 = 8.0;
 /// For each millisecond to a member: its log takes room on every link on the way, and so does its base.
 pub const PER_MS_AWAY: f64 = 0.2;
 /// The discount for the successor advised last time. It keeps advice still as timetables change.
-pub const LOYALTY: f64 = 8.0;
+pub const HYSTERESIS: f64 = 8.0;
 /// All three members in one plane: losing it can lose the session.
 pub const SINGLE_PLANE: f64 = 28.0;
 /// No standby in range at present.

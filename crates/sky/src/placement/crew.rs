@@ -1,6 +1,6 @@
 //! Choosing the two hosts that vote beside the source.
 //!
-//! Two seats have to fill four roles: the successor, a near voter, a standby in range, and a disk
+//! Two slots have to fill four roles: the successor, a near voter, a standby in range, and a disk
 //! in another plane. Every pair of candidates is priced, and a member is free, so the crew changes
 //! only when a role would otherwise go unfilled.
 
@@ -16,11 +16,11 @@ const SPARES: usize = 6;
 
 pub(super) struct Crew {
     /// Most needed first.
-    pub seats: Vec<Seat>,
+    pub slots: Vec<CrewSlot>,
     pub standby: Option<HostId>,
 }
 
-pub(super) struct Seat {
+pub(super) struct CrewSlot {
     pub host: HostId,
     pub base_due: f64,
 }
@@ -40,7 +40,7 @@ struct Candidate {
 impl Planner<'_> {
     pub(super) fn crew(&self, situation: &Situation, view: &View, handover: Option<&Handover>) -> Crew {
         let candidates = self.candidates(situation, view, handover);
-        let is_due = |h: &&Handover| h.fence - self.now <= self.timing.seed && !self.waits_for_seat(view, h);
+        let is_due = |h: &&Handover| h.fence - self.now <= self.timing.seed && !self.waits_for_slot(view, h);
         let successor = handover.filter(is_due).map(|h| h.to.host);
         let successor = successor.filter(|&host| candidates.iter().any(|candidate| candidate.host == host));
 
@@ -52,11 +52,14 @@ impl Planner<'_> {
         let mut chosen = best.map_or(candidates.clone(), Vec::from);
 
         let standby = self.standby(situation, &chosen);
-        let base_due = |seat: &Candidate| self.base_due(situation, view, handover, seat, &candidates);
+        let base_due = |slot: &Candidate| self.base_due(situation, view, handover, slot, &candidates);
         chosen.sort_by_key(|candidate| {
             (Some(candidate.host) != successor, Some(candidate.host) != standby, candidate.host)
         });
-        Crew { seats: chosen.iter().map(|c| Seat { host: c.host, base_due: base_due(c) }).collect(), standby }
+        Crew {
+            slots: chosen.iter().map(|c| CrewSlot { host: c.host, base_due: base_due(c) }).collect(),
+            standby,
+        }
     }
 
     /// The members, the successor, the hosts in range now or soon, and a few spares near the source.
@@ -195,33 +198,33 @@ impl Planner<'_> {
         until
     }
 
-    /// When `seat` needs its base: in time for the first role that the other members stop filling.
+    /// When `slot` needs its base: in time for the first role that the other members stop filling.
     fn base_due(
         &self,
         situation: &Situation,
         view: &View,
         handover: Option<&Handover>,
-        seat: &Candidate,
+        slot: &Candidate,
         candidates: &[Candidate],
     ) -> f64 {
-        let others = candidates.iter().filter(|c| c.host != seat.host && situation.members.contains(&c.host));
+        let others = candidates.iter().filter(|c| c.host != slot.host && situation.members.contains(&c.host));
         let mut reach_ends: Vec<f64> = others.clone().map(|member| member.reach_end).collect();
         reach_ends.sort_by(|a, b| b.total_cmp(a));
         let as_voter = reach_ends.get(1).map_or(self.now, |end| end - self.timing.retry);
 
         let uncovered = self.standby_until(others);
-        let covering = seat.window.filter(|window| window.end > uncovered);
+        let covering = slot.window.filter(|window| window.end > uncovered);
         let as_standby = covering.map_or(f64::INFINITY, |window| window.start.max(uncovered));
 
-        let in_any_case = match handover.filter(|handover| handover.to.host == seat.host) {
+        let in_any_case = match handover.filter(|handover| handover.to.host == slot.host) {
             Some(handover) => self.successor_due(view, handover),
             None => {
                 // A deadline counted from now would recede for ever, so take the session's next beat.
-                let (beat, offset) = (self.timing.replace, scatter(situation.salt, u64::from(seat.host.0)));
+                let (beat, offset) = (self.timing.replace, scatter(situation.salt, u64::from(slot.host.0)));
                 ((self.now / beat - offset).ceil() + offset) * beat
             }
         };
-        let for_successor = self.outlasts_source(seat, view, handover).unwrap_or(f64::INFINITY);
+        let for_successor = self.outlasts_source(slot, view, handover).unwrap_or(f64::INFINITY);
         as_voter.min(as_standby).min(for_successor).min(in_any_case) - self.timing.catch_up
     }
 

@@ -1,13 +1,13 @@
 //! Handovers to a successor that is far away in the mesh, though it is over the same site.
 //!
 //! Left to itself, such a successor commits through a voter near the old source, and the pause is three hops. So a
-//! voter near the successor is seeded beforehand, and takes its seat at the fence. Between the two
+//! voter near the successor is seeded beforehand, and takes its slot at the fence. Between the two
 //! hosts the site itself is usually the quickest way.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::crew::{Crew, Seat};
+use super::crew::{Crew, CrewSlot};
 use super::successor::{Handover, cheapest};
 use super::timetable::{Entry, Neighbourhood};
 use super::timing::Timing;
@@ -29,7 +29,7 @@ pub enum FarHandovers {
     /// Nothing. The pause is about three times the hop.
     #[default]
     Plain,
-    /// A voter near the successor takes its seat at the fence. The pause is about one hop.
+    /// A voter near the successor takes its slot at the fence. The pause is about one hop.
     Prepared,
     /// Also, the log and the fence go through the site's forwarder. The pause no longer depends on the hop.
     Forwarded,
@@ -73,8 +73,8 @@ impl Ground {
 }
 
 impl Planner<'_> {
-    /// A far successor that has not risen would take the seat of the near voter or of the standby. It waits as a learner.
-    pub(super) fn waits_for_seat(&self, view: &View, handover: &Handover) -> bool {
+    /// A far successor that has not risen would take the slot of the near voter or of the standby. It waits as a learner.
+    pub(super) fn waits_for_slot(&self, view: &View, handover: &Handover) -> bool {
         self.now < handover.to.rise && self.is_crossing(view, handover)
     }
 
@@ -133,12 +133,12 @@ impl Planner<'_> {
         view: &View,
         handover: &Handover,
         crew: &Crew,
-    ) -> Vec<Seat> {
+    ) -> Vec<CrewSlot> {
         let base_due = self.successor_due(view, handover) - self.timing.catch_up;
         let is_missing = |&host: &HostId| {
-            crew.seats.iter().all(|seat| seat.host != host) && self.reach_now(host).is_some()
+            crew.slots.iter().all(|slot| slot.host != host) && self.reach_now(host).is_some()
         };
         let hosts = [handover.to.host].into_iter().chain(crossing.voter);
-        hosts.filter(is_missing).map(|host| Seat { host, base_due }).collect()
+        hosts.filter(is_missing).map(|host| CrewSlot { host, base_due }).collect()
     }
 }

@@ -19,7 +19,7 @@ mod way;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::crew::Seat;
+use self::crew::CrewSlot;
 pub use self::crossing::FarHandovers;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
@@ -47,17 +47,17 @@ impl Planner<'_> {
         let crew = self.crew(situation, &view, handover.as_ref());
         let crossing = handover.as_ref().and_then(|handover| self.crossing(situation, &view, handover));
         let upcoming = self.upcoming(situation, &view, handover.as_ref(), crossing, &crew);
-        let seats: Vec<_> = crew.seats.iter().chain(&upcoming).collect();
-        let seeding = self.plan_seeding(situation, &view, handover.as_ref(), &seats);
+        let slots: Vec<_> = crew.slots.iter().chain(&upcoming).collect();
+        let seeding = self.plan_seeding(situation, &view, handover.as_ref(), &slots);
 
-        let starting = seats.iter().map(|seat| seat.host).filter(|host| !seeding.waiting.contains(host));
+        let starting = slots.iter().map(|slot| slot.host).filter(|host| !seeding.waiting.contains(host));
         let starting = starting.filter(|host| !situation.members.contains(host));
         let members: Vec<_> = situation.members.iter().copied().chain(starting).collect();
         let (log_paths, log_links) = self.plan_logs(situation, &members);
 
-        let seed_within = |seat: &&Seat| {
-            let in_turn = seeding.within.iter().copied().find(|&(host, _)| host == seat.host);
-            in_turn.unwrap_or((seat.host, self.until(seat.base_due)))
+        let seed_within = |slot: &&CrewSlot| {
+            let in_turn = seeding.within.iter().copied().find(|&(host, _)| host == slot.host);
+            in_turn.unwrap_or((slot.host, self.until(slot.base_due)))
         };
         Advice {
             next: handover.map(|h| Move {
@@ -65,12 +65,12 @@ impl Planner<'_> {
                 after: self.until(h.fence),
                 latest: self.until(h.latest),
             }),
-            crew: crew.seats.iter().map(|seat| seat.host).collect(),
-            upcoming: upcoming.iter().map(|seat| seat.host).collect(),
+            crew: crew.slots.iter().map(|slot| slot.host).collect(),
+            upcoming: upcoming.iter().map(|slot| slot.host).collect(),
             standby: crew.standby,
             crossing,
             in_range: self.in_range().map(|pass| (pass.host, self.until(pass.set))).collect(),
-            seed_within: seats.iter().map(seed_within).collect(),
+            seed_within: slots.iter().map(seed_within).collect(),
             donors: seeding.donors,
             waiting: seeding.waiting,
             log_paths,

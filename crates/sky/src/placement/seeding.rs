@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::crew::Seat;
+use super::crew::CrewSlot;
 use super::successor::Handover;
 use super::way::Way;
 use super::{Planner, View, cost};
@@ -27,7 +27,7 @@ const HEARD_WITHIN: Duration = Duration::from_millis(1000);
 /// A successor's base goes before another member's unless that one is due this much sooner.
 const SUCCESSORS_LEAD: Duration = Duration::from_secs(30);
 /// A base that can cross in this many seconds, with everything booked beside it, is not worth holding back for a nearer donor.
-const BRIEF_S: f64 = 2.0;
+const SHORT_BACKLOG_S: f64 = 2.0;
 /// A newcomer waits for another if its base would then take at most this share of the time.
 const MUCH_NEARER: f64 = 0.5;
 /// No base starts if its log would take logs past this share of a link: the sessions that are across would suffer for it.
@@ -37,7 +37,7 @@ const MOST_LOGS: f64 = 0.85;
 pub(super) struct Plan {
     pub donors: Vec<(HostId, Vec<HostId>)>,
     pub waiting: Vec<HostId>,
-    /// Deadlines that follow from a base's turn, in place of its seat's.
+    /// Deadlines that follow from a base's turn, in place of its slot's.
     pub within: Vec<(HostId, Duration)>,
     pub bases: Vec<BookedBase>,
     /// The hosts at the near ends of parallel links.
@@ -62,17 +62,17 @@ impl Planner<'_> {
         situation: &Situation,
         view: &View,
         handover: Option<&Handover>,
-        seats: &[&Seat],
+        slots: &[&CrewSlot],
     ) -> Plan {
         let mut plan = Plan::default();
         // Members that will be able to donate and cannot yet, each with the earliest time that it aims for.
-        let mut coming: Vec<_> = seats.iter().map(|seat| (seat.host, self.now)).collect();
+        let mut coming: Vec<_> = slots.iter().map(|slot| (slot.host, self.now)).collect();
         coming.retain(|&(host, _)| situation.has_base(host) && !situation.hot.contains(&host));
 
         // They may fetch the pages that changed while their base was on its way.
         plan.donors.extend(coming.iter().map(|&(host, _)| (host, self.donors(situation, host))));
 
-        for need in self.needs(situation, view, handover, seats) {
+        for need in self.needs(situation, view, handover, slots) {
             let donors = self.donors(situation, need.host);
             let present = situation.fetch_of(need.host).and_then(|fetch| fetch.donor);
             let donor = present.filter(|&it| self.is_known(it)).or_else(|| situation.first_able(&donors));
@@ -85,7 +85,7 @@ impl Planner<'_> {
                     self.way(situation, other, need.host).filter(|_| ready <= need.wanted.max(self.now));
                 way.is_some_and(|way| way.backlog(situation.state_bytes) < MUCH_NEARER * backlog)
             };
-            if !need.is_started && backlog > BRIEF_S && coming.iter().any(is_much_nearer) {
+            if !need.is_started && backlog > SHORT_BACKLOG_S && coming.iter().any(is_much_nearer) {
                 plan.waiting.push(need.host);
                 continue;
             }
@@ -107,7 +107,7 @@ impl Planner<'_> {
         situation: &Situation,
         view: &View,
         handover: Option<&Handover>,
-        seats: &[&Seat],
+        slots: &[&CrewSlot],
     ) -> Vec<Need> {
         let successor = handover.map(|handover| handover.to.host);
         let is_started = |host| {
@@ -119,7 +119,7 @@ impl Planner<'_> {
             let due = if vital { self.last_moment(view) } else { wanted };
             Need { host, wanted, due, vital, is_wanted, is_started: is_wanted && is_started(host) }
         };
-        let mut needs: Vec<_> = seats.iter().map(|seat| need(seat.host, seat.base_due, true)).collect();
+        let mut needs: Vec<_> = slots.iter().map(|slot| need(slot.host, slot.base_due, true)).collect();
         if let Some(handover) = handover.filter(|_| !needs.iter().any(|need| need.vital)) {
             needs.push(need(
                 handover.to.host,

@@ -39,7 +39,7 @@ impl Planner<'_> {
             .filter(|entry| entry.pass.span().contains(self.now) && !avoid.contains(&entry.pass.host))
             .map(|entry| {
                 let own = self.taste(salt, entry.pass.host)
-                    + self.brevity(entry.pass) / 2.0
+                    + self.short_pass_cost(entry.pass) / 2.0
                     + cost::busy(busy.of(entry.pass.host));
                 (entry.onward + cost::FIRST_SALT * own, entry.pass.host)
             })
@@ -150,7 +150,7 @@ impl Planner<'_> {
             let wait = if pass.rise > self.now { 10.0 * (cost::OUTAGE + pass.rise - self.now) } else { 0.0 };
             let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
             let hop = cost::hop(view.near.hop_ms(pass.host));
-            let future = onward.min(cost::OUTAGE) + self.brevity(*pass);
+            let future = onward.min(cost::OUTAGE) + self.short_pass_cost(*pass);
             // It is worth waiting for a base to have a host that can keep up.
             let slow = if situation.busy.is_hopeless(pass.host) { cost::OUTAGE } else { 0.0 };
             (wait + seeding + hop + future + slow + self.bias(situation, pass.host), *pass)
@@ -195,7 +195,7 @@ impl Planner<'_> {
     }
 
     /// The price of arriving now on a pass that leaves little time to prepare the next handover.
-    fn brevity(&self, pass: Pass) -> f64 {
+    fn short_pass_cost(&self, pass: Pass) -> f64 {
         let left = pass.set - self.now.max(pass.rise);
         let needed = self.timing.short_notice + self.timing.retry;
         cost::short_stay(self.timing, left) + cost::OUTAGE / 2.0 * (1.0 - left / needed).max(0.0)
@@ -204,7 +204,7 @@ impl Planner<'_> {
     /// How one session's price for a host differs from every other session's.
     fn bias(&self, situation: &Situation, host: HostId) -> f64 {
         let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
-        let advised = if situation.successor == Some(host) { cost::LOYALTY } else { 0.0 };
+        let advised = if situation.successor == Some(host) { cost::HYSTERESIS } else { 0.0 };
         self.taste(situation.salt, host) + cost::busy(situation.busy.of(host)) - seeded - advised
     }
 

@@ -1,9 +1,9 @@
-//! Hosts that are seeded as learners, before there is a seat for them.
+//! Hosts that are seeded as learners, before there is a slot for them.
 //!
-//! Both seats are usually taken until the last moment, and then every session of a site wants a base
+//! Both slots are usually taken until the last moment, and then every session of a site wants a base
 //! on the same host at once.
 
-use super::crew::{Crew, Seat};
+use super::crew::{Crew, CrewSlot};
 use super::seeding::BUSY;
 use super::successor::Handover;
 use super::{Planner, View};
@@ -17,13 +17,13 @@ impl Planner<'_> {
         handover: Option<&Handover>,
         crossing: Option<Crossing>,
         crew: &Crew,
-    ) -> Vec<Seat> {
-        let mut present: Vec<_> = crew.seats.iter().map(|seat| seat.host).chain([situation.source]).collect();
+    ) -> Vec<CrewSlot> {
+        let mut present: Vec<_> = crew.slots.iter().map(|slot| slot.host).chain([situation.source]).collect();
         let mut upcoming = Vec::new();
         let mut ahead = self.now + self.timing.foresight;
         if let Some(handover) = handover {
             upcoming.extend(crossing.iter().flat_map(|&it| self.learners_for(it, view, handover, crew)));
-            present.extend(upcoming.iter().map(|seat| seat.host));
+            present.extend(upcoming.iter().map(|slot| slot.host));
             let successor = handover.to.host;
             let base_due = self.successor_due(view, handover) - self.timing.catch_up;
             let journey = self.journey(situation, successor);
@@ -31,7 +31,7 @@ impl Planner<'_> {
                 situation.members.contains(&successor) || situation.is_booked_as_started(successor);
             let is_time = self.now + journey >= base_due || has_started;
             if is_time && !present.contains(&successor) && self.reach_now(successor).is_some() {
-                upcoming.push(Seat { host: successor, base_due });
+                upcoming.push(CrewSlot { host: successor, base_due });
                 present.push(successor);
             }
             // Were the successor lost, there would be no time to send every base again. So its own
@@ -43,9 +43,9 @@ impl Planner<'_> {
             }
         }
         let voter = crossing.and_then(|crossing| crossing.voter);
-        let loses_seat = |&host: &HostId| voter.is_some_and(|voter| voter != host);
-        let unseated: Vec<_> = crew.seats.iter().map(|seat| seat.host).filter(loses_seat).collect();
-        upcoming.extend(self.newcomer_at(ahead, situation, handover, &present, &unseated));
+        let loses_slot = |&host: &HostId| voter.is_some_and(|voter| voter != host);
+        let displaced: Vec<_> = crew.slots.iter().map(|slot| slot.host).filter(loses_slot).collect();
+        upcoming.extend(self.newcomer_at(ahead, situation, handover, &present, &displaced));
         upcoming
     }
 
@@ -55,15 +55,15 @@ impl Planner<'_> {
         way.map_or(0.0, |way| way.backlog(situation.state_bytes)) / BUSY * self.timing.speedup
     }
 
-    /// The next newcomer, found by asking what the advice will be at a later time. The fence takes the seats of `unseated`.
+    /// The next newcomer, found by asking what the advice will be at a later time. The fence takes the slots of `displaced`.
     fn newcomer_at(
         &self,
         now: f64,
         situation: &Situation,
         handover: Option<&Handover>,
         present: &[HostId],
-        unseated: &[HostId],
-    ) -> Option<Seat> {
+        displaced: &[HostId],
+    ) -> Option<CrewSlot> {
         let later = Planner { now, timetable: self.timetable.clone(), ..*self };
         let mut then = Situation { pinned: None, ..situation.clone() };
         match handover {
@@ -75,12 +75,12 @@ impl Planner<'_> {
         }
         then.members.extend(present.iter().filter(|host| !situation.members.contains(host)));
         let is_after_fence = then.source != situation.source;
-        then.members.retain(|host| *host != then.source && !(is_after_fence && unseated.contains(host)));
+        then.members.retain(|host| *host != then.source && !(is_after_fence && displaced.contains(host)));
         let view = later.view_from(then.source);
-        let seats = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).seats;
-        let is_new = |seat: &Seat| !present.contains(&seat.host) && self.reach_now(seat.host).is_some();
+        let slots = later.crew(&then, &view, later.next_handover(&then, &view).as_ref()).slots;
+        let is_new = |slot: &CrewSlot| !present.contains(&slot.host) && self.reach_now(slot.host).is_some();
         // One that is being seeded already keeps its place.
-        let order = |seat: &Seat| (!situation.members.contains(&seat.host), self.until(seat.base_due));
-        seats.into_iter().filter(is_new).min_by_key(order)
+        let order = |slot: &CrewSlot| (!situation.members.contains(&slot.host), self.until(slot.base_due));
+        slots.into_iter().filter(is_new).min_by_key(order)
     }
 }

@@ -115,7 +115,7 @@ fn a_base_with_no_time_for_a_second_try_keeps_to_a_worse_successor() {
 fn the_deadline_for_a_base_does_not_recede() {
     let sky = written("", &[(0, -100, 100), (1, -10, 900), (2, -10, 900), (3, -200, -100)]);
     let learning = Situation { members: hosts([0, 3, 2]), ..on(1, [0, 3]) };
-    let due = |now| sky.advise(&learning, secs(now)).seed_within.into_iter().find(|seat| seat.0 == HostId(2));
+    let due = |now| sky.advise(&learning, secs(now)).seed_within.into_iter().find(|slot| slot.0 == HostId(2));
     assert_eq!(due(95.0), Some((HostId(2), Duration::ZERO)));
 }
 

@@ -8,27 +8,27 @@ use std::sync::Arc;
 
 use statite_protocol::{Index, Position, SessionId, Term};
 
-use crate::disk::{Disk, Draft, FileReader, Haste, Pace, Scrapyard};
+use crate::disk::{Disk, Draft, FilePool, FileReader, Haste, WritePacer};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
 
 #[derive(Clone)]
 pub struct Bases {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
-    pace: Pace,
-    scrapyard: Scrapyard,
+    pacer: WritePacer,
+    file_pool: FilePool,
 }
 
 impl Bases {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         directory: &Path,
-        pace: Pace,
-        scrapyard: Scrapyard,
+        pacer: WritePacer,
+        file_pool: FilePool,
     ) -> io::Result<Self> {
         // A killed process can leave a base that has its name, but not yet durably.
         disk.sync_directory(directory)?;
-        Ok(Self { disk, directory: directory.to_owned(), pace, scrapyard })
+        Ok(Self { disk, directory: directory.to_owned(), pacer, file_pool })
     }
 
     /// Every base, in order. Each was verified when stored, and is again when loaded.
@@ -88,7 +88,7 @@ impl Bases {
 
     /// Deletes one base, if it is there. A load of it that is under way will fail.
     pub fn remove(&self, session: SessionId, position: Position) -> io::Result<()> {
-        match self.scrapyard.put(&self.path(session, position)) {
+        match self.file_pool.put(&self.path(session, position)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
@@ -101,11 +101,11 @@ impl Bases {
     }
 
     fn draft(&self, preamble: &Preamble, haste: Haste) -> io::Result<BaseDraft> {
-        let (disk, pace) = (&*self.disk, self.pace.clone());
+        let (disk, pacer) = (&*self.disk, self.pacer.clone());
         let unpacked = preamble.memory_len + (preamble.ledger.len() + preamble.header.len()) as u64;
-        let draft = match self.scrapyard.take(0..=unpacked + unpacked / 8 + CHUNK as u64) {
-            Some((path, file)) => Draft::over(file, path, pace, haste),
-            None => Draft::create(disk, &self.directory, pace, haste)?,
+        let draft = match self.file_pool.take(0..=unpacked + unpacked / 8 + CHUNK as u64) {
+            Some((path, file)) => Draft::over(file, path, pacer, haste),
+            None => Draft::create(disk, &self.directory, pacer, haste)?,
         };
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
     }
@@ -165,7 +165,7 @@ impl<R: Read, W: Write> Read for Tee<R, W> {
     }
 }
 
-/// A draft that is scrapped unless it is published.
+/// A draft that is recycled unless it is published.
 struct BaseDraft {
     bases: Bases,
     draft: Draft,
@@ -194,7 +194,7 @@ impl Drop for BaseDraft {
     fn drop(&mut self) {
         if !self.published {
             // What cannot be put away now is found again at the next start.
-            self.bases.scrapyard.put(&self.draft.path).ok();
+            self.bases.file_pool.put(&self.draft.path).ok();
         }
     }
 }

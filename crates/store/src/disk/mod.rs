@@ -2,9 +2,9 @@
 //! can be put in the place of the real one.
 
 mod aligned;
+mod file_pool;
 mod memory;
 mod real;
-mod scrapyard;
 mod stream;
 
 use std::io;
@@ -12,10 +12,10 @@ use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
+pub use file_pool::FilePool;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
-pub use scrapyard::Scrapyard;
-pub(crate) use stream::{Draft, PIECE, Pace, gently};
+pub(crate) use stream::{Draft, PIECE, WritePacer, gently};
 pub use stream::{FileReader, Haste};
 
 /// Files and their names. Creating, renaming and removing become durable at the next

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::scrapyard::{reserve, shorten};
+use super::file_pool::{reserve, shorten};
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
@@ -36,7 +36,7 @@ pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
 /// Others may share the disk. A piece that takes much longer than the quickest has met their queue, and
 /// then only pressing ones follow it at once.
 #[derive(Clone)]
-pub(crate) struct Pace {
+pub(crate) struct WritePacer {
     per_piece: Duration,
     turns: Arc<Mutex<Turns>>,
 }
@@ -44,7 +44,7 @@ pub(crate) struct Pace {
 struct Turns {
     next: Instant,
     /// The same for a piece that can wait.
-    next_at_leisure: Instant,
+    next_unless_urgent: Instant,
     quickest: Duration,
 }
 
@@ -58,10 +58,10 @@ impl Turns {
     }
 }
 
-impl Pace {
+impl WritePacer {
     pub fn new(bytes_per_second: u64) -> Self {
         let now = Instant::now();
-        let turns = Turns { next: now, next_at_leisure: now, quickest: Duration::from_secs(1) };
+        let turns = Turns { next: now, next_unless_urgent: now, quickest: Duration::from_secs(1) };
         Self {
             per_piece: Duration::from_secs_f64(PIECE as f64 / bytes_per_second.max(1) as f64),
             turns: Arc::new(turns.into()),
@@ -72,7 +72,7 @@ impl Pace {
         let mut turns = self.turns.lock();
         // Only once, or pressing pieces could keep this one waiting for ever.
         if !haste.is_pressing()
-            && let Some(rest) = turns.next_at_leisure.checked_duration_since(Instant::now())
+            && let Some(rest) = turns.next_unless_urgent.checked_duration_since(Instant::now())
         {
             MutexGuard::unlocked(&mut turns, || std::thread::sleep(rest));
         }
@@ -84,7 +84,7 @@ impl Pace {
         let began = Instant::now();
         let outcome = piece();
         if bytes == PIECE {
-            turns.next_at_leisure = Instant::now() + turns.rest_after(began.elapsed());
+            turns.next_unless_urgent = Instant::now() + turns.rest_after(began.elapsed());
         }
         MutexGuard::unlock_fair(turns);
         outcome
@@ -109,7 +109,7 @@ impl Haste {
 pub(crate) struct Draft {
     pub path: PathBuf,
     file: Box<dyn File>,
-    pace: Pace,
+    pacer: WritePacer,
     haste: Haste,
     piece: Aligned,
     written: u64,
@@ -125,17 +125,17 @@ impl Draft {
         format!("{:016x}.{}", rand::random::<u64>(), Self::EXTENSION)
     }
 
-    pub fn create(disk: &dyn Disk, directory: &Path, pace: Pace, haste: Haste) -> io::Result<Self> {
+    pub fn create(disk: &dyn Disk, directory: &Path, pacer: WritePacer, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::over(reserve(disk, &path, disk.create(&path)?)?, path, pace, haste))
+        Ok(Self::over(reserve(disk, &path, disk.create(&path)?)?, path, pacer, haste))
     }
 
     /// Overwrites a file that has a draft's name.
-    pub fn over(file: Box<dyn File>, path: PathBuf, pace: Pace, haste: Haste) -> Self {
+    pub fn over(file: Box<dyn File>, path: PathBuf, pacer: WritePacer, haste: Haste) -> Self {
         Self {
             path,
             file,
-            pace,
+            pacer,
             haste,
             piece: Aligned::default(),
             written: 0,
@@ -156,7 +156,7 @@ impl Draft {
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        self.pace.in_turn(&self.haste, self.piece.len(), || {
+        self.pacer.in_turn(&self.haste, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
             self.unsynced += 1;
             let sync_is_slow =
@@ -225,8 +225,8 @@ mod tests {
 
     #[test]
     fn a_busy_disk_earns_a_rest_and_a_slow_one_does_not() {
-        let pace = Pace::new(1);
-        let rest_after = |us| pace.turns.lock().rest_after(Duration::from_micros(us)).as_micros();
+        let pacer = WritePacer::new(1);
+        let rest_after = |us| pacer.turns.lock().rest_after(Duration::from_micros(us)).as_micros();
         assert_eq!([rest_after(2000), rest_after(3000), rest_after(200), rest_after(300)], [0; 4]);
         assert!((1100..=1200).contains(&rest_after(1000)));
         assert_eq!(rest_after(1_000_000), 4000);

@@ -22,7 +22,7 @@ pub(super) struct Catalog {
 /// Each fact comes with the segment that it pins.
 #[derive(Default)]
 pub(super) struct Holdings {
-    papers: Option<(Bytes, SegmentNumber)>,
+    metadata: Option<(Bytes, SegmentNumber)>,
     tombstone: Option<(Bytes, SegmentNumber)>,
     start: Option<(Position, SegmentNumber)>,
     pub extents: Extents,
@@ -56,7 +56,7 @@ impl Holdings {
     fn apply(&mut self, record: Record, span: &Span) {
         let fact = |bytes| Some((Bytes::copy_from_slice(bytes), span.segment));
         match record {
-            Record::Papers(papers) => (self.papers, self.tombstone) = (fact(papers), None),
+            Record::Metadata(metadata) => (self.metadata, self.tombstone) = (fact(metadata), None),
             Record::Retire(tombstone) => {
                 *self = Self { tombstone: fact(tombstone), ..Self::default() };
             }
@@ -91,7 +91,7 @@ impl Holdings {
 
     /// Records that restate everything but the entries, each with the segment it is in now.
     pub fn facts(&self) -> impl Iterator<Item = (Record<'_>, SegmentNumber)> {
-        let papers = self.papers.iter().map(|(bytes, at)| (Record::Papers(bytes), *at));
+        let metadata = self.metadata.iter().map(|(bytes, at)| (Record::Metadata(bytes), *at));
         let tombstone = self.tombstone.iter().map(|(bytes, at)| (Record::Retire(bytes), *at));
         let start = self.start.map(|(position, at)| (Record::Trim(position), at));
         let unreadable = self.extents.iter().filter(|extent| extent.unreadable).map(|extent| {
@@ -101,13 +101,13 @@ impl Holdings {
                 extent.span.segment,
             )
         });
-        papers.chain(tombstone).chain(start).chain(unreadable)
+        metadata.chain(tombstone).chain(start).chain(unreadable)
     }
 
     /// Everything that pins a segment, and about how many bytes it takes.
     pub fn pins(&self) -> impl Iterator<Item = (SegmentNumber, u64)> {
         let facts = self.facts().map(|(record, at)| match record {
-            Record::Papers(bytes) | Record::Retire(bytes) => (at, (OVERHEAD + bytes.len()) as u64),
+            Record::Metadata(bytes) | Record::Retire(bytes) => (at, (OVERHEAD + bytes.len()) as u64),
             _ => (at, OVERHEAD as u64),
         });
         facts.chain(self.extents.iter().map(|e| (e.span.segment, e.bytes)))
@@ -117,8 +117,8 @@ impl Holdings {
         if let Some((tombstone, _)) = self.tombstone.clone() {
             return Some(Stored::Retired { session, tombstone });
         }
-        let (papers, _) = self.papers.clone()?;
+        let (metadata, _) = self.metadata.clone()?;
         let log = self.extents.outline(self.start());
-        Some(Stored::Member { session, papers, log, bases: Vec::new() })
+        Some(Stored::Member { session, metadata, log, bases: Vec::new() })
     }
 }

@@ -1,6 +1,6 @@
 //! Frames that stop verifying while the log is open.
 //!
-//! The entries in them are marked as unreadable and reported, and everything else is kept. The janitor then
+//! The entries in them are marked as unreadable and reported, and everything else is kept. The cleaner then
 //! clears the segment out, because reopening would stop at the damage and drop all that follows. The marks are
 //! carried like any other fact, until their session trims or replaces those entries.
 
@@ -104,7 +104,7 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
     }
     affected.dedup();
     affected.into_iter().for_each(|session| report(shared, session));
-    shared.call_janitor();
+    shared.call_cleaner();
     Ok(contents)
 }
 

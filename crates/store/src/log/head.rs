@@ -23,7 +23,7 @@ pub(super) enum Unwritten {
 enum Origin {
     Spare,
     /// It grows as it is written, which makes each sync slower, because no spare was ready.
-    Makeshift,
+    Growing,
     Reserve,
 }
 
@@ -133,7 +133,7 @@ impl<'a> Appender<'a> {
         let Some(left) = self.shared.settings.segment_bytes.checked_sub(head.end + len) else { return false };
         let is_allowed = || match head.origin {
             Origin::Spare => self.may_use_spare(0, left, priority),
-            Origin::Makeshift => may_grow && self.shared.spares.is_empty(),
+            Origin::Growing => may_grow && self.shared.spares.is_empty(),
             Origin::Reserve => self.leaves_enough(self.shared.reserve.len(), left, priority),
         };
         !self.shared.damage.reaches(head.header.number) && is_allowed()
@@ -169,8 +169,8 @@ impl<'a> Appender<'a> {
         if may_grow && disk.room(directory).is_none_or(|room| room >= wanted) {
             let path = directory.join(segment::fresh_name());
             let create = || disk.create(&path).and_then(|file| disk.sync_directory(directory).map(|()| file));
-            match self.persevere(create, is_full) {
-                Ok(file) => return Ok(self.begin(file, path, 0, Origin::Makeshift)),
+            match self.retry(create, is_full) {
+                Ok(file) => return Ok(self.begin(file, path, 0, Origin::Growing)),
                 Err(Unwritten::NoRoom) => drop(disk.remove(&path)),
                 Err(closed) => return Err(closed),
             }
@@ -203,7 +203,7 @@ impl<'a> Appender<'a> {
 
         // A failed sync may have dropped the write and need not fail again, so both are repeated.
         let write = || head.file.write_at(offset, data).and_then(|()| head.file.sync());
-        match self.persevere(write, |error| bytes.end > head.allocated && is_full(error)) {
+        match self.retry(write, |error| bytes.end > head.allocated && is_full(error)) {
             Err(Unwritten::NoRoom) => return self.take_back(head, offset).and(Err(Unwritten::NoRoom)),
             outcome => outcome?,
         }
@@ -211,7 +211,7 @@ impl<'a> Appender<'a> {
             let segment = Segment { path: head.path.clone(), header, end: head.end };
             self.shared.catalog.lock().segments.push_back(segment);
             room::warn_if_short(self.shared);
-            self.shared.call_janitor();
+            self.shared.call_cleaner();
         }
         Ok(head.advance(frame.len()))
     }
@@ -219,7 +219,7 @@ impl<'a> Appender<'a> {
     /// A write that failed may be on the disk all the same. If a restart found it, the next segment would
     /// not follow on from this one, and would be dropped.
     fn take_back(&mut self, head: &Head, offset: u64) -> Result<(), Unwritten> {
-        self.persevere(|| head.file.truncate(offset).and_then(|()| head.file.sync()), |_| false)?;
+        self.retry(|| head.file.truncate(offset).and_then(|()| head.file.sync()), |_| false)?;
         if offset == 0 {
             self.shared.disk.remove(&head.path).ok();
         }
@@ -227,7 +227,7 @@ impl<'a> Appender<'a> {
     }
 
     /// Repeats `attempt` until it succeeds, or fails for want of room, or the log is closed.
-    fn persevere<T>(
+    fn retry<T>(
         &mut self,
         mut attempt: impl FnMut() -> io::Result<T>,
         wants_room: impl Fn(&io::Error) -> bool,
@@ -266,7 +266,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (path, settings) =
             (directory.path(), Settings { segment_bytes: 64 << 10, ..Settings::default() });
-        // The store is closed at once, so no janitor refills the reserve.
+        // The store is closed at once, so no cleaner refills the reserve.
         let shared =
             Store::open(Arc::new(RealDisk), path, path, settings, drop).unwrap().0.log.shared.clone();
         reserve::refill(&shared).and_then(|()| spares::make(&shared)).unwrap();

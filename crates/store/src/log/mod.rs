@@ -2,7 +2,7 @@
 //!
 //! A batch goes through the [`queue`] to the [`writer`], which puts it in a frame of a [`segment`],
 //! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
-//! [`janitor`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
+//! [`cleaner`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
 //!
 //! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
 //!
@@ -10,11 +10,11 @@
 
 mod cache;
 mod catalog;
+mod cleaner;
 mod compaction;
 mod damage;
 mod extents;
 mod head;
-mod janitor;
 mod queue;
 mod reader;
 mod record;
@@ -37,7 +37,7 @@ use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 use statite_protocol::{Entry, Index, Position, SessionId, Stored, Ticket, Write};
 
-use crate::disk::{ALIGNMENT, Disk, PIECE, Scrapyard};
+use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
 use crate::{At, Settings, StoreError};
 use catalog::Catalog;
 pub use damage::Damage;
@@ -103,8 +103,8 @@ struct Shared {
     reserve: Reserve,
     warning: room::Warning,
     damage: damage::Tracker,
-    scrapyard: Scrapyard,
-    janitor: Sender<()>,
+    file_pool: FilePool,
+    cleaner: Sender<()>,
     report: Box<dyn Fn(LogEvent) + Send + Sync>,
 }
 
@@ -114,8 +114,8 @@ impl Shared {
         (4 * PIECE).min(self.settings.segment_bytes as usize / 4)
     }
 
-    fn call_janitor(&self) {
-        self.janitor.try_send(()).ok();
+    fn call_cleaner(&self) {
+        self.cleaner.try_send(()).ok();
     }
 }
 
@@ -125,7 +125,7 @@ impl Log {
         disk: Arc<dyn Disk>,
         directory: &Path,
         mut settings: Settings,
-        scrapyard: Scrapyard,
+        file_pool: FilePool,
         report: Box<dyn Fn(LogEvent) + Send + Sync>,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
         let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
@@ -133,15 +133,15 @@ impl Log {
 
         let Recovered { catalog, reserve, damaged } =
             recovery::recover(&*disk, directory, settings.segment_bytes)?;
-        let (mut stored, mut remnants) = (Vec::new(), Vec::new());
+        let (mut stored, mut orphans) = (Vec::new(), Vec::new());
         for (&session, holdings) in &catalog.sessions {
             match holdings.stored(session) {
                 Some(found) => stored.push(found),
-                None => remnants.push(session),
+                None => orphans.push(session),
             }
         }
 
-        let (janitor, calls) = bounded(1);
+        let (cleaner, calls) = bounded(1);
         let (reads, requests) = bounded(MAX_WAITING_READS);
         let shared = Arc::new(Shared {
             disk,
@@ -153,8 +153,8 @@ impl Log {
             reserve: Reserve::new(reserve),
             warning: room::Warning::default(),
             damage: damage::Tracker::new(damaged.into()),
-            scrapyard,
-            janitor,
+            file_pool,
+            cleaner,
             report,
         });
         for found in &stored {
@@ -163,8 +163,8 @@ impl Log {
             }
         }
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
-        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run(&remnants))?;
-        log.spawn("log-janitor", move |shared| janitor::run(&shared, &calls))?;
+        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run(&orphans))?;
+        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &calls))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }
@@ -172,15 +172,15 @@ impl Log {
     /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception
     /// is that on a full disk, writes that free space go ahead of their batch.
     ///
-    /// Its sync starts within `patience`, or as soon as the disk is free. A sync costs far more
-    /// than the bytes in it, so give all the patience there is. An empty batch hurries the others.
+    /// Its sync starts within `longest_delay`, or as soon as the disk is free. A sync costs far more
+    /// than the bytes in it, so allow as long a delay as possible. An empty batch hurries the others.
     pub fn submit(
         &self,
         ticket: Ticket,
         writes: Vec<(SessionId, Write)>,
-        patience: Duration,
+        longest_delay: Duration,
     ) -> Result<(), Refused> {
-        self.shared.queue.push(ticket, writes, patience)
+        self.shared.queue.push(ticket, writes, longest_delay)
     }
 
     /// Lets the calling thread write most frames itself. There may be one at a time. Tickets that it does not return
@@ -226,7 +226,7 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         self.shared.queue.close();
-        self.shared.call_janitor();
+        self.shared.call_cleaner();
         self.reads = None;
         for thread in self.threads.drain(..) {
             thread.join().ok();

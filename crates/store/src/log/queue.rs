@@ -35,12 +35,12 @@ impl Batch {
 /// Asks for things that pin a segment to be written again.
 pub(super) struct Carry {
     pub from: SegmentNumber,
-    pub cargo: Cargo,
+    pub payload: Payload,
     /// Dropped without a word if they were not.
     pub written: Sender<()>,
 }
 
-pub(super) enum Cargo {
+pub(super) enum Payload {
     Facts(Vec<SessionId>),
     Entries(SessionId, Vec<Entry>),
     /// Only makes the writer move on from a damaged segment.
@@ -115,7 +115,7 @@ impl State {
         }
         self.bytes -= bytes;
         self.last_taken = Some(now);
-        // A backlog is worked off at once: somebody impatient may be at its end.
+        // A backlog is worked off at once: an urgent batch may be at its end.
         self.due = self.batches.front().and(self.last_taken);
         batches
     }
@@ -126,10 +126,10 @@ impl Queue {
         &self,
         ticket: Ticket,
         writes: Vec<(SessionId, Write)>,
-        patience: Duration,
+        longest_delay: Duration,
     ) -> Result<(), Refused> {
-        let due = Instant::now() + patience;
-        let batch = Batch { is_urgent: patience.is_zero(), ..Batch::new(Some(ticket), writes) };
+        let due = Instant::now() + longest_delay;
+        let batch = Batch { is_urgent: longest_delay.is_zero(), ..Batch::new(Some(ticket), writes) };
         let bytes = batch.bytes;
         if bytes > MAX_BATCH_BYTES {
             return Err(Refused::TooLarge(bytes));
@@ -149,7 +149,7 @@ impl Queue {
         Ok(())
     }
 
-    /// The janitor has one carry outstanding at a time. It is dropped if the queue is closed.
+    /// The cleaner has one carry outstanding at a time. It is dropped if the queue is closed.
     pub fn push_carry(&self, carry: Carry) {
         let mut state = self.state.lock();
         state.carry = (!state.closed).then_some(carry);
@@ -244,7 +244,7 @@ impl Queue {
         Some(Batch::new(None, writes))
     }
 
-    /// Waits for `time`, or less if the janitor has something to write. `None` once closed.
+    /// Waits for `time`, or less if the cleaner has something to write. `None` once closed.
     pub fn wait_for_carry(&self, time: Duration) -> Option<()> {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| state.carry.is_none() && !state.closed, time);

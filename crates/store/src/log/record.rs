@@ -11,7 +11,7 @@ pub(super) const OVERHEAD: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Record<'a> {
-    Papers(#[serde(with = "serde_bytes")] &'a [u8]),
+    Metadata(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Replaces every entry from the run's first on.
     Append(#[serde(borrow)] Run<'a>),
     Restart(Position),
@@ -19,7 +19,7 @@ pub(super) enum Record<'a> {
     Retire(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A copy of entries that were pinning an old segment. It replaces nothing else.
     Carried(#[serde(borrow)] Run<'a>),
-    /// Drops the remnants of a session whose papers were lost to damage.
+    /// Drops the remains of a session whose metadata was lost to damage.
     Erase,
     /// Entries of one term that belong to the log, and were lost to damage.
     Unreadable {
@@ -75,7 +75,7 @@ impl Record<'_> {
 pub(super) fn encode_write(session: SessionId, write: &Write, frame: &mut Aligned) {
     let mut put = |record: Record| record.encode(session, frame);
     match write {
-        Write::Papers(papers) => put(Record::Papers(papers)),
+        Write::Metadata(metadata) => put(Record::Metadata(metadata)),
         Write::Append(entries) => Run::split(entries).map(Record::Append).for_each(put),
         Write::Restart(position) => put(Record::Restart(*position)),
         Write::Trim(position) => put(Record::Trim(*position)),
@@ -86,7 +86,7 @@ pub(super) fn encode_write(session: SessionId, write: &Write, frame: &mut Aligne
 /// An upper bound on what [`encode_write`] produces.
 pub(super) fn encoded_size(write: &Write) -> usize {
     match write {
-        Write::Papers(bytes) | Write::Retire(bytes) => OVERHEAD + bytes.len(),
+        Write::Metadata(bytes) | Write::Retire(bytes) => OVERHEAD + bytes.len(),
         Write::Append(entries) => entries.iter().map(|e| OVERHEAD + e.data.len()).sum(),
         Write::Restart(_) | Write::Trim(_) => OVERHEAD,
     }

@@ -1,7 +1,7 @@
 //! Warns the host that the log's disk is running short, while sessions can still commit and leave.
 //!
-//! The writer raises the warning, because it is what uses space up. One pass of the janitor rests between its steps, and
-//! can last longer than the disk takes to fill. Only the janitor ends the warning, once a pass is complete.
+//! The writer raises the warning, because it is what uses space up. One pass of the cleaner rests between its steps, and
+//! can last longer than the disk takes to fill. Only the cleaner ends the warning, once a pass is complete.
 
 use parking_lot::Mutex;
 
@@ -19,11 +19,11 @@ pub(super) struct Warning(Mutex<bool>);
 pub(super) fn warn_if_short(shared: &Shared) {
     if is_short(shared, false) {
         report(shared, &mut shared.warning.0.lock(), true);
-        shared.call_janitor();
+        shared.call_cleaner();
     }
 }
 
-/// For the janitor. Returns whether the host is warned.
+/// For the cleaner. Returns whether the host is warned.
 pub(super) fn review(shared: &Shared) -> bool {
     // Measured under the lock, or an old reading could end a warning that the writer has raised since.
     let mut warned = shared.warning.0.lock();

@@ -12,8 +12,8 @@ use crate::disk::{Aligned, File, PIECE, gently};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32 - reserve::SEGMENTS;
-/// A spare that nobody has wanted for this long is scrapped.
-pub(super) const SHELF_LIFE: Duration = Duration::from_secs(30);
+/// A spare that nobody has wanted for this long is recycled.
+pub(super) const KEEP_FOR: Duration = Duration::from_secs(30);
 
 /// A stack, so that the ones at the bottom age while demand is low.
 #[derive(Default)]
@@ -37,10 +37,10 @@ impl Spares {
     }
 }
 
-/// Makes a new spare, out of scrap if there is any.
+/// Makes a new spare, out of a pooled file if there is one.
 pub(super) fn make(shared: &Shared) -> io::Result<()> {
     let (path, size) = (shared.directory.join(segment::fresh_name()), shared.settings.segment_bytes);
-    if let Some((draft, file)) = shared.scrapyard.take(size..=size) {
+    if let Some((draft, file)) = shared.file_pool.take(size..=size) {
         // It may begin like a segment of some other log, so it is blanked before it is named as one of ours.
         return blank(&*file)
             .and_then(|()| shared.disk.rename(&draft, &path))
@@ -78,7 +78,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     if keep().unwrap_or(false) {
         return Ok(());
     }
-    match gently(|| shared.scrapyard.put(path)) {
+    match gently(|| shared.file_pool.put(path)) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }
@@ -98,15 +98,15 @@ fn blank(file: &dyn File) -> io::Result<()> {
     file.sync()
 }
 
-/// Scraps the spares that are past their shelf life, except for the last `keep`.
+/// Recycles the spares that have gone unused for too long, except for the last `keep`.
 pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
     loop {
         let mut spares = shared.spares.0.lock();
-        if spares.len() <= keep || spares[0].1.elapsed() < SHELF_LIFE {
+        if spares.len() <= keep || spares[0].1.elapsed() < KEEP_FOR {
             return Ok(());
         }
         let (path, _) = spares.remove(0);
         drop(spares);
-        gently(|| shared.scrapyard.put(&path))?;
+        gently(|| shared.file_pool.put(&path))?;
     }
 }

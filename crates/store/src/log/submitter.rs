@@ -2,7 +2,7 @@
 //!
 //! Going through the [`writer`](super::writer) costs four or five wake-ups for each sync. So while the log's head is a
 //! spare with room in it, the writer lends the head out and sleeps. Everything else is still the writer's: a new
-//! segment, a full or failing disk, and the janitor's carries. Only the head's holder writes, so frames stay in order.
+//! segment, a full or failing disk, and the cleaner's carries. Only the head's holder writes, so frames stay in order.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -19,7 +19,7 @@ use crate::disk::Aligned;
 
 /// A write that nobody is waiting for wakes the thread only after this long. It is usually up by then anyway.
 const LOOK_AFTER: Duration = Duration::from_millis(1);
-/// The janitor can hold the catalog for longer than the thread may wait.
+/// The cleaner can hold the catalog for longer than the thread may wait.
 const CATALOG_RETRY: Duration = Duration::from_micros(200);
 /// A larger frame takes too long to encode and checksum.
 const MOST_BYTES: usize = 256 << 10;
@@ -98,7 +98,7 @@ impl Submitter {
         drop(catalog);
 
         if batches.iter().flat_map(|batch| &batch.writes).any(|(_, write)| releases::frees_space(write)) {
-            self.shared.call_janitor();
+            self.shared.call_cleaner();
         }
         self.shared.queue.return_head(Returned::Idle(head));
         last_ticket(&batches)

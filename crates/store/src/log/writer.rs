@@ -9,7 +9,7 @@ use statite_protocol::{SessionId, Write};
 
 use super::catalog::Catalog;
 use super::head::{Appender, RETRY, Unwritten};
-use super::queue::{Batch, Cargo, Carry, Returned, Work};
+use super::queue::{Batch, Carry, Payload, Returned, Work};
 use super::record::{self, Record, Run};
 use super::reserve::Priority;
 use super::submitter::last_ticket;
@@ -33,8 +33,8 @@ impl<'a> Writer<'a> {
     }
 
     /// Returns once the log is closed.
-    pub fn run(mut self, remnants: &[SessionId]) -> Option<()> {
-        self.erase(remnants)?;
+    pub fn run(mut self, orphans: &[SessionId]) -> Option<()> {
+        self.erase(orphans)?;
         let frame_bytes = self.shared.frame_bytes();
         loop {
             match self.shared.queue.take(frame_bytes)? {
@@ -54,7 +54,7 @@ impl<'a> Writer<'a> {
                 Work::TakeBack(Returned::Failed { head, frame, batches }) => {
                     let span = self.appender.rewrite(head, &frame)?;
                     self.shared.catalog.lock().enter(&span, &frame);
-                    self.shared.call_janitor();
+                    self.shared.call_cleaner();
                     self.report(&batches);
                 }
             }
@@ -77,23 +77,23 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn erase(&mut self, remnants: &[SessionId]) -> Option<()> {
+    fn erase(&mut self, orphans: &[SessionId]) -> Option<()> {
         loop {
-            remnants.iter().for_each(|&session| Record::Erase.encode(session, &mut self.frame));
+            orphans.iter().for_each(|&session| Record::Erase.encode(session, &mut self.frame));
             if self.commit(Priority::Release)? {
                 self.appender.resume();
                 return Some(());
             }
             self.appender.stall(ErrorKind::StorageFull.into());
             std::thread::sleep(RETRY);
-            self.shared.call_janitor();
+            self.shared.call_cleaner();
             if self.shared.queue.is_closed() {
                 return None;
             }
         }
     }
 
-    /// Writes what frees space, out of the reserve, and gives the janitor a moment to act on it.
+    /// Writes what frees space, out of the reserve, and gives the cleaner a moment to act on it.
     fn make_room(&mut self, carry: Option<Carry>) -> Option<()> {
         self.write(carry.as_ref(), &[], Priority::Carry)?;
         drop(carry);
@@ -101,7 +101,7 @@ impl<'a> Writer<'a> {
         if !self.write(None, &releases, Priority::Release)? {
             self.shared.queue.put_back(releases);
         }
-        self.shared.call_janitor();
+        self.shared.call_cleaner();
         self.shared.queue.wait_for_carry(RETRY)
     }
 
@@ -121,7 +121,7 @@ impl<'a> Writer<'a> {
             carry.written.send(()).ok();
         }
         if writes().any(|(_, write)| releases::frees_space(write)) || self.shared.reserve.len() == 0 {
-            self.shared.call_janitor();
+            self.shared.call_cleaner();
         }
         Some(true)
     }
@@ -151,11 +151,11 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// Restates only what still lives in the old segment. The rest was cancelled while the janitor
+/// Restates only what still lives in the old segment. The rest was cancelled while the cleaner
 /// was reading it, and writing it again would bring it back.
 fn encode_carry(carry: &Carry, catalog: &Catalog, frame: &mut Aligned) {
-    match &carry.cargo {
-        Cargo::Facts(sessions) => {
+    match &carry.payload {
+        Payload::Facts(sessions) => {
             for session in sessions {
                 let facts = catalog.sessions.get(session).into_iter().flat_map(|h| h.facts());
                 for (record, _) in facts.filter(|(_, at)| *at == carry.from) {
@@ -163,7 +163,7 @@ fn encode_carry(carry: &Carry, catalog: &Catalog, frame: &mut Aligned) {
                 }
             }
         }
-        Cargo::Entries(session, entries) => {
+        Payload::Entries(session, entries) => {
             let home = |index| catalog.sessions.get(session)?.extents.find(index);
             let mut entries = entries.clone();
             entries.retain(|e| home(e.position.index).is_some_and(|x| x.span.segment == carry.from));
@@ -171,6 +171,6 @@ fn encode_carry(carry: &Carry, catalog: &Catalog, frame: &mut Aligned) {
                 Record::Carried(run).encode(*session, frame);
             }
         }
-        Cargo::Nothing => Record::Nothing.encode(SessionId([0; 16]), frame),
+        Payload::Nothing => Record::Nothing.encode(SessionId([0; 16]), frame),
     }
 }

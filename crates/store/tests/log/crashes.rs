@@ -29,9 +29,12 @@ fn play(host: &mut Host, batches: &[Batch], stride: usize, stamp: &mut u64) -> V
 /// Whether `found` claims nothing that was not so in `truth`.
 fn is_part_of(found: &Model, truth: &Model) -> bool {
     found.0.iter().all(|(session, found)| match (found, truth.0.get(session)) {
-        (Kept::Member { papers, start, entries }, Some(Kept::Member { papers: p, start: s, entries: e })) => {
+        (
+            Kept::Member { metadata, start, entries },
+            Some(Kept::Member { metadata: p, start: s, entries: e }),
+        ) => {
             let whole_or_cut_short = start == s && e.starts_with(entries);
-            papers == p && (whole_or_cut_short || (*start == Position::GENESIS && entries.is_empty()))
+            metadata == p && (whole_or_cut_short || (*start == Position::GENESIS && entries.is_empty()))
         }
         (found, truth) => Some(found) == truth,
     })
@@ -40,7 +43,7 @@ fn is_part_of(found: &Model, truth: &Model) -> bool {
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 64, ..Default::default() })]
 
-    /// The disk stops after a chosen number of changes, which may be the writer's or the janitor's.
+    /// The disk stops after a chosen number of changes, which may be the writer's or the cleaner's.
     #[test]
     fn power_loss_keeps_every_synced_batch_and_no_part_of_another(
         lives in prop::collection::vec((batches(120), 1..4_usize, 0..300_u64, any::<u64>()), 1..4),
@@ -61,7 +64,7 @@ proptest! {
         }
     }
 
-    /// Syncs take time, so power can fail between a write of the janitor's and its sync.
+    /// Syncs take time, so power can fail between a write of the cleaner's and its sync.
     #[test]
     fn a_disk_that_is_slow_and_then_fails_keeps_every_synced_batch(
         batches in batches(24),

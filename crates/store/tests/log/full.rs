@@ -20,7 +20,7 @@ fn entries(indexes: impl IntoIterator<Item = u64>) -> Vec<Entry> {
 /// An idle session pins the oldest segment, so that nothing is freed without being carried.
 fn host_on(disk: MemoryDisk) -> Host {
     let mut host = Host::start(disk);
-    [IDLE, BUSY, OTHER].into_iter().for_each(|n| host.write(session(n), Write::Papers("papers".into())));
+    [IDLE, BUSY, OTHER].into_iter().for_each(|n| host.write(session(n), Write::Metadata("header".into())));
     host.write(session(IDLE), Write::Append(entries(1..=4)));
     eventually("the reserve is made", || host.disk.used_bytes() >= 9 * SEGMENT);
     host
@@ -30,7 +30,7 @@ fn host_on(disk: MemoryDisk) -> Host {
 fn fill(host: &mut Host, from: u64) -> u64 {
     let is_synced = |&index: &u64| {
         host.submit(vec![(session(BUSY), Write::Append(entries([index])))], Duration::ZERO);
-        // A stall can end by itself while the janitor still has something to reclaim.
+        // A stall can end by itself while the cleaner still has something to reclaim.
         host.settle() || has_resumed(host)
     };
     (from..10_000).take_while(is_synced).last().unwrap_or(from - 1)
@@ -112,13 +112,13 @@ fn a_small_disk_has_room_again_once_the_log_has_been_freed() {
 }
 
 #[test]
-fn the_host_is_warned_before_the_log_stalls_however_long_the_janitor_is_busy() {
+fn the_host_is_warned_before_the_log_stalls_however_long_the_cleaner_is_busy() {
     let disk = MemoryDisk::default();
     disk.limit_to(100 * SEGMENT);
-    // Only the janitor allocates, and it begins to with the first entry.
+    // Only the cleaner allocates, and it begins to with the first entry.
     disk.hold_allocations(true);
     let mut host = Host::start(disk);
-    host.submit(vec![(session(BUSY), Write::Papers("papers".into()))], Duration::ZERO);
+    host.submit(vec![(session(BUSY), Write::Metadata("header".into()))], Duration::ZERO);
     for entry in entries(1..=1000) {
         host.submit(vec![(session(BUSY), Write::Append(vec![entry]))], Duration::ZERO);
     }
@@ -136,13 +136,13 @@ fn the_host_is_warned_before_the_log_stalls_however_long_the_janitor_is_busy() {
 fn is_earlier_and_trimmed(found: Option<&Kept>, history: &[Option<&Kept>]) -> bool {
     history.iter().any(|&truth| match (found, truth) {
         (
-            Some(Kept::Member { papers, start, entries }),
-            Some(Kept::Member { papers: p, start: s, entries: e }),
+            Some(Kept::Member { metadata, start, entries }),
+            Some(Kept::Member { metadata: p, start: s, entries: e }),
         ) => {
             let is_start =
                 |it: &Option<&Kept>| matches!(it, Some(Kept::Member { start: s, .. }) if s == start);
             let kept = e.get(start.index.beyond(s.index) as usize..);
-            papers == p && s.index <= start.index && kept == Some(entries) && history.iter().any(is_start)
+            metadata == p && s.index <= start.index && kept == Some(entries) && history.iter().any(is_start)
         }
         _ => found == truth,
     })

@@ -40,9 +40,9 @@ impl Host {
         Self { disk, store, found, events, submitted: Ticket(0), synced: Ticket(0) }
     }
 
-    fn submit(&mut self, writes: Vec<(SessionId, Write)>, patience: Duration) {
+    fn submit(&mut self, writes: Vec<(SessionId, Write)>, longest_delay: Duration) {
         self.submitted.0 += 1;
-        self.store.log.submit(self.submitted, writes, patience).unwrap();
+        self.store.log.submit(self.submitted, writes, longest_delay).unwrap();
     }
 
     /// Waits until everything is synced. Returns false if the log stalls first.

@@ -10,7 +10,7 @@ use crate::{Host, at, entry, session};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Kept {
-    Member { papers: Bytes, start: Position, entries: Vec<Entry> },
+    Member { metadata: Bytes, start: Position, entries: Vec<Entry> },
     Retired(Bytes),
 }
 
@@ -20,7 +20,7 @@ pub struct Model(pub BTreeMap<SessionId, Kept>);
 /// A write whose positions are filled in to suit the log that it meets.
 #[derive(Clone, Debug)]
 pub enum Wish {
-    Papers,
+    Metadata,
     Append { replacing: usize, sizes: Vec<usize> },
     Restart(u64),
     Trim { keeping: usize },
@@ -32,7 +32,7 @@ pub type Batch = Vec<(u8, Wish)>;
 pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
     let sizes = || prop::collection::vec(prop_oneof![40 => 0..700_usize, 1 => 0..20_000_usize], 1..4);
     let wish = prop_oneof![
-        2 => Just(Wish::Papers),
+        2 => Just(Wish::Metadata),
         20 => sizes().prop_map(|sizes| Wish::Append { replacing: 0, sizes }),
         4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| Wish::Append { replacing, sizes }),
         1 => (0..50_u64).prop_map(Wish::Restart),
@@ -56,16 +56,16 @@ impl Model {
 
     fn grant_one(&mut self, session: SessionId, wish: &Wish, stamp: u64) -> Write {
         let unique = Bytes::from(stamp.to_string());
-        let Some(Kept::Member { papers, start, entries }) = self.0.get_mut(&session) else {
+        let Some(Kept::Member { metadata, start, entries }) = self.0.get_mut(&session) else {
             let joined =
-                Kept::Member { papers: unique.clone(), start: Position::GENESIS, entries: Vec::new() };
+                Kept::Member { metadata: unique.clone(), start: Position::GENESIS, entries: Vec::new() };
             self.0.insert(session, joined);
-            return Write::Papers(unique);
+            return Write::Metadata(unique);
         };
         match wish {
-            Wish::Papers => {
-                *papers = unique.clone();
-                Write::Papers(unique)
+            Wish::Metadata => {
+                *metadata = unique.clone();
+                Write::Metadata(unique)
             }
             Wish::Append { replacing, sizes } => {
                 entries.truncate(entries.len().saturating_sub(*replacing));
@@ -97,12 +97,12 @@ impl Model {
     pub fn found_by(host: &Host) -> Self {
         let read = |stored: &Stored| match stored.clone() {
             Stored::Retired { session, tombstone } => (session, Kept::Retired(tombstone)),
-            Stored::Member { session, papers, log, .. } => {
+            Stored::Member { session, metadata, log, .. } => {
                 let entries = host.entries(session, log.start.index.0 + 1);
                 assert_eq!(log.last, log.start.index + entries.len() as u64);
                 let terms = entries.chunk_by(|a, b| a.position.term == b.position.term);
                 assert_eq!(log.term_starts, terms.map(|run| run[0].position).collect::<Vec<_>>());
-                (session, Kept::Member { papers, start: log.start, entries })
+                (session, Kept::Member { metadata, start: log.start, entries })
             }
         };
         Self(host.found.iter().map(read).collect())

@@ -14,7 +14,7 @@ fn entries(indexes: impl IntoIterator<Item = u64>) -> Vec<Entry> {
 /// Sessions 0 and 1 have five entries each, in frames that alternate. The third of session 0 has rotted.
 fn rotten_host() -> Host {
     let mut host = Host::start(MemoryDisk::default());
-    (0..3).for_each(|number| host.write(session(number), Write::Papers("papers".into())));
+    (0..3).for_each(|number| host.write(session(number), Write::Metadata("header".into())));
     for entry in entries(1..=5) {
         let data = if entry.position == ROTTEN { "MARKER".into() } else { entry.data.clone() };
         host.write(session(0), Write::Append(vec![Entry { data, ..entry.clone() }]));

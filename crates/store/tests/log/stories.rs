@@ -10,7 +10,7 @@ use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
 
 fn host_with_sessions(count: u8) -> Host {
     let mut host = Host::start(MemoryDisk::default());
-    (0..count).for_each(|number| host.write(session(number), Write::Papers("papers".into())));
+    (0..count).for_each(|number| host.write(session(number), Write::Metadata("header".into())));
     host
 }
 
@@ -43,7 +43,7 @@ fn an_idle_session_and_a_tombstone_do_not_pin_the_space_of_a_busy_one() {
 }
 
 #[test]
-fn a_patient_batch_waits_until_an_impatient_one_takes_it_along() {
+fn a_batch_that_may_wait_does_so_until_an_urgent_one_takes_it_along() {
     let mut host = host_with_sessions(1);
     host.submit(vec![(session(0), Write::Append(vec![entry(at(1, 1), 10)]))], Duration::from_secs(3600));
     assert!(host.events.recv_timeout(Duration::from_millis(50)).is_err());
@@ -142,6 +142,6 @@ fn a_read_stops_at_its_limit_but_always_makes_progress() {
 #[test]
 fn an_oversized_batch_is_refused() {
     let host = Host::start(MemoryDisk::default());
-    let writes = vec![(session(0), Write::Papers(Bytes::from(vec![0; MAX_BATCH_BYTES])))];
+    let writes = vec![(session(0), Write::Metadata(Bytes::from(vec![0; MAX_BATCH_BYTES])))];
     assert!(matches!(host.store.log.submit(Ticket(1), writes, Duration::ZERO), Err(Refused::TooLarge(_))));
 }

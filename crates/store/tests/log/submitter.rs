@@ -114,9 +114,9 @@ fn frames_from_the_submitter_and_the_writer_make_one_log_though_some_writes_fail
     let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::new(Flaky::default()));
     let (store, _, events) = open(disk.clone(), directory.path());
     let Ok(mut submitter) = store.log.submitter() else { return };
-    // Another session's trims and a quiet one's entries keep the janitor carrying meanwhile.
-    let papers = [1, 2].map(|it| (session(it), Write::Papers("papers".into())));
-    store.log.submit(Ticket(1), papers.into(), Duration::ZERO).unwrap();
+    // Another session's trims and a quiet one's entries keep the cleaner carrying meanwhile.
+    let metadata = [1, 2].map(|it| (session(it), Write::Metadata("header".into())));
+    store.log.submit(Ticket(1), metadata.into(), Duration::ZERO).unwrap();
     let (mut entries, mut by_submitter) = (Vec::new(), 0);
     for index in 1..=600 {
         let fails = index % 7 == 0;

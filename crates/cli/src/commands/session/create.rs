@@ -58,8 +58,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         cell: args.cell.map(CellId),
         ..NewSession::new(&args.name, site, bundle)
     };
-    let charter = operator.create(&new).into_diagnostic()?;
-    let (id, cell, crew) = (charter.id(), operator.cell(), charter.founders.map(MemberId::host));
+    let spec = operator.create(&new).into_diagnostic()?;
+    let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     // So that the next command finds it served.
     within(STARTING_TIME, || operator.source_of(id).ok());
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));

@@ -128,8 +128,8 @@ fn role(role: Role) -> &'static str {
         Role::Follower(Duty::Successor { standby: true, .. }) => "successor and standby",
         Role::Follower(Duty::Successor { .. }) => "successor",
         Role::Follower(Duty::Standby) => "standby",
-        Role::Follower(Duty::Witness) => "witness",
-        Role::Remnant => "remnant",
+        Role::Follower(Duty::Follower) => "follower",
+        Role::Recovered => "recovered",
     }
 }
 

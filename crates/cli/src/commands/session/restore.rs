@@ -59,7 +59,7 @@ pub struct Args {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replaying takes time, and the hosts' word should be as fresh as it can be.
     let state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
-    let (original, sky) = (&state.saved.charter, operator.cluster().sky.clone());
+    let (original, sky) = (&state.saved.spec, operator.cluster().sky.clone());
     let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     let survey = operator.survey().into_diagnostic()?;
     let reached = match operator.fate(&survey, original.id()) {
@@ -73,8 +73,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
     ensure_name_is_free(&survey, &args.name)?;
 
-    let charter = state.restore(operator, &args.name, site).into_diagnostic()?;
-    let (id, cell, crew) = (charter.id(), operator.cell(), charter.founders.map(MemberId::host));
+    let spec = state.restore(operator, &args.name, site).into_diagnostic()?;
+    let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     // Only a founder that has the base on disk takes part in a commit.
     let has_committed =
         || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);

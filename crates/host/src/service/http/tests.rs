@@ -9,7 +9,7 @@ use super::*;
 const SESSION: SessionId = SessionId([0xab; 16]);
 
 /// Accepts one connection and gives these answers in turn. Each request comes back in lower case.
-fn service_answering(answers: &[(&str, &str)]) -> (Service, Receiver<String>) {
+fn service_answering(answers: &[(&str, &str)]) -> (ServiceClient, Receiver<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = format!("http://{}/orders", listener.local_addr().unwrap());
     let whole = |(head, body): &(&str, &str)| {
@@ -29,14 +29,14 @@ fn service_answering(answers: &[(&str, &str)]) -> (Service, Receiver<String>) {
             let _ = stream.get_mut().write_all(answer.as_bytes());
         }
     });
-    (Service::new(SESSION, &address), requests)
+    (ServiceClient::new(SESSION, &address), requests)
 }
 
 fn effect(path: &str) -> Call {
     Call::Effect { number: Seq(7), effect: Effect { path: path.into(), body: "bolt".into() } }
 }
 
-fn call(service: &Service, call: &Call) -> Result<ServiceAnswer, Unanswered> {
+fn call(service: &ServiceClient, call: &Call) -> Result<ServiceAnswer, Unanswered> {
     service.call(Term(3), call, Instant::now() + Duration::from_secs(60))
 }
 
@@ -129,8 +129,9 @@ fn over_https_only_a_trusted_service_is_called() {
         }
     });
 
-    let trusting =
-        |der: &[u8]| Service::trusting(|| [Certificate::from_der(der).to_owned()].into(), SESSION, &address);
+    let trusting = |der: &[u8]| {
+        ServiceClient::trusting(|| [Certificate::from_der(der).to_owned()].into(), SESSION, &address)
+    };
     assert!(call(&trusting(theirs.cert.der()), &effect("/")).is_err());
     assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
 }

@@ -22,7 +22,7 @@ fn stands_at(group: &mut Group, host: u32, duty: Duty) -> Vec<usize> {
 #[test]
 fn the_standby_stands_first_and_the_others_in_the_crews_order() {
     assert_eq!(stands_at(&mut Group::led(), 2, Duty::Standby)[..3], [17, 19, 21]);
-    assert_eq!([1, 2].map(|host| stands_at(&mut Group::led(), host, Duty::Witness)[0]), [21, 22]);
+    assert_eq!([1, 2].map(|host| stands_at(&mut Group::led(), host, Duty::Follower)[0]), [21, 22]);
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn a_follower_hears_its_leader_until_it_has_missed_two_heartbeats() {
     let mut group = Group::led();
     let after_a_tick = |_| {
         [0, 1].map(|host| {
-            group.tick(host, Duty::Witness);
+            group.tick(host, Duty::Follower);
             group.of(host).hears_leader()
         })
     };

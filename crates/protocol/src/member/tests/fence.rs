@@ -142,6 +142,6 @@ fn a_fence_can_be_taken_only_in_its_term_at_its_position_and_from_a_voter() {
 #[test]
 fn a_fence_waits_for_no_write_but_the_logs() {
     let mut group = Group::led();
-    group.on(1, |it, ctx| it.write(ctx, crate::Write::Papers(Default::default()), 0));
+    group.on(1, |it, ctx| it.write(ctx, crate::Write::Metadata(Default::default()), 0));
     assert!(group.of(1).is_log_synced() && !group.of(1).is_synced());
 }

@@ -15,7 +15,7 @@ use raft::eraftpb::MessageType;
 
 use super::Consensus;
 use crate::context::{Context, Host};
-use crate::fixtures::{charter, crew, member, members, ms};
+use crate::fixtures::{crew, member, members, ms, spec};
 use crate::wire::{Duty, MemberMessage, PeerBody, PeerMessage, RaftMessage};
 use crate::{Action, Crew, EntryKind, HostId, Index, MemberId, Position, SessionId, Settings, StoredLog};
 use crate::{Ticket, Time, Write};
@@ -48,11 +48,11 @@ impl Group {
             let (ctx, log) = (&mut host.at(Time::ZERO, SessionId::default()), StoredLog::default());
             let consensus = Consensus::new(
                 ctx,
-                Arc::new(charter()),
+                Arc::new(spec()),
                 member(id),
                 crew.clone(),
                 log,
-                super::Versions::only(charter().bundle),
+                super::Versions::only(spec().bundle),
             );
             Replica { host, consensus, ticket: Ticket(0), writes: Vec::new(), reads: Vec::new() }
         };

@@ -3,7 +3,7 @@ use raft::eraftpb::{self as pb};
 
 use super::{EVERYONE, Group, message};
 use crate::fixtures::{at, entry, joint_crew, member, ms};
-use crate::member::Papers;
+use crate::member::ReplicaMetadata;
 use crate::wire::{self, RaftMessage};
 use crate::{Index, Ticket, Time, Write};
 
@@ -152,9 +152,9 @@ fn a_crew_is_written_before_its_entry_and_again_once_it_is_committed() {
     group.settle(EVERYONE);
 
     let crews = |write: &Write| {
-        let Write::Papers(bytes) = write else { return None };
-        let papers: Papers = wire::decode(bytes).unwrap();
-        Some((papers.newest_crew.since, papers.committed_crew))
+        let Write::Metadata(bytes) = write else { return None };
+        let metadata: ReplicaMetadata = wire::decode(bytes).unwrap();
+        Some((metadata.newest_crew.since, metadata.committed_crew))
     };
     let written: Vec<_> = group.replicas[0].writes.iter().map(crews).collect();
     assert_eq!(written, [None, Some((at(1, 3), at(0, 0))), None, Some((at(1, 3), at(1, 3)))]);

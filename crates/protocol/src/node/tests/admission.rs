@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
-use super::{Alone, invite, papers, stored, welcome};
-use crate::fixtures::{at, charter, crew, member, ms, outline, restarted};
+use super::{Alone, invite, metadata, stored, welcome};
+use crate::fixtures::{at, crew, member, ms, outline, restarted, spec};
 use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
 use crate::{
-    Ancestor, Charter, Crew, HostId, Index, Input, Limits, MemberId, Needs, Position, Seq, Term, Ticket,
+    Ancestor, Crew, HostId, Index, Input, Limits, MemberId, Needs, Position, Seq, SessionSpec, Term, Ticket,
 };
 
 /// Which of these reservations a host with `limits` makes, one after another.
@@ -55,7 +55,7 @@ fn a_session_is_founded_only_on_three_hosts_and_under_a_reserved_identity() {
     let joining = alone.accept();
     let me = alone.reserve();
     let mut founds = |founders| {
-        alone.node.operate(ms(0), Request::Found(Charter { founders, ..charter() })) == Response::Done
+        alone.node.operate(ms(0), Request::Found(SessionSpec { founders, ..spec() })) == Response::Done
     };
     assert!(!founds([me, member(1), restarted(1)]));
     assert!(!founds([joining, member(1), member(2)]));
@@ -69,7 +69,7 @@ fn only_the_first_founder_stands_without_waiting_for_a_timeout() {
         let mut alone = Alone::empty();
         let mut founders = [1, 2, 3].map(member);
         founders[place] = alone.reserve();
-        alone.node.operate(ms(0), Request::Found(Charter { founders, ..charter() }));
+        alone.node.operate(ms(0), Request::Found(SessionSpec { founders, ..spec() }));
         alone.sync();
         alone.now = 25;
         !alone.handle(Input::Synced(Ticket(u64::MAX))).is_empty()
@@ -82,18 +82,18 @@ fn only_the_first_founder_stands_without_waiting_for_a_timeout() {
 fn only_a_restored_sessions_founder_starts_with_a_base() {
     let bases = |ancestors| {
         let mut alone = Alone::empty();
-        let charter = Charter { founders: [alone.reserve(), member(1), member(2)], ancestors, ..charter() };
-        alone.node.operate(ms(0), Request::Found(charter.clone()));
+        let spec = SessionSpec { founders: [alone.reserve(), member(1), member(2)], ancestors, ..spec() };
+        alone.node.operate(ms(0), Request::Found(spec.clone()));
         alone
             .node
-            .seats
-            .remove(&charter.id())
+            .replicas
+            .remove(&spec.id())
             .unwrap()
             .member
-            .dissolve(&mut alone.node.host.at(ms(0), charter.id()))
+            .dissolve(&mut alone.node.host.at(ms(0), spec.id()))
             .0
     };
-    let ancestor = Ancestor { session: charter().id(), effects: Seq(0) };
+    let ancestor = Ancestor { session: spec().id(), effects: Seq(0) };
     assert_eq!([bases(vec![ancestor]), bases(vec![])], [vec![Position::RESTORED], vec![]]);
 }
 
@@ -106,7 +106,7 @@ fn a_member_gives_up_its_identity_only_for_a_newer_crew_without_it_and_with_its_
     assert_eq!(alone.hear(1, without(at(2, 19))), []);
     assert_eq!(alone.hear(1, invite(Crew { since: at(2, 21), ..welcome(me).crew })), []);
     assert!(matches!(alone.hear(1, without(at(2, 21)))[..], [PeerBody::Accept(new)] if new != me));
-    assert!(alone.node.seats.is_empty());
+    assert!(alone.node.replicas.is_empty());
 }
 
 /// Joining would overwrite what may be the only copy of acknowledged inputs.
@@ -122,11 +122,11 @@ fn a_host_that_holds_more_than_was_recovered_declines_until_an_operator_accepts_
 
 /// Simulator seeds 9404750 and 30031859, in which such a host was never released.
 #[test]
-fn a_seat_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
+fn a_replica_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
     let recovered = |term| Crew { gaps: vec![(at(1, 9), Term(term))], ..crew(at(term, 10), &[1, 2, 3]) };
     let declines = |bases: &[Position]| {
         let mut alone =
-            Alone::starting_with(vec![stored(&papers(recovered(5)), outline(at(1, 3), at(1, 9)), bases)]);
+            Alone::starting_with(vec![stored(&metadata(recovered(5)), outline(at(1, 3), at(1, 9)), bases)]);
         let invite =
             PeerBody::Invite { needs: Needs::default(), crew: Box::new(recovered(9)), may_overwrite: false };
         alone.hear(1, invite) == [PeerBody::Decline]
@@ -135,40 +135,40 @@ fn a_seat_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
 }
 
 #[test]
-fn a_welcome_seats_only_an_identity_that_was_offered_in_a_sound_crew_of_that_session() {
+fn a_welcome_admits_only_an_identity_that_was_offered_in_a_sound_crew_of_that_session() {
     let me = Alone::empty().accept();
     let good = welcome(me);
     let with = |crew| Welcome { crew, ..good.clone() };
-    let other = Arc::new(Charter { name: "other".into(), ..charter() });
+    let other = Arc::new(SessionSpec { name: "other".into(), ..spec() });
     for bad in [
         welcome(restarted(0)),
         with(Crew { learners: Vec::new(), ..good.crew.clone() }),
         with(Crew { voters: Vec::new(), ..good.crew.clone() }),
         with(Crew { since: at(0, 20), ..good.crew.clone() }),
         Welcome { start: at(0, 20), ..good.clone() },
-        Welcome { charter: other.clone(), ..good.clone() },
+        Welcome { spec: other.clone(), ..good.clone() },
     ] {
         let mut alone = Alone::empty();
         assert_eq!(alone.accept(), me);
-        assert!(!alone.is_seated_by(1, bad.clone()), "{bad:?}");
-        assert!(alone.is_seated_by(1, good.clone()));
+        assert!(!alone.is_admitted_by(1, bad.clone()), "{bad:?}");
+        assert!(alone.is_admitted_by(1, good.clone()));
     }
 
     let mut alone = Alone::empty();
     alone.accept();
-    let body = PeerBody::Welcome(Box::new(Welcome { charter: other.clone(), ..good }));
+    let body = PeerBody::Welcome(Box::new(Welcome { spec: other.clone(), ..good }));
     alone.handle(Input::Peer { from: HostId(1), message: PeerMessage { session: other.id(), body } });
-    assert!(alone.node.seats.is_empty(), "the offer was for another session");
+    assert!(alone.node.replicas.is_empty(), "the offer was for another session");
 }
 
 #[test]
 fn a_welcome_that_is_older_than_the_log_on_disk_is_ignored() {
-    let seats = |end| {
+    let admits = |end| {
         let mut alone = Alone::restarted(end, &[]);
         let me = alone.accept();
-        alone.is_seated_by(1, welcome(me))
+        alone.is_admitted_by(1, welcome(me))
     };
-    assert_eq!([at(2, 19), at(2, 20), at(3, 10)].map(seats), [true, true, false]);
+    assert_eq!([at(2, 19), at(2, 20), at(3, 10)].map(admits), [true, true, false]);
 }
 
 #[test]
@@ -176,22 +176,22 @@ fn a_log_on_disk_is_kept_if_the_crews_log_can_continue_it() {
     let begins = |last, bases: &[_]| {
         let mut alone = Alone::restarted(at(1, last), bases);
         let me = alone.accept();
-        assert!(alone.is_seated_by(1, welcome(me)));
-        alone.node.seats[&charter().id()].member.consensus.log().outline.start.index
+        assert!(alone.is_admitted_by(1, welcome(me)));
+        alone.node.replicas[&spec().id()].member.consensus.log().outline.start.index
     };
     assert_eq!([begins(5, &[at(1, 3)]), begins(4, &[at(1, 3)])], [Index(3), Index(20)]);
     assert_eq!([begins(20, &[]), begins(19, &[])], [Index(3), Index(20)], "it has no base to replay from");
 }
 
-/// A recovery goes ahead once every host has said so, since each takes only one seat.
+/// A recovery goes ahead once every host has said so, since each holds only one replica.
 #[test]
-fn a_host_tells_a_recovery_that_it_is_seated_only_if_it_is_and_in_that_crew() {
+fn a_host_tells_a_recovery_that_it_has_joined_only_if_it_has_joined_that_crew() {
     let mut alone = Alone::empty();
     let me = alone.accept();
-    let mut told = |from, member: MemberId, refounded| {
-        let crew = Crew { refounded: Term(refounded), ..welcome(member).crew };
+    let mut told = |from, member: MemberId, reformed| {
+        let crew = Crew { reformed: Term(reformed), ..welcome(member).crew };
         match alone.hear(from, PeerBody::Welcome(Box::new(Welcome { crew, ..welcome(member) })))[..] {
-            [PeerBody::Member { to, message: MemberMessage::Seated, .. }] => Some(to),
+            [PeerBody::Member { to, message: MemberMessage::Joined, .. }] => Some(to),
             [] => None,
             ref other => panic!("{other:?}"),
         }

@@ -1,8 +1,8 @@
 use super::Alone;
-use crate::fixtures::{charter, member, ms};
+use crate::fixtures::{member, ms, spec};
 use crate::member::Bases;
 use crate::wire::{Request, Response};
-use crate::{Charter, Needs};
+use crate::{Needs, SessionSpec};
 
 const MIB: u64 = 1 << 20;
 
@@ -13,13 +13,12 @@ fn longest_log_mib(state_mib: u64, sessions: usize) -> u64 {
         let Response::Reserved(me) = node.operate(ms(0), Request::Reserve(Needs::default())) else {
             panic!("it has no limits")
         };
-        let charter =
-            Charter { name: format!("s{number}"), founders: [member(1), member(2), me], ..charter() };
-        assert_eq!(node.operate(ms(0), Request::Found(charter)), Response::Done);
+        let spec = SessionSpec { name: format!("s{number}"), founders: [member(1), member(2), me], ..spec() };
+        assert_eq!(node.operate(ms(0), Request::Found(spec)), Response::Done);
     }
     node.poll(ms(0), &mut Vec::new());
-    let (&session, seat) = node.seats.iter_mut().next().unwrap();
-    let (ctx, member) = (node.host.at(ms(0), session), &mut seat.member);
+    let (&session, replica) = node.replicas.iter_mut().next().unwrap();
+    let (ctx, member) = (node.host.at(ms(0), session), &mut replica.member);
     let is_outgrown_after = |mib: &u64| {
         member.consensus.log_mut().appended_bytes = mib * MIB + 1;
         Bases::default().is_outgrown(&ctx, &member.consensus, state_mib * MIB)

@@ -2,22 +2,22 @@
 
 mod admission;
 mod bases;
-mod inquest;
 mod offers;
+mod recovery;
 mod routing;
 
 use std::sync::Arc;
 
 use super::Node;
-use crate::fixtures::{at, charter, crew, member, ms, outline};
-use crate::member::Papers;
+use crate::fixtures::{at, crew, member, ms, outline, spec};
+use crate::member::ReplicaMetadata;
 use crate::wire::{self, PeerBody, PeerMessage, Request, Response, Welcome};
 use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Settings, Stored, StoredLog};
 
-fn papers(newest_crew: Crew) -> Papers {
-    Papers {
-        versions: crate::member::Versions::only(charter().bundle),
-        charter: Arc::new(charter()),
+fn metadata(newest_crew: Crew) -> ReplicaMetadata {
+    ReplicaMetadata {
+        versions: crate::member::Versions::only(spec().bundle),
+        spec: Arc::new(spec()),
         member: member(0),
         committed_crew: newest_crew.since,
         newest_crew,
@@ -25,14 +25,14 @@ fn papers(newest_crew: Crew) -> Papers {
     }
 }
 
-fn stored(papers: &Papers, log: StoredLog, bases: &[Position]) -> Stored {
-    Stored::Member { session: charter().id(), papers: wire::encode(papers), log, bases: bases.to_vec() }
+fn stored(metadata: &ReplicaMetadata, log: StoredLog, bases: &[Position]) -> Stored {
+    Stored::Member { session: spec().id(), metadata: wire::encode(metadata), log, bases: bases.to_vec() }
 }
 
 /// Makes `member` a learner of a crew that began at 20@2. A fresh log would start there.
 fn welcome(member: MemberId) -> Welcome {
     let crew = Crew { learners: vec![member], ..crew(at(2, 20), &[1, 2, 3]) };
-    Welcome { member, charter: Arc::new(charter()), crew, start: at(2, 20), continues_from: Index(5) }
+    Welcome { member, spec: Arc::new(spec()), crew, start: at(2, 20), continues_from: Index(5) }
 }
 
 fn invite(crew: Crew) -> PeerBody {
@@ -61,19 +61,19 @@ impl Alone {
 
     /// Restarted with a log from 3@1 to `end`, and these bases.
     fn restarted(end: Position, bases: &[Position]) -> Self {
-        let papers = papers(crew(at(1, 2), &[0, 1, 2]));
-        Self::starting_with(vec![stored(&papers, outline(at(1, 3), end), bases)])
+        let metadata = metadata(crew(at(1, 2), &[0, 1, 2]));
+        Self::starting_with(vec![stored(&metadata, outline(at(1, 3), end), bases)])
     }
 
     /// A learner by [`welcome`], whose writes are not synced yet.
     fn joined() -> (Self, MemberId) {
         let mut alone = Self::empty();
         let me = alone.accept();
-        assert!(alone.is_seated_by(1, welcome(me)));
+        assert!(alone.is_admitted_by(1, welcome(me)));
         (alone, me)
     }
 
-    /// Returns what it sent, apart from its own enquiries.
+    /// Returns what it sent, apart from its own recovery probes.
     fn handle(&mut self, input: Input) -> Vec<PeerBody> {
         self.actions.clear();
         self.node.handle(ms(self.now), input);
@@ -82,14 +82,11 @@ impl Alone {
             Action::Send { message, .. } => Some(message.body.clone()),
             _ => None,
         });
-        sent.filter(|body| !matches!(body, PeerBody::Enquire(_))).collect()
+        sent.filter(|body| !matches!(body, PeerBody::RecoveryProbe(_))).collect()
     }
 
     fn hear(&mut self, from: u32, body: PeerBody) -> Vec<PeerBody> {
-        self.handle(Input::Peer {
-            from: HostId(from),
-            message: PeerMessage { session: charter().id(), body },
-        })
+        self.handle(Input::Peer { from: HostId(from), message: PeerMessage { session: spec().id(), body } })
     }
 
     fn sync(&mut self) {
@@ -110,8 +107,8 @@ impl Alone {
         }
     }
 
-    fn is_seated_by(&mut self, from: u32, welcome: Welcome) -> bool {
+    fn is_admitted_by(&mut self, from: u32, welcome: Welcome) -> bool {
         self.hear(from, PeerBody::Welcome(Box::new(welcome)));
-        !self.node.seats.is_empty()
+        !self.node.replicas.is_empty()
     }
 }

@@ -12,19 +12,18 @@ fn offers<const N: usize>(purposes: [Purpose; N]) -> (Offers, Host, [MemberId; N
     (offers, host, members)
 }
 
-/// A host that could take a second seat could be counted by two recoveries.
+/// A host that could hold a second replica could be counted by two recoveries.
 #[test]
-fn taking_a_seat_withdraws_every_offer_for_that_session_and_no_other() {
-    use Purpose::{Founding, Joining, Refounding};
-    let (mut offers, _, members) =
-        offers([Founding, Joining(ONE), Refounding(ONE), Founding, Joining(OTHER)]);
+fn joining_a_crew_withdraws_every_offer_for_that_session_and_no_other() {
+    use Purpose::{Founding, Joining, Reforming};
+    let (mut offers, _, members) = offers([Founding, Joining(ONE), Reforming(ONE), Founding, Joining(OTHER)]);
     offers.take(members[0], ONE);
     assert_eq!(members.map(|it| offers.purpose(it).is_some()), [false, false, false, true, true]);
 }
 
 #[test]
 fn an_offer_to_join_lapses_four_seconds_after_it_was_last_repeated() {
-    let (mut offers, _, [_, joining]) = offers([Purpose::Refounding(ONE), Purpose::Joining(ONE)]);
+    let (mut offers, _, [_, joining]) = offers([Purpose::Reforming(ONE), Purpose::Joining(ONE)]);
     assert_eq!(offers.renew(ms(0), OTHER), None);
     assert_eq!(
         [3999, 7998, 11_998].map(|now| offers.renew(ms(now), ONE)),
@@ -34,7 +33,7 @@ fn an_offer_to_join_lapses_four_seconds_after_it_was_last_repeated() {
 
 #[test]
 fn an_offer_that_has_lapsed_holds_no_room_and_is_dropped_when_the_next_is_made() {
-    let (mut offers, mut host, [first]) = offers([Purpose::Refounding(ONE)]);
+    let (mut offers, mut host, [first]) = offers([Purpose::Reforming(ONE)]);
     assert_eq!([1999, 2000].map(|now| offers.promised(ms(now)).count()), [1, 0]);
     let is_kept = |now| {
         offers.make(ms(now), &mut host, Purpose::Founding, Needs::default());

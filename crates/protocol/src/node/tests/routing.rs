@@ -1,17 +1,17 @@
-//! Which inputs reach a session, and what a host says of one that it has no seat in.
+//! Which inputs reach a session, and what a host says of one that it has no replica of.
 
 use raft::eraftpb::MessageType::MsgHeartbeat;
 
-use super::{Alone, papers, stored};
-use crate::fixtures::{at, charter, crew, member, ms, restarted};
-use crate::member::Papers;
+use super::{Alone, metadata, stored};
+use crate::fixtures::{at, crew, member, ms, restarted, spec};
+use crate::member::ReplicaMetadata;
 use crate::wire::{
-    Brief, ClientMessage, Duty, Enquiry, Hello, Holding, HostMessage, MemberMessage, PeerBody, PeerMessage,
-    RaftMessage, Reason, Request, Standing, Tombstone,
+    ClientMessage, Directive, Duty, Hello, Holding, HostMessage, MemberMessage, PeerBody, PeerMessage,
+    ProbeReply, RaftMessage, Reason, RecoveryProbe, Request, Tombstone,
 };
 use crate::{
-    Action, Charter, ClientId, CopyId, CopyReport, Ending, HostId, Index, Input, JobReport, MemberId,
-    Position, StoredLog, Term, Time,
+    Action, ClientId, CopyId, CopyReport, Ending, HostId, Index, Input, JobReport, MemberId, Position,
+    SessionSpec, StoredLog, Term, Time,
 };
 
 fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
@@ -27,7 +27,7 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
 }
 
 fn holding(alone: &mut Alone, about: Position) -> Holding {
-    let enquiry = Enquiry {
+    let probe = RecoveryProbe {
         round: 7,
         member: member(1),
         alive: false,
@@ -36,15 +36,15 @@ fn holding(alone: &mut Alone, about: Position) -> Holding {
         recovery: Term(0),
         about,
     };
-    match &alone.hear(1, PeerBody::Enquire(enquiry))[..] {
-        [PeerBody::Standing(standing)] if standing.round == 7 => standing.holding.clone(),
+    match &alone.hear(1, PeerBody::RecoveryProbe(probe))[..] {
+        [PeerBody::ProbeReply(reply)] if reply.round == 7 => reply.holding.clone(),
         other => panic!("{other:?}"),
     }
 }
 
 fn refusal(alone: &mut Alone) -> Option<Reason> {
     let message = ClientMessage::Hello(Hello::default());
-    alone.handle(Input::Client { session: charter().id(), client: ClientId(0), message });
+    alone.handle(Input::Client { session: spec().id(), client: ClientId(0), message });
     alone.actions.iter().find_map(|action| match action {
         Action::Reply { message: HostMessage::Refused { refusal, .. }, .. } => Some(refusal.reason.clone()),
         _ => None,
@@ -53,21 +53,27 @@ fn refusal(alone: &mut Alone) -> Option<Reason> {
 
 #[test]
 fn a_disk_of_another_session_or_host_or_with_a_malformed_crew_counts_as_empty() {
-    let good = || papers(crew(at(1, 2), &[0, 1, 2]));
-    let is_read = |papers: Papers| {
-        !Alone::starting_with(vec![stored(&papers, StoredLog::default(), &[])]).node.remnants.is_empty()
+    let good = || metadata(crew(at(1, 2), &[0, 1, 2]));
+    let is_read = |metadata: ReplicaMetadata| {
+        !Alone::starting_with(vec![stored(&metadata, StoredLog::default(), &[])])
+            .node
+            .recovered_replicas
+            .is_empty()
     };
     assert!(is_read(good()));
-    assert!(!is_read(Papers { charter: Charter { name: "other".into(), ..charter() }.into(), ..good() }));
-    assert!(!is_read(Papers { member: member(1), ..good() }));
-    assert!(!is_read(papers(crew(at(1, 2), &[]))));
+    assert!(!is_read(ReplicaMetadata {
+        spec: SessionSpec { name: "other".into(), ..spec() }.into(),
+        ..good()
+    }));
+    assert!(!is_read(ReplicaMetadata { member: member(1), ..good() }));
+    assert!(!is_read(metadata(crew(at(1, 2), &[]))));
 }
 
 #[test]
 fn a_restarted_host_claims_no_base_from_before_entries_that_it_cannot_read() {
     let mut alone = Alone::restarted(at(1, 9), &[at(1, 3)]);
-    alone.handle(Input::LogDamaged { session: charter().id(), through: at(1, 5) });
-    assert!(matches!(holding(&mut alone, at(1, 2)), Holding::Remnant { has_base: false, .. }));
+    alone.handle(Input::LogDamaged { session: spec().id(), through: at(1, 5) });
+    assert!(matches!(holding(&mut alone, at(1, 2)), Holding::Recovered { has_base: false, .. }));
 }
 
 /// An answer under a new identity to a message for an old one would be a vote from a disk that may be old.
@@ -86,9 +92,9 @@ fn a_member_hears_only_what_is_addressed_to_its_identity_by_the_senders_own() {
 fn a_release_deletes_only_the_data_of_the_identity_that_it_names() {
     let (mut alone, me) = Alone::joined();
     alone.hear(1, release(restarted(0), None));
-    assert_eq!(alone.node.identity(charter().id()), Some(me));
+    assert_eq!(alone.node.identity(spec().id()), Some(me));
     alone.hear(1, release(me, None));
-    assert_eq!(alone.node.identity(charter().id()), None);
+    assert_eq!(alone.node.identity(spec().id()), None);
 }
 
 /// A host that is in the asker's crew and was released before that knows nothing of the asker's log.
@@ -106,7 +112,7 @@ fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
 #[test]
 fn a_restarted_host_claims_a_base_only_if_its_log_continues_from_it() {
     let has_base = |base| match holding(&mut Alone::restarted(at(1, 9), &[base]), at(1, 2)) {
-        Holding::Remnant { has_base, .. } => has_base,
+        Holding::Recovered { has_base, .. } => has_base,
         other => panic!("{other:?}"),
     };
     assert_eq!([at(1, 2), at(1, 3), at(2, 5), at(1, 10)].map(has_base), [false, true, false, false]);
@@ -119,19 +125,19 @@ fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_lead
     assert_eq!(refusal(&mut alone), Some(Reason::Recovering));
     let round = alone.actions.iter().find_map(|action| match action {
         Action::Send { message, .. } => match &message.body {
-            PeerBody::Enquire(enquiry) => Some(enquiry.round),
+            PeerBody::RecoveryProbe(probe) => Some(probe.round),
             _ => None,
         },
         _ => None,
     });
     let (crew, leader) = (crew(at(1, 2), &[0, 1, 2]), Some(member(1).host()));
-    let holding = Holding::Seat { member: member(1), crew, leader };
-    alone.hear(1, PeerBody::Standing(Box::new(Standing { round: round.unwrap(), holding })));
+    let holding = Holding::Replica { member: member(1), crew, leader };
+    alone.hear(1, PeerBody::ProbeReply(Box::new(ProbeReply { round: round.unwrap(), holding })));
     assert_eq!(refusal(&mut alone), None);
 }
 
 #[test]
-fn a_node_asks_to_be_polled_at_its_next_tick_or_enquiry() {
+fn a_node_asks_to_be_polled_at_its_next_tick_or_probe() {
     assert_eq!(Alone::empty().node.deadline(), Time::NEVER);
     assert_eq!(Alone::joined().0.node.deadline(), ms(25));
     let mut alone = Alone::restarted(at(1, 9), &[]);
@@ -144,10 +150,10 @@ fn a_node_asks_to_be_polled_at_its_next_tick_or_enquiry() {
 fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     let mut alone = Alone::empty();
     let me = alone.reserve();
-    let charter = Charter { founders: [member(1), me, member(2)], ..charter() };
-    let session = charter.id();
-    alone.node.operate(ms(0), Request::Found(charter));
-    let brief = Brief {
+    let spec = SessionSpec { founders: [member(1), me, member(2)], ..spec() };
+    let session = spec.id();
+    alone.node.operate(ms(0), Request::Found(spec));
+    let directive = Directive {
         via_site: false,
         bundle: None,
         term: Term(0),
@@ -163,13 +169,13 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         is_stopped: false,
         catching_up: false,
     };
-    let body = PeerBody::Member { from: member(1), to: me, message: MemberMessage::Brief(brief) };
+    let body = PeerBody::Member { from: member(1), to: me, message: MemberMessage::Directive(directive) };
     alone.handle(Input::Peer { from: HostId(1), message: PeerMessage { session, body } });
-    let present = alone.node.seats[&session].member.copy().expect("it was told to hold a copy").id;
+    let present = alone.node.replicas[&session].member.copy().expect("it was told to hold a copy").id;
 
     for (copy, is_kept) in [(CopyId(present.0 + 1), true), (present, false)] {
         let report = CopyReport::Failed(String::new());
         alone.handle(Input::Copy(JobReport { session, copy, job: 0, report }));
-        assert_eq!(alone.node.seats[&session].member.has_copy(present), is_kept);
+        assert_eq!(alone.node.replicas[&session].member.has_copy(present), is_kept);
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
+use crate::source::follower_tracker::{Follower, FollowerTracker};
+use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
-use crate::source::roster::{Follower, Roster};
-use crate::source::service::Service;
 use crate::{MemberId, MoveCause, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
@@ -20,21 +20,21 @@ const LAST_CALL: Duration = Duration::from_millis(300);
 const COMPLAINT: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
-const LULL: Duration = Duration::from_millis(40);
+const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
 
 impl Handover {
     pub(in crate::source) fn consider(
         &mut self,
         ctx: &mut Context,
         member: &Member,
-        roster: &Roster,
+        tracker: &FollowerTracker,
         placement: &Placement,
-        service: Option<&Service>,
+        pipeline: Option<&Pipeline>,
         is_prepared: bool,
     ) {
         let (now, consensus) = (ctx.now, &member.consensus);
-        let Phase::Waiting { possible_since, poised_since } = self.phase else { return };
-        self.phase = Phase::Waiting { possible_since, poised_since: None };
+        let Phase::Waiting { possible_since, about_to_stop_since } = self.phase else { return };
+        self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
         if !placement.has_advice() || !consensus.has_committed_own_term() {
             return;
         }
@@ -46,21 +46,24 @@ impl Handover {
                 && !consensus.crew().is_joint()
                 && consensus.can_fence_with(successor)
         };
-        let candidates: Vec<_> = roster.iter().filter(can_lead).collect();
+        let candidates: Vec<_> = tracker.iter().filter(can_lead).collect();
         let possible =
             self.planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared);
         let possible_since = possible.map(|_| possible_since.unwrap_or(now));
-        let (planned, poised_since) = (possible.flatten(), poised_since.unwrap_or(now));
-        self.phase = if planned.is_some() && !consensus.is_ready_to_fence() && now < poised_since + LULL {
-            Phase::Waiting { possible_since, poised_since: Some(poised_since) }
+        let (planned, about_to_stop_since) = (possible.flatten(), about_to_stop_since.unwrap_or(now));
+        self.phase = if planned.is_some()
+            && !consensus.is_ready_to_fence()
+            && now < about_to_stop_since + LONGEST_SYNC_WAIT
+        {
+            Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) }
         } else if let Some((to, why)) =
-            planned.or_else(|| self.rescue(ctx, member, &candidates, placement, service))
+            planned.or_else(|| self.rescue(ctx, member, &candidates, placement, pipeline))
         {
             Phase::Stopping { to, why, since: now, possible_since }
         } else {
-            Phase::Waiting { possible_since, poised_since: None }
+            Phase::Waiting { possible_since, about_to_stop_since: None }
         };
-        if self.is_poised() || self.is_stopping() {
+        if self.is_about_to_stop() || self.is_stopping() {
             ctx.sync_within(Duration::ZERO);
         }
     }
@@ -77,7 +80,7 @@ impl Handover {
     ) -> Option<Option<(MemberId, MoveCause)>> {
         let now = ctx.now;
         let next =
-            placement.next(now).filter(|next| next.after.is_zero() && !placement.is_shunned(next.to))?;
+            placement.next(now).filter(|next| next.after.is_zero() && !placement.is_excluded(next.to))?;
         let &(successor, follower) = candidates.iter().find(|(candidate, _)| candidate.host() == next.to)?;
         let window = placement.window(ctx.host.id, now);
         if placement.window(next.to, now).is_zero() && !window.is_zero() {
@@ -95,7 +98,7 @@ impl Handover {
             return None;
         }
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let connected = member.visitors().keys().all(|client| report.clients.contains(client));
+        let connected = member.local_clients().keys().all(|client| report.clients.contains(client));
         let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
         let go = (in_step && connected && is_prepared) || overdue || now.since(waiting_since) > PERFECTION;
         let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
@@ -109,13 +112,13 @@ impl Handover {
         member: &Member,
         candidates: &[(MemberId, &Follower)],
         placement: &Placement,
-        service: Option<&Service>,
+        pipeline: Option<&Pipeline>,
     ) -> Option<(MemberId, MoveCause)> {
         let now = ctx.now;
         let window = |candidate: MemberId| placement.window(candidate.host(), now);
         let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
 
-        let serving_since = service.and_then(Service::serving_since);
+        let serving_since = pipeline.and_then(Pipeline::serving_since);
         // The founders all start from nothing. Were the first source to give way to whichever is done
         // first, every new session would end up on the fastest host.
         let is_starting = member.consensus.is_first_term();
@@ -130,18 +133,17 @@ impl Handover {
         }
         let upheld =
             |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
-        let &(confidant, _) =
+        let &(reachable, _) =
             lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
         // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-        let is_stuck = service.is_some_and(|service| service.flat_out_for(now) > COMPLAINT);
-        Some((confidant, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
+        let is_stuck = pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > COMPLAINT);
+        Some((reachable, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
     }
 
     /// Whether clients are likely to be served by this candidate.
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.clients.contains(client));
-        let is_disgraced =
-            self.disgraced.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        !is_disgraced && (member.visitors().is_empty() || member.visitors().keys().any(is_heard))
+        let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
+        !is_avoided && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
     }
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Departure;
-use super::roster::Roster;
+use super::follower_tracker::FollowerTracker;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
 use crate::wire::{Fence, Inputs, MemberMessage};
@@ -20,7 +20,7 @@ const FENCE_REPEATS: u32 = 8;
 /// Bounds the inputs that wait for this member to serve.
 const EARLY_MESSAGES: usize = 512;
 /// How long a source that left its clients unserved is not given the session back.
-const DISGRACE: Duration = Duration::from_secs(3);
+const AVOID_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Handover {
@@ -28,7 +28,7 @@ pub(crate) struct Handover {
     /// Inputs that came after a fence or an election, and before this member could run them.
     early: VecDeque<(ClientId, Inputs)>,
     /// The source before this one, if it left its clients unserved, and until when that counts.
-    disgraced: Option<(HostId, Time)>,
+    avoided: Option<(HostId, Time)>,
 }
 
 /// A source goes from `Waiting` through `Stopping` to `Sent`, in a crossing by way of `Swapping`. Its successor goes
@@ -41,7 +41,7 @@ enum Phase {
         /// Since when the planned fence has been due and possible.
         possible_since: Option<Time>,
         /// Since when it has waited only for its log to be synced.
-        poised_since: Option<Time>,
+        about_to_stop_since: Option<Time>,
     },
     /// The entry that begins a swap of the third voter awaits its commit. Turns are still run.
     Swapping { to: MemberId, why: MoveCause, since: Time, possible_since: Option<Time> },
@@ -55,8 +55,8 @@ enum Phase {
 
 impl Handover {
     pub fn on_taking_over(&mut self, now: Time, member: &Member, fenced_from: Option<HostId>) {
-        self.disgraced = fenced_from.filter(|_| member.hears_complaint()).map(|host| (host, now + DISGRACE));
-        self.phase = Phase::Waiting { possible_since: None, poised_since: None };
+        self.avoided = fenced_from.filter(|_| member.hears_complaint()).map(|host| (host, now + AVOID_FOR));
+        self.phase = Phase::Waiting { possible_since: None, about_to_stop_since: None };
     }
 
     pub fn on_stepping_down(&mut self) {
@@ -77,8 +77,8 @@ impl Handover {
     }
 
     /// Whether to consider stopping again at every chance.
-    pub(super) fn is_poised(&self) -> bool {
-        matches!(self.phase, Phase::Waiting { poised_since: Some(_), .. } | Phase::Swapping { .. })
+    pub(super) fn is_about_to_stop(&self) -> bool {
+        matches!(self.phase, Phase::Waiting { about_to_stop_since: Some(_), .. } | Phase::Swapping { .. })
     }
 
     /// Whom this member has sent a fence that is not known to have been taken.
@@ -113,7 +113,7 @@ impl Handover {
                     self.phase = Phase::Stopping { to, why, since: ctx.now, possible_since };
                 } else if ctx.is_due(since + STOP_LIMIT) {
                     // It is finished as any other change is.
-                    self.phase = Phase::Waiting { possible_since, poised_since: None };
+                    self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
                 }
             }
             _ => {}
@@ -125,18 +125,18 @@ impl Handover {
         &mut self,
         ctx: &mut Context,
         consensus: &mut Consensus,
-        roster: &Roster,
+        tracker: &FollowerTracker,
     ) -> Option<Departure> {
         let Phase::Stopping { to, why, since, possible_since } = self.phase else { return None };
         if !consensus.is_ready_to_fence() && !ctx.is_due(since + STOP_LIMIT) {
             return None;
         }
-        self.phase = Phase::Waiting { possible_since, poised_since: None };
+        self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
         ctx.wake_at(ctx.now);
         if !consensus.is_ready_to_fence() || !consensus.can_fence_with(to) {
             return None;
         }
-        let echo = roster.get(to)?.current(ctx.now)?.stamp;
+        let echo = tracker.get(to)?.current(ctx.now)?.stamp;
         let fence = consensus.cast_fence(ctx, to, echo)?;
         ctx.notice(Notice::Fencing { to: to.host(), at: fence.at, why });
         ctx.tell(consensus.me, to, MemberMessage::Fence(fence.clone()));

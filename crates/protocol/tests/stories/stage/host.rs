@@ -1,4 +1,4 @@
-//! A host whose disk, copy and courier do what the story says and nothing else.
+//! A host whose disk, copy and transfers do what the story says and nothing else.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,11 +8,11 @@ use statite_protocol::*;
 
 use super::app::{Defect, Tally};
 
-pub type Base = (Tally, Bookmark);
+pub type Base = (Tally, BaseMetadata);
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    papers: Option<Bytes>,
+    metadata: Option<Bytes>,
     tombstone: Option<Bytes>,
     pub start: Position,
     pub entries: Vec<Entry>,
@@ -26,7 +26,7 @@ pub struct Disk {
 impl Disk {
     fn apply(&mut self, write: Write) {
         match write {
-            Write::Papers(papers) => (self.papers, self.tombstone) = (Some(papers), None),
+            Write::Metadata(metadata) => (self.metadata, self.tombstone) = (Some(metadata), None),
             Write::Append(entries) => {
                 self.entries.retain(|entry| entry.position.index < entries[0].position.index);
                 self.entries.extend(entries);
@@ -46,7 +46,7 @@ impl Disk {
         term_starts.dedup_by_key(|position| position.term);
         let log = StoredLog { start: self.start, term_starts, last };
         let bases = self.bases.keys().copied().collect();
-        let member = self.papers.clone().map(|papers| Stored::Member { session, papers, log, bases });
+        let member = self.metadata.clone().map(|metadata| Stored::Member { session, metadata, log, bases });
         member
             .or(self.tombstone.clone().map(|tombstone| Stored::Retired { session, tombstone }))
             .into_iter()
@@ -72,7 +72,7 @@ pub struct Host {
     /// The disk syncs only once in this many milliseconds.
     pub sync_interval: u128,
     pub copy_stalled: bool,
-    pub courier_stalled: bool,
+    pub transfers_stalled: bool,
     /// What a turn costs here. A restart forgets it.
     pub turn_cost: Duration,
     /// How many milliseconds a base takes to get here once it has been cut.
@@ -95,17 +95,17 @@ pub struct Host {
 
 impl Host {
     pub fn cut(&self) -> Option<Base> {
-        self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.bookmark.clone()))
+        self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
     }
 
-    pub fn restore(&mut self, (app, bookmark): Base) {
+    pub fn restore(&mut self, (app, base_metadata): Base) {
         self.inbox.extend(
-            self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Ok(Machine::new(app, bookmark))))),
+            self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Ok(Machine::new(app, base_metadata))))),
         );
     }
 
     pub fn store(&mut self, session: SessionId, transfer: TransferId, base: Option<Base>) {
-        let position = base.as_ref().map(|(_, bookmark)| bookmark.position);
+        let position = base.as_ref().map(|(_, base_metadata)| base_metadata.position);
         self.disk.bases.extend(position.zip(base));
         self.inbox.push_back(Input::BaseStored { session, transfer, base: position });
     }
@@ -132,14 +132,14 @@ impl Host {
             let report = match order {
                 Order::Run(batch) => copy.run(number, batch, measure),
                 Order::Replay { entries, .. } => copy.replay(number, entries.iter(), measure),
-                Order::Leap { .. } => unreachable!("the stage only replays"),
+                Order::DeltaSync { .. } => unreachable!("the stage only replays"),
             };
             let report = report.expect("the copy has an instance");
             assert!(!matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
             let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
             self.reports.push_back((begins + busy, Input::Copy(report)));
         }
-        if let Some(transfer) = self.save.take_if(|_| !self.copy_stalled && !self.courier_stalled) {
+        if let Some(transfer) = self.save.take_if(|_| !self.copy_stalled && !self.transfers_stalled) {
             self.store(session, transfer, self.cut());
         }
         while let Some((_, report)) = self.reports.pop_front_if(|(ends, _)| *ends <= now) {

@@ -53,7 +53,7 @@ type Meddler = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;
 pub struct Stage {
     pub now: u64,
     pub hosts: Vec<Host>,
-    pub charter: Charter,
+    pub spec: SessionSpec,
     /// What the sky advises: the hosts of the crew, and which of them should be the source.
     pub wanted: Vec<usize>,
     pub wanted_source: Option<usize>,
@@ -116,7 +116,7 @@ impl Stage {
         let mut stage = Self {
             now: 0,
             hosts: (0..6).map(|_| Host::default()).collect(),
-            charter: Charter {
+            spec: SessionSpec {
                 ancestors: Vec::new(),
                 name: "story".into(),
                 site: "farm".parse().unwrap(),
@@ -159,13 +159,13 @@ impl Stage {
         };
         stage.client.set_hosts_in_range(&[0, 1, 2, 3, 4, 5].map(HostId));
         (0..6).for_each(|host| stage.start(host));
-        stage.charter.founders =
+        stage.spec.founders =
             [0, 1, 2].map(|host| match stage.operate(host, Request::Reserve(Needs::default())) {
                 Response::Reserved(member) => member,
                 other => panic!("{other:?}"),
             });
         (0..3).for_each(|host| {
-            assert_eq!(stage.operate(host, Request::Found(stage.charter.clone())), Response::Done)
+            assert_eq!(stage.operate(host, Request::Found(stage.spec.clone())), Response::Done)
         });
         stage
     }
@@ -208,7 +208,7 @@ impl Stage {
     pub fn start(&mut self, host: usize) {
         let settings =
             Settings { catch_up: CatchUp::Replay, least_log_bytes: 100_000, ..Settings::default() };
-        let stored = self.hosts[host].disk.stored(self.charter.id());
+        let stored = self.hosts[host].disk.stored(self.spec.id());
         let seed = Digest(self.now).chain(b"seed").0;
         self.hosts[host].node = Some(Driver::new(HostId(host as u32), settings, seed, stored, self.time()));
     }
@@ -222,7 +222,7 @@ impl Stage {
     /// The host finds that it cannot read this entry.
     pub fn rot(&mut self, host: usize, through: Position) {
         self.hosts[host].disk.rotten = Some(through);
-        self.hosts[host].inbox.push_back(Input::LogDamaged { session: self.charter.id(), through });
+        self.hosts[host].inbox.push_back(Input::LogDamaged { session: self.spec.id(), through });
     }
 
     /// Decides the fate of each message between hosts from now on.
@@ -279,7 +279,7 @@ impl Stage {
 
     fn step(&mut self) {
         self.now += 1;
-        let (now, session) = (self.time(), self.charter.id());
+        let (now, session) = (self.time(), self.spec.id());
         self.in_flight.extend(self.link.iter_mut().flat_map(Link::carry).map(|it| (self.now + HOP, it)));
         for ([from, to], message) in self.mesh.arrivals(self.now).into_iter().rev() {
             self.in_flight.push_front((self.now, Packet::Peer(from, to, message)));
@@ -319,7 +319,7 @@ impl Stage {
                 node.poll(now, &mut actions);
             }
             actions.into_iter().for_each(|action| self.act(number, action));
-            self.step_courier(number);
+            self.step_transfers(number);
         }
     }
 
@@ -362,11 +362,11 @@ impl Stage {
         );
     }
 
-    fn step_courier(&mut self, number: usize) {
+    fn step_transfers(&mut self, number: usize) {
         let host = &self.hosts[number];
-        let Some((transfer, donor, builds)) = host.fetch.filter(|_| !host.courier_stalled) else { return };
+        let Some((transfer, donor, builds)) = host.fetch.filter(|_| !host.transfers_stalled) else { return };
         let cut = self.hosts[donor.0 as usize].cut();
-        let (host, session) = (&mut self.hosts[number], self.charter.id());
+        let (host, session) = (&mut self.hosts[number], self.spec.id());
         host.in_transit.get_or_insert((cut, self.now + host.transfer));
         let Some((base, _)) = host.in_transit.take_if(|(_, arrives)| *arrives <= self.now) else { return };
         host.fetch = None;
@@ -419,7 +419,7 @@ impl Stage {
                     wanted.take_while(|entry| Some(entry.position) != host.disk.rotten).cloned().collect();
                 host.inbox.push_back(Input::LogRead { session, from, entries });
             }
-            Action::Build(Blueprint { session, copy, from, .. }) => {
+            Action::Build(CopySpec { session, copy, from, .. }) => {
                 (host.copy, host.copy_id) = (Some(Runner::new(session, copy)), copy);
                 match from {
                     Origin::Genesis => host.restore(Default::default()),
@@ -437,7 +437,7 @@ impl Stage {
             Action::SaveBase { transfer, .. } => host.save = Some(transfer),
             Action::DropBase { base, .. } => _ = host.disk.bases.remove(&base),
             Action::PrepareBundle { session, bundle, peers } => {
-                let may_fetch = !host.courier_stalled;
+                let may_fetch = !host.transfers_stalled;
                 let has_it = |host: &Host| host.node.is_some() && host.disk.bundles.contains(&bundle);
                 let is_found = has_it(&self.hosts[from])
                     || (may_fetch && peers.iter().any(|it| has_it(&self.hosts[it.0 as usize])));

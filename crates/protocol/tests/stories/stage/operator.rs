@@ -29,7 +29,7 @@ impl Stage {
                 .copy
                 .as_ref()
                 .and_then(Runner::machine)
-                .is_some_and(|copy| copy.bookmark.position >= end)
+                .is_some_and(|copy| copy.base_metadata.position >= end)
         });
         let source = self.source().unwrap();
         self.hosts[source].copy.as_ref().and_then(Runner::machine).unwrap()
@@ -44,7 +44,7 @@ impl Stage {
     /// The source's ledger, committed or not.
     #[track_caller]
     pub fn ledger(&mut self) -> &Ledger {
-        &self.copy().bookmark.ledger
+        &self.copy().base_metadata.ledger
     }
 
     #[track_caller]
@@ -52,12 +52,12 @@ impl Stage {
         // A source that has only just caught up has yet to open its service.
         self.copy();
         self.run(5);
-        let (source, session) = (self.source().unwrap(), self.charter.id());
+        let (source, session) = (self.source().unwrap(), self.spec.id());
         self.operate(source, Request::Resume { session, resume })
     }
 
     pub fn close(&mut self, force: bool) {
-        let (source, session) = (self.source().unwrap(), self.charter.id());
+        let (source, session) = (self.source().unwrap(), self.spec.id());
         assert_eq!(self.operate(source, Request::Close { session, force }), Response::Done);
     }
 

@@ -1,0 +1,160 @@
+//! Operators' calls. Those that are not for the driver go to a thread that may wait for the disk, and are answered by
+//! mail.
+
+mod upload;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use statite_admin::{Call, Reply};
+use statite_membrane::Bundle;
+use statite_net::{Endpoint, Peer};
+use statite_protocol::SessionSpec;
+use statite_protocol::wire::{self, Request, Response};
+use statite_store::{Bases, Bundles, Log};
+
+use self::upload::Uploads;
+use crate::bundles;
+use crate::configuration::Configurator;
+use crate::mail::{Mail, Mailbox};
+use crate::telemetry::Telemetry;
+use crate::threads::{Spawner, Worker};
+
+const MOST_WAITING: usize = 64;
+/// Larger calls are not even decoded on the live thread.
+const LARGEST_QUICK_CALL: usize = 256 << 10;
+/// An export takes one part for each round trip, which keeps it from crowding live traffic out.
+const PART_BYTES: usize = 1 << 20;
+
+pub(crate) struct AdminHandler {
+    admin_worker: Arc<AdminWorker>,
+    worker: Worker,
+}
+
+struct AdminWorker {
+    configurator: Arc<Configurator>,
+    log: Arc<Log>,
+    bases: Bases,
+    bundles: Bundles,
+    uploads: Uploads,
+    telemetry: Arc<Telemetry>,
+    mailbox: Mailbox,
+}
+
+impl AdminHandler {
+    pub fn new(
+        configurator: Arc<Configurator>,
+        log: Arc<Log>,
+        bases: Bases,
+        bundles: Bundles,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+        spawner: &Spawner,
+    ) -> Self {
+        let uploads = Uploads::new(bases.clone(), spawner.clone());
+        let admin_worker =
+            Arc::new(AdminWorker { configurator, log, bases, bundles, uploads, telemetry, mailbox });
+        Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
+    }
+
+    /// Returns the reply, unless that will come by mail.
+    pub fn serve(
+        &mut self,
+        operator: Peer,
+        bytes: &Bytes,
+        endpoint: &Endpoint,
+        operate: impl FnOnce(Request) -> Response,
+    ) -> Option<Reply> {
+        let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
+        Some(match call {
+            Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
+                Reply::Refused("a restored session must be founded from its base".into())
+            }
+            Some(Call::Node(Request::Found(spec))) if let Err(why) = self.admin_worker.check_site(&spec) => {
+                Reply::Refused(why)
+            }
+            Some(Call::Standing) => Reply::Standing(self.admin_worker.configurator.standing()),
+            Some(Call::Certificates) => {
+                Reply::Certificates(endpoint.certificates().map(|it| it.bytes().to_vec()).collect())
+            }
+            Some(Call::Node(request)) => Reply::Node(operate(request)),
+            _ if self.worker.backlog() >= MOST_WAITING => {
+                Reply::Refused("the host is busy; try again".into())
+            }
+            _ => {
+                let (admin_worker, bytes) = (self.admin_worker.clone(), bytes.clone());
+                self.worker.run(move || admin_worker.serve(operator, &bytes));
+                return None;
+            }
+        })
+    }
+}
+
+impl AdminWorker {
+    fn serve(&self, operator: Peer, call: &[u8]) {
+        let call = wire::decode(call).map_err(|error| error.to_string());
+        self.mailbox.post(match (call.clone().and_then(|call| self.look_up(call)), call) {
+            (Ok(_), Ok(Call::FoundFromBase(spec))) => Mail::Uploaded { by: operator, spec: spec.into() },
+            (reply, _) => {
+                Mail::Answer { to: operator, reply: wire::encode(&reply.unwrap_or_else(Reply::Refused)) }
+            }
+        });
+    }
+
+    fn check_site(&self, spec: &SessionSpec) -> Result<(), String> {
+        let (cluster, site) = (self.configurator.cluster(), spec.site);
+        cluster.sky.site_named(&site).map(drop).ok_or_else(|| {
+            let version = cluster.file.version;
+            format!("version {version} of the configuration has no site {site:?}; add it with `statite cluster apply`")
+        })
+    }
+
+    fn look_up(&self, call: Call) -> Result<Reply, String> {
+        let Self { log, bases, bundles, .. } = self;
+        Ok(match call {
+            Call::Node(_) | Call::Standing | Call::Certificates => {
+                return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes"));
+            }
+            Call::GetConfiguration => {
+                let known = self.configurator.cluster().configuration;
+                let unsigned = known.stamp.is_unsigned.then(|| known.file.shared_text());
+                Reply::Configuration { signed: known.offer(), unsigned }
+            }
+            Call::PutConfiguration(offer) => {
+                self.configurator.learn(&offer).map(|()| Reply::Done).map_err(|error| error.to_string())?
+            }
+            Call::Feed { topic, session, after } => {
+                Reply::Feed(self.telemetry.feed.page(topic, session, after))
+            }
+            Call::HasBundle(hash) => Reply::HasBundle(bundles::read(bundles, &hash).is_some()),
+            Call::GetBundle(hash) => Reply::Bytes(
+                bundles::read(bundles, &hash).ok_or("it does not hold that bundle")?.bytes().clone(),
+            ),
+            Call::PutBundle(bytes) => {
+                let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
+                statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
+                bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
+                Reply::Done
+            }
+            Call::ReadBase { session, base, offset } => {
+                let part = bases.read_part(session, base, offset, PART_BYTES);
+                Reply::Bytes(part.map_err(|error| format!("cannot read the base at {base}: {error}"))?.into())
+            }
+            Call::PutBase { session, offset, part } => {
+                self.uploads.add(session, offset, part).map(|()| Reply::Done)?
+            }
+            Call::FoundFromBase(spec) => {
+                self.check_site(&spec)?;
+                self.uploads.finish(spec.id()).map(|()| Reply::Done)?
+            }
+            Call::ReadLog { session, from } => match log.read(session, from, PART_BYTES) {
+                Ok(entries) if entries.is_empty() => {
+                    return Err(format!("its log does not hold entry {from}"));
+                }
+                entries => {
+                    Reply::Entries(entries.map_err(|error| format!("cannot read entry {from}: {error}"))?)
+                }
+            },
+        })
+    }
+}

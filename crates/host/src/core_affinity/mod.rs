@@ -1,0 +1,132 @@
+//! Gives a busy live thread a core of its own, while the machine has room.
+//!
+//! Linux often wakes a thread onto a busy core though others are idle, and every input waits for a live
+//! thread five times over. So the affinity thread [`claims`] a core for it, keeps the process's other threads off
+//! every core that is claimed, and starts a [`stall_watchdog`] for intruders. All of this is a hint to the
+//! scheduler, and whatever fails is left undone.
+
+mod claims;
+mod stall_watchdog;
+
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use statite_sys::{Slices, prefer, time_run_by};
+
+use self::claims::Claims;
+use self::stall_watchdog::StallWatchdog;
+
+/// With fewer, none can be spared.
+const LEAST_CORES: usize = 8;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The same on a host that has nothing to do.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A live thread that runs for less of the time than this has nothing to do.
+const IDLE: f32 = 0.003;
+
+/// Keeps the calling thread off the cores that hosts which were given the same ones may claim.
+pub fn keep_off_live_cores() {
+    confine(None, divide(&given_cores()).1);
+}
+
+/// The process must be one host's alone.
+pub(crate) fn start(live: Pid) -> io::Result<()> {
+    let cores = given_cores();
+    if !divide(&cores).0.is_empty() {
+        thread::Builder::new().name("core-affinity".into()).spawn(move || serve(live, &cores))?;
+    }
+    Ok(())
+}
+
+fn serve(live: Pid, cores: &[usize]) -> Option<()> {
+    let (claimable, others) = divide(cores);
+    let mut claims = Claims::new("statite-core", claimable);
+    let (mut looked_at, mut ran, mut idle) = (Instant::now(), Duration::ZERO, None);
+    let (mut affinity, mut pause) = (Affinity { own: None, open: cores.to_vec() }, IDLE_INTERVAL);
+    let mut watchdog = StallWatchdog::new(live)?;
+    prefer(Slices::Short);
+    loop {
+        if claims.is_deserving() {
+            watchdog.watch(pause, affinity.home(), &affinity.open);
+        } else {
+            thread::sleep(pause);
+        }
+        let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+        let ran_before = std::mem::replace(&mut ran, time_run_by(live.as_raw_nonzero().get())?);
+        let busy = (ran - ran_before).div_duration_f32(span);
+        let is_idle = busy < IDLE && !claims.is_deserving();
+        pause = if is_idle { IDLE_INTERVAL } else { LOOK_EVERY };
+        let table = if is_idle { None } else { fs::read_to_string("/proc/stat").ok() };
+        let idle_before = std::mem::replace(&mut idle, table.map(|table| idle_time(&table, others)));
+        let Some((now, before)) = idle.zip(idle_before) else { continue };
+
+        claims.review(busy, now.saturating_sub(before).div_duration_f32(span));
+        let open = cores.iter().copied().filter(|&core| !claims.is_taken(core)).collect();
+        let wanted = Affinity { own: claims.own(), open };
+        if wanted != affinity {
+            affinity = wanted;
+            for thread in threads() {
+                confine(Some(thread), if thread == live { affinity.home() } else { &affinity.open });
+            }
+        }
+    }
+}
+
+#[derive(PartialEq)]
+struct Affinity {
+    own: Option<usize>,
+    /// The cores that no host has claimed.
+    open: Vec<usize>,
+}
+
+impl Affinity {
+    /// Where the live thread runs.
+    fn home(&self) -> &[usize] {
+        if self.own.is_some() { self.own.as_slice() } else { &self.open }
+    }
+}
+
+/// Into those that may be claimed, and the others.
+fn divide(cores: &[usize]) -> (&[usize], &[usize]) {
+    cores.split_at(if cores.len() < LEAST_CORES { 0 } else { cores.len() / 3 })
+}
+
+fn given_cores() -> Vec<usize> {
+    let given = sched_getaffinity(None).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| given.is_set(core)).collect()
+}
+
+fn confine(thread: Option<Pid>, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    sched_setaffinity(thread, &set).ok();
+}
+
+fn threads() -> impl Iterator<Item = Pid> {
+    let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+}
+
+/// The mean over `cores`, from the text of `/proc/stat`.
+fn idle_time(table: &str, cores: &[usize]) -> Duration {
+    const TICK: Duration = Duration::from_millis(10);
+    let idle = |row: &str| {
+        let mut words = row.strip_prefix("cpu")?.split(' ');
+        words.next()?.parse().ok().filter(|core| cores.contains(core))?;
+        // Waiting for a disk is idle too. Work at a low priority is not: it gets a share of the fullest machine.
+        words.skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+    };
+    TICK.mul_f64(table.lines().filter_map(idle).sum::<u64>() as f64 / cores.len() as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_time_is_read_for_the_given_cores_only() {
+        let table = "cpu  9 9 9 999 9\ncpu0 9 9 9 500 9\ncpu1 9 9 9 30 10 9\ncpu2 9 9 9 20 0 9\nintr 1";
+        assert_eq!(idle_time(table, &[1, 2]), Duration::from_millis(300));
+    }
+}

@@ -1,0 +1,160 @@
+//! The fault injector inside a host's process: the machine as the host sees it, with its faults.
+//!
+//! The host is the production one, and cannot tell a fault injector from a real machine. What a fault injector reports
+//! aims faults and explains results; no promise is judged by it.
+
+mod disk;
+mod processor;
+pub(crate) mod wire;
+
+use std::io::{self, BufReader};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::{Signal, raise};
+use parking_lot::{Condvar, Mutex};
+use statite_admin::FeedEvent;
+use statite_host::Environment;
+use statite_protocol::{Notice, SessionId};
+use statite_store::Disk;
+
+use self::disk::FaultyDisk;
+pub use self::processor::Processor;
+use self::processor::SharedProcessor;
+use self::wire::{Conditions, Order, Report, Setup, Trap};
+use crate::scenario::Phase;
+
+/// The lab answers a sprung trap within a millisecond. This only guards against a lab that is stuck.
+const LONGEST_HOLD: Duration = Duration::from_millis(250);
+
+pub struct FaultInjector {
+    line: Arc<Line>,
+    disk: Arc<FaultyDisk>,
+    conditions: Mutex<Conditions>,
+    processor: Option<SharedProcessor>,
+    traps: Mutex<Vec<Trap>>,
+    disarmed: Condvar,
+}
+
+/// The way back to the lab.
+struct Line(Mutex<UnixStream>);
+
+impl Line {
+    fn report(&self, report: &Report) {
+        // If the lab has gone, the thread that reads orders ends the process.
+        let _ = wire::send(&self.0.lock(), report);
+    }
+}
+
+impl FaultInjector {
+    /// Joins the lab that started this process, whose socket is standard input. From now on the
+    /// process dies when the lab does.
+    pub fn attach() -> io::Result<Arc<Self>> {
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let mut orders = BufReader::new(socket.try_clone()?);
+        let Setup { volatile, conditions, traps } =
+            wire::receive(&mut orders).ok_or_else(|| io::Error::other("no lab is at standard input"))?;
+        let line = Arc::new(Line(Mutex::new(socket)));
+        let felt = line.clone();
+        let disk = Arc::new(FaultyDisk::new(volatile, move || felt.report(&Report::DiskFelt)));
+        disk.set(&conditions);
+        let processor = conditions.cores.map(SharedProcessor::new);
+        let (conditions, traps) = (Mutex::new(conditions), Mutex::new(traps));
+        let fault_injector =
+            Arc::new(Self { line, disk, conditions, processor, traps, disarmed: Condvar::new() });
+
+        let obeying = fault_injector.clone();
+        thread::Builder::new().name("fault-injector".into()).spawn(move || {
+            while let Some(order) = wire::receive(&mut orders) {
+                obeying.obey(order);
+            }
+            die();
+        })?;
+        Ok(fault_injector)
+    }
+
+    /// To be called once the host has started.
+    pub fn listening(&self) {
+        self.line.report(&Report::Listening);
+    }
+
+    fn obey(&self, order: Order) {
+        match order {
+            Order::Conditions(conditions) => {
+                self.disk.set(&conditions);
+                *self.conditions.lock() = conditions;
+            }
+            Order::Arm(trap) => self.traps.lock().push(trap),
+            Order::Disarm(id) => {
+                self.traps.lock().retain(|trap| trap.id != id);
+                self.disarmed.notify_all();
+            }
+            Order::LosePower => self.disk.lose_power(die),
+        }
+    }
+}
+
+fn die() {
+    let _ = raise(Signal::SIGKILL);
+}
+
+fn phase_of(notice: &Notice) -> Option<Phase> {
+    match notice {
+        Notice::Seeding { .. } => Some(Phase::Seeding),
+        Notice::CrewChanged(crew) if crew.is_joint() => Some(Phase::CrewChange),
+        Notice::Fencing { .. } => Some(Phase::Fence),
+        Notice::TookOver { fenced_from: Some(_), .. } => Some(Phase::AfterFence),
+        _ => None,
+    }
+}
+
+impl Environment for FaultInjector {
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        let offset_s = self.conditions.lock().clock_offset_s;
+        let (now, offset) = (SystemTime::now(), Duration::from_secs_f64(offset_s.abs()));
+        if offset_s < 0.0 { now - offset } else { now + offset }
+    }
+
+    fn speed(&self) -> f64 {
+        let Conditions { speed, calibration, .. } = *self.conditions.lock();
+        calibration.map_or(speed, |factor| speed.min(1.0) * factor)
+    }
+
+    fn least_turn_time(&self) -> Duration {
+        self.conditions.lock().least_turn_time
+    }
+
+    fn cores(&self) -> Option<u32> {
+        self.conditions.lock().cores.map(u32::from)
+    }
+
+    fn wait_for_core(&self, began: Instant, work: Duration) {
+        self.processor.iter().for_each(|processor| processor.wait(began, work));
+    }
+
+    fn observe(&self, session: SessionId, notice: &Notice) {
+        self.line.report(&Report::Notice(session, notice.clone()));
+        let mut traps = self.traps.lock();
+        let springs =
+            |trap: &&Trap| Some(trap.phase) == phase_of(notice) && trap.session.is_none_or(|s| s == session);
+        if let Some(&Trap { id, .. }) = traps.iter().find(springs) {
+            self.line.report(&Report::Sprung(id, session, notice.clone()));
+            self.disarmed.wait_while_for(&mut traps, |traps| traps.iter().any(|t| t.id == id), LONGEST_HOLD);
+        }
+    }
+
+    fn explain(&self, session: SessionId, what: &FeedEvent) {
+        self.line.report(&Report::Explained(session, what.clone()));
+    }
+
+    fn app_log(&self, session: SessionId, line: &str) {
+        self.line.report(&Report::AppLog(session, line.to_owned()));
+    }
+}

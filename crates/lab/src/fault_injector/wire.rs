@@ -1,0 +1,81 @@
+//! What the lab and a fault injector say to each other: one line of JSON each, over a socket pair.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::num::NonZeroU32;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use statite_admin::FeedEvent;
+use statite_protocol::{Notice, SessionId};
+
+use crate::scenario::Phase;
+
+/// The first thing that a fault injector is told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Setup {
+    /// Keep writes in memory until they are synced, so that a power loss can drop them.
+    pub volatile: bool,
+    pub conditions: Conditions,
+    pub traps: Vec<Trap>,
+}
+
+/// The state of the machine under a host. It outlasts the host's restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Conditions {
+    pub speed: f64,
+    /// What the speed is multiplied by, if it is relative to another processor than this machine's.
+    pub calibration: Option<f64>,
+    pub least_turn_time: Duration,
+    pub cores: Option<NonZeroU32>,
+    pub clock_offset_s: f64,
+    pub disk_full: bool,
+    pub sync_delay: Duration,
+}
+
+/// Holds a host still as a session enters a phase, so that a fault lands exactly there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Trap {
+    pub id: TrapId,
+    /// `None` is any session.
+    pub session: Option<SessionId>,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TrapId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Conditions(Conditions),
+    Arm(Trap),
+    /// Also lets a host that the trap holds go on.
+    Disarm(TrapId),
+    LosePower,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Report {
+    /// The host has read its disk and bound its sockets.
+    Listening,
+    Notice(SessionId, Notice),
+    Sprung(TrapId, SessionId, Notice),
+    /// A full or slow disk has been felt for the first time since the conditions changed.
+    DiskFelt,
+    Explained(SessionId, FeedEvent),
+    AppLog(SessionId, String),
+}
+
+pub(crate) fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    socket.write_all(&line)
+}
+
+/// `None` once the other side has gone.
+pub(crate) fn receive<T: DeserializeOwned>(socket: &mut BufReader<UnixStream>) -> Option<T> {
+    let mut line = String::new();
+    socket.read_line(&mut line).ok()?;
+    serde_json::from_str(&line).ok()
+}

@@ -1,0 +1,123 @@
+//! Where everything that hosts say of themselves arrives.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crossbeam_channel::Sender;
+use parking_lot::Mutex;
+use statite_protocol::{HostId, Notice, SessionId, Term};
+use statite_sky::{CellId, ProcessId, SkyTime};
+
+use crate::clock::Clock;
+use crate::cluster::Watcher;
+use crate::fault_injector::wire::{Report, Trap};
+use crate::feed::{Event, Feed};
+use crate::roles::Roles;
+use crate::seedings::Seedings;
+
+/// Enough to recognise any source that could still have a request on its way.
+const SOURCES_KEPT: usize = 16;
+
+pub(crate) struct HostReports {
+    clock: Clock,
+    feed: Arc<Feed>,
+    sessions: Mutex<BTreeMap<SessionId, Story>>,
+    pub traps: Mutex<Vec<(Trap, Sender<Sprung>)>>,
+    pub crashes: Mutex<Vec<String>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Story {
+    pub cell: CellId,
+    pub roles: Roles,
+    pub seedings: Seedings,
+    pub sources: BTreeMap<Term, HostId>,
+}
+
+/// A host that a trap holds, and what it had just said.
+pub(crate) struct Sprung {
+    pub host: HostId,
+    pub session: SessionId,
+    pub notice: Notice,
+}
+
+impl HostReports {
+    pub fn new(clock: Clock, feed: Arc<Feed>) -> Self {
+        Self { clock, feed, sessions: Mutex::default(), traps: Mutex::default(), crashes: Mutex::default() }
+    }
+
+    pub fn story<T>(&self, session: SessionId, read: impl FnOnce(&mut Story) -> T) -> T {
+        read(self.sessions.lock().entry(session).or_default())
+    }
+
+    pub fn hear(
+        &self,
+        at: SkyTime,
+        ProcessId { host, cell }: ProcessId,
+        session: SessionId,
+        notice: &Notice,
+    ) {
+        self.story(session, |story| {
+            story.cell = cell;
+            story.roles.note(host, notice);
+            story.seedings.note(at, host, notice);
+            if let Notice::TookOver { term, .. } = *notice {
+                story.took_over(term, host);
+            }
+        });
+    }
+
+    pub fn roles(&self, session: SessionId) -> Roles {
+        self.story(session, |story| story.roles.clone())
+    }
+
+    pub fn cell(&self, session: SessionId) -> CellId {
+        self.story(session, |story| story.cell)
+    }
+
+    /// Also those that the lab did not create.
+    pub fn session_ids(&self) -> Vec<SessionId> {
+        self.sessions.lock().keys().copied().collect()
+    }
+}
+
+impl Story {
+    fn took_over(&mut self, term: Term, host: HostId) {
+        self.sources.insert(term, host);
+        if self.sources.len() > SOURCES_KEPT {
+            self.sources.pop_first();
+        }
+    }
+}
+
+impl Watcher for HostReports {
+    fn report(&self, process: ProcessId, report: Report) {
+        let ProcessId { host, cell } = process;
+        match report {
+            Report::Notice(id, notice) => {
+                self.hear(self.clock.now(), process, id, &notice);
+                self.feed.publish(Event::Notice { host, cell, id, notice });
+            }
+            Report::Sprung(id, session, notice) => {
+                if let Some((_, waiting)) = self.traps.lock().iter().find(|(trap, _)| trap.id == id) {
+                    // Only the first host to spring a trap counts.
+                    let _ = waiting.try_send(Sprung { host, session, notice });
+                }
+            }
+            Report::Explained(id, what) => self.feed.publish(Event::Explained { host, id, what }),
+            Report::AppLog(id, line) => self.feed.publish(Event::AppLog { host, id, line }),
+            Report::Listening | Report::DiskFelt => {}
+        }
+    }
+
+    fn crashed(&self, process: ProcessId, how: String) {
+        self.crashes
+            .lock()
+            .push(format!("{process} crashed at {:.3} s: {how}", self.clock.now().as_secs_f64()));
+        self.feed.publish(Event::Crashed { host: process.host, cell: process.cell, how });
+    }
+
+    fn traps(&self) -> Vec<Trap> {
+        self.traps.lock().iter().map(|(trap, _)| *trap).collect()
+    }
+}

@@ -1,0 +1,131 @@
+//! A session's data on a host that has no identity in its crew: what a restart leaves.
+//!
+//! The host cannot tell whether its disk is current, so a recovered replica never votes and never serves. It
+//! is reused when the host is invited back, counted when the whole crew is recovered, and deleted
+//! only on a source's word.
+
+use std::time::Duration;
+
+use super::recovery::{Finding, Own, Recovery};
+use crate::context::{Context, Need};
+use crate::member::{Damage, Projection, ReplicaMetadata};
+use crate::wire::{Holding, Reason, Role, SessionStatus, State};
+use crate::{Ending, MemberId, Needs, Position, StoredLog, Time};
+
+/// A recovery, or an invitation back, follows a sealing within this if it comes at all.
+const COPY_LIFE: Duration = Duration::from_secs(10);
+
+pub(super) struct RecoveredReplica {
+    pub metadata: ReplicaMetadata,
+    pub log: StoredLog,
+    pub damage: Damage,
+    pub bases: Vec<Position>,
+    pub needs: Needs,
+    pub recovery: Recovery,
+    pub wake: Time,
+    /// The live copy of a member that was sealed, and until when it is kept. Like a base, it is valid
+    /// under any identity whose log contains its position.
+    copy: Option<(Projection, Time)>,
+    lost: bool,
+}
+
+impl RecoveredReplica {
+    pub fn new(
+        ctx: &mut Context,
+        metadata: ReplicaMetadata,
+        log: StoredLog,
+        mut bases: Vec<Position>,
+        needs: Needs,
+    ) -> Self {
+        bases.sort();
+        let recovery =
+            Recovery::new(ctx, &metadata, bases.iter().copied().fold(log.end(), Position::max), false);
+        Self {
+            metadata,
+            log,
+            damage: Damage::default(),
+            bases,
+            needs,
+            recovery,
+            wake: ctx.now,
+            copy: None,
+            lost: false,
+        }
+    }
+
+    pub fn keep_copy(&mut self, now: Time, copy: Projection) {
+        self.copy = Some((copy, now + COPY_LIFE));
+    }
+
+    /// How far behind the copy is has to be measured afresh.
+    pub fn take_copy(&mut self) -> Option<Projection> {
+        let (mut copy, _) = self.copy.take()?;
+        copy.meter.jumped();
+        Some(copy)
+    }
+
+    pub fn base(&self) -> Option<Position> {
+        let all = self.bases.iter().rev().copied().chain([Position::GENESIS]);
+        all.into_iter().find(|&base| self.damage.allows(&self.log, base))
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context) -> Option<Finding> {
+        if let Some(tombstone) = self.metadata.tombstone.clone() {
+            return Some(Finding::Ended(tombstone));
+        }
+        if self.copy.take_if(|(_, until)| ctx.is_due(*until)).is_some() {
+            ctx.need(Need::DropCopy(ctx.session));
+        }
+        let own = Own {
+            log: &self.log,
+            readable_after: self.damage.readable_after(&self.log),
+            has_base: self.base().is_some(),
+        };
+        let finding = self.recovery.poll(ctx, Some(own));
+        self.lost = matches!(finding, Some(Finding::Lost));
+        finding
+    }
+
+    pub fn holding(&self, spare: MemberId) -> Holding {
+        Holding::Recovered {
+            crew: self.recovery.crew().clone(),
+            log: self.log.end(),
+            has_base: self.base().is_some(),
+            spare,
+        }
+    }
+
+    /// What to tell a client that asks here, unless the session is known to be elsewhere.
+    pub fn reason(&self) -> Option<Reason> {
+        let reason = if self.lost { Reason::Ended(Ending::Lost) } else { Reason::Recovering };
+        (!self.recovery.hears_of_life()).then_some(reason)
+    }
+
+    pub fn status(&self, ctx: &Context) -> SessionStatus {
+        let spec = &self.metadata.spec;
+        SessionStatus {
+            session: ctx.session,
+            name: spec.name.clone(),
+            site: spec.site,
+            bundle: self.metadata.versions.current,
+            upgrades: None,
+            restored_from: spec.ancestors.iter().map(|ancestor| ancestor.session).collect(),
+            role: Role::Recovered,
+            term: self.log.end().term,
+            crew: self.recovery.crew().clone(),
+            log_start: self.log.start.index,
+            log_end: self.log.end(),
+            committed: self.log.start.index,
+            base: self.base(),
+            lag: None,
+            needs: self.needs,
+            clients: 0,
+            state: Some(if self.lost {
+                State::Lost
+            } else {
+                State::Recovering { silent: self.recovery.silent_hosts() }
+            }),
+            unanswered_effects: 0,
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! A host's replica of one session, as follower or as source, under a live identity.
+
+use std::time::Duration;
+
+use super::recovery::{Finding, Recovery};
+use super::shedding::{Claim, Priority};
+use super::state;
+use crate::context::{Context, Host};
+use crate::member::{Member, Requirements, Urgency};
+use crate::source::{Departure, Handover, Source};
+use crate::wire::{
+    ClientMessage, Directive, Duty, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
+    SessionStatus, Tombstone, Welcome,
+};
+use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, SessionId, TICK, Term, Time};
+
+/// Without a leader for this long, a member asks what has become of the session.
+const PROBE_AFTER: Duration = Duration::from_millis(500);
+/// The other founders may be slow to hear that there is a session at all.
+const FOUNDING_GRACE: Duration = Duration::from_secs(10);
+pub(super) struct Replica {
+    pub member: Member,
+    pub source: Option<Source>,
+    pub recovery: Option<Recovery>,
+    /// When this replica must next be polled.
+    pub wake: Time,
+    directive: Option<Directive>,
+    duty: Duty,
+    handover: Handover,
+    founding: Option<Founding>,
+    next_tick: Time,
+    probe_at: Time,
+}
+
+/// Makes this member the first to stand, once every other has joined.
+struct Founding {
+    absent: Vec<MemberId>,
+}
+
+/// How a replica ends.
+pub(super) enum Exit {
+    /// The identity is given up and the data kept.
+    Seal,
+    Retire(Tombstone),
+}
+
+impl Replica {
+    pub fn new(now: Time, member: Member) -> Self {
+        let is_new = member.consensus.crew().since == Position::GENESIS;
+        Self {
+            member,
+            source: None,
+            recovery: None,
+            wake: now,
+            directive: None,
+            duty: Duty::Follower,
+            handover: Handover::default(),
+            founding: None,
+            next_tick: now + TICK,
+            probe_at: now + if is_new { FOUNDING_GRACE } else { PROBE_AFTER },
+        }
+    }
+
+    /// A recovery waits for all of the others to join, not just a majority: each host holds
+    /// only one replica, so no other recovery that relied on any of their answers can then succeed.
+    pub fn found(&mut self, await_others: bool) {
+        let me = self.member.consensus.me;
+        let others = self.member.consensus.crew().electors().filter(|&member| await_others && member != me);
+        self.founding = Some(Founding { absent: others.collect() });
+    }
+
+    pub fn on_client(&mut self, ctx: &mut Context, client: ClientId, message: ClientMessage) {
+        match message {
+            ClientMessage::Hello(hello) => {
+                self.member.on_hello(ctx.now, client, hello);
+                let consensus = &self.member.consensus;
+                let (term, crew) = (consensus.term(), consensus.crew());
+                // A recovery that has not committed may be forgotten, and the next take a lower term.
+                let recovery =
+                    if consensus.committed() >= crew.since.index { crew.reformed } else { Term(0) };
+                ctx.reply(client, HostMessage::Crew { term, hosts: crew.hosts(), recovery });
+            }
+            ClientMessage::Goodbye => self.member.on_goodbye(client),
+            ClientMessage::Inputs(inputs) => {
+                let consensus = &self.member.consensus;
+                match consensus.leader().or(self.handover.successor()) {
+                    Some(leader) if leader != consensus.me && !self.handover.has_arrived() => {
+                        ctx.tell(consensus.me, leader, MemberMessage::Forward { client, inputs });
+                    }
+                    _ => self.take_inputs(ctx.now, client, inputs),
+                }
+            }
+        }
+    }
+
+    fn take_inputs(&mut self, now: Time, client: ClientId, inputs: Inputs) {
+        let untaken = match &mut self.source {
+            Some(source) => source.on_inputs(now, &self.member, client, inputs),
+            None => self.handover.has_arrived().then_some(inputs),
+        };
+        untaken.into_iter().for_each(|inputs| self.handover.hold(client, inputs));
+    }
+
+    pub fn on_member(&mut self, ctx: &mut Context, from: MemberId, message: MemberMessage) {
+        let consensus = &mut self.member.consensus;
+        match message {
+            MemberMessage::Raft(message) => consensus.step(ctx, from, message),
+            MemberMessage::Relay(relay) => consensus.relay(from, relay),
+            MemberMessage::Fence(fence) => self.handover.on_fence(ctx, consensus, from, fence),
+            MemberMessage::Directive(directive) => {
+                if directive.term == consensus.term() && !consensus.is_leader() {
+                    self.on_directive(ctx, from, directive);
+                }
+            }
+            MemberMessage::Report(report) => {
+                if let Some(source) = &mut self.source {
+                    source.on_report(ctx.now, from, report);
+                }
+            }
+            MemberMessage::Joined => {
+                self.founding
+                    .iter_mut()
+                    .for_each(|founding| founding.absent.retain(|&member| member != from));
+            }
+            MemberMessage::Forward { client, inputs } => self.take_inputs(ctx.now, client, inputs),
+        }
+        self.follow_raft(ctx, None);
+    }
+
+    fn on_directive(&mut self, ctx: &mut Context, from: MemberId, directive: Directive) {
+        if std::mem::replace(&mut self.duty, directive.duty) != directive.duty {
+            ctx.notice(Notice::Duty(directive.duty));
+        }
+        let member = &mut self.member;
+        if directive.via_site {
+            ctx.route_via_site(member.consensus.spec.site, from.host(), from.host());
+        }
+        member.set_needs(directive.needs);
+        let requirements = Requirements {
+            donors: &directive.donors,
+            urgency: Urgency {
+                within: directive.seed_within,
+                vital: matches!(directive.duty, Duty::Successor { .. }),
+            },
+            waits_to_load: directive.waits_to_load,
+            trim_through: directive.trim_through,
+            turn_rate: directive.turn_rate,
+            catching_up: directive.catching_up,
+            bundle: directive.bundle,
+        };
+        member.source_is_stopped = directive.is_stopped;
+        member.keep_up(ctx, &requirements);
+
+        let report = Report {
+            stamp: ctx.now,
+            echo: directive.stamp,
+            crew: member.consensus.crew().since,
+            base: member.base().map(|base| base.index),
+            fetch: member.fetch(),
+            has_copy: member.copy().is_some(),
+            lag: member.lag(ctx.now),
+            load: member
+                .copy()
+                .and_then(|copy| copy.meter.load(directive.lasting_rate()))
+                .filter(|_| !member.is_paused),
+            clients: member.local_clients().keys().copied().collect(),
+            unserved: member.hears_complaint(),
+            draining: ctx.host.draining,
+            is_paused: member.is_paused,
+            bundle: member.preparation.ready(),
+            slow_disk_for: ctx.host.sync_times.slow_for(ctx.now),
+        };
+        ctx.tell(member.consensus.me, from, MemberMessage::Report(report));
+        self.directive = Some(directive);
+    }
+
+    pub fn on_copy(&mut self, ctx: &mut Context, report: CopyReport) {
+        match (report, &mut self.source) {
+            (CopyReport::Ran { ran, usage }, Some(source)) => {
+                source.on_ran(ctx, &mut self.member, ran, usage)
+            }
+            (report, _) => self.member.on_copy(ctx, report),
+        }
+    }
+
+    /// Makes this replica the source exactly when Raft says that it leads.
+    fn follow_raft(&mut self, ctx: &mut Context, fenced_from: Option<HostId>) {
+        let consensus = &self.member.consensus;
+        let leading = consensus.is_leader().then(|| consensus.term());
+        if self.source.take_if(|source| Some(source.term) != leading).is_some() {
+            self.step_down(ctx, None);
+        }
+        if leading.is_some() && self.source.is_none() {
+            self.source = Some(Source::new(ctx, &self.member, fenced_from));
+            self.handover.on_taking_over(ctx.now, &self.member, fenced_from);
+        }
+        if self.member.consensus.leader().is_some() {
+            self.founding = None;
+            self.handover.on_leader_known();
+        }
+    }
+
+    fn step_down(&mut self, ctx: &mut Context, stopped: Option<Duration>) {
+        (self.duty, self.directive) = (Duty::Standby, None);
+        self.handover.on_stepping_down();
+        ctx.notice(Notice::SteppedDown { stopped });
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context) -> Option<Exit> {
+        let tick = ctx.now >= self.next_tick;
+        if tick {
+            self.next_tick = ctx.now + TICK;
+            self.tick(ctx);
+        }
+        ctx.wake_at(self.next_tick);
+        if let Some(from) = self.handover.take_fence(ctx, &mut self.member.consensus) {
+            self.follow_raft(ctx, Some(from));
+        }
+
+        let near = matches!(self.duty, Duty::Successor { near: true, .. });
+        self.member.source_is_stopped |= self.source.is_some() || self.handover.has_arrived();
+        self.member.advance(ctx, near || self.source.is_some() || self.handover.has_arrived());
+        if !self.member.consensus.knows_closed()
+            && let Some(tombstone) = self.member.tombstone()
+        {
+            self.member.consensus.record_closed(ctx, tombstone);
+        }
+        let exit = self.lead(ctx, tick).or_else(|| self.probe(ctx));
+        self.follow_raft(ctx, None);
+
+        let (consensus, usual) = (&self.member.consensus, ctx.host.settings.longest_sync_delay);
+        let longest_delay = match (&self.source, &self.directive) {
+            (Some(source), _) => source.longest_sync_delay(&self.handover).min(usual),
+            (None, Some(directive)) if !directive.paces_commit && directive.term == consensus.term() => {
+                let is_learner = consensus.log().newest_crew().learners.contains(&consensus.me);
+                if is_learner { Duration::MAX } else { usual }
+            }
+            (None, _) => Duration::ZERO,
+        };
+        let sending = self.source.as_ref().map(Source::sending).unwrap_or_default();
+        self.member.consensus.flush(ctx, longest_delay, sending);
+        exit
+    }
+
+    fn tick(&mut self, ctx: &mut Context) {
+        self.member.forget_absent_local_clients(ctx.now);
+        let consensus = &mut self.member.consensus;
+        consensus.tick(ctx, self.duty);
+        match &self.founding {
+            Some(founding) if founding.absent.is_empty() && !consensus.is_campaigning() => {
+                consensus.stand(ctx)
+            }
+            Some(founding) => {
+                for &member in &founding.absent {
+                    let (spec, crew) = (consensus.spec.clone(), consensus.crew().clone());
+                    let start = consensus.log().outline.start;
+                    let welcome = Welcome { member, spec, crew, start, continues_from: start.index };
+                    ctx.send(member.host(), PeerBody::Welcome(Box::new(welcome)));
+                }
+            }
+            None => {}
+        }
+        self.handover.tick(ctx, consensus.me);
+        self.follow_raft(ctx, None);
+    }
+
+    fn lead(&mut self, ctx: &mut Context, tick: bool) -> Option<Exit> {
+        let source = self.source.as_mut()?;
+        if source.open(ctx.now, &mut self.member) {
+            for (client, inputs) in self.handover.take_held() {
+                source.on_inputs(ctx.now, &self.member, client, inputs);
+            }
+        }
+        let me = self.member.consensus.me;
+        match source.poll(ctx, &mut self.member, &mut self.handover, tick)? {
+            Departure::Fenced { to, stopped } => {
+                for (client, inputs) in self.source.take()?.into_unrun_inputs() {
+                    ctx.tell(me, to, MemberMessage::Forward { client, inputs });
+                }
+
+                self.step_down(ctx, Some(stopped));
+                None
+            }
+            Departure::Disbanded(tombstone) => {
+                for member in self.member.consensus.crew().members().filter(|&member| member != me) {
+                    ctx.send(
+                        member.host(),
+                        PeerBody::Release { member, tombstone: Box::new(tombstone.clone()) },
+                    );
+                }
+                Some(Exit::Retire(tombstone))
+            }
+        }
+    }
+
+    /// A member without a leader may have been removed, or its crew may have lost its majority.
+    fn probe(&mut self, ctx: &mut Context) -> Option<Exit> {
+        let consensus = &self.member.consensus;
+        if consensus.hears_leader() {
+            (self.recovery, self.probe_at) = (None, ctx.now + PROBE_AFTER);
+        }
+        if ctx.now < self.probe_at {
+            return None;
+        }
+        let recovery = self
+            .recovery
+            .get_or_insert_with(|| Recovery::new(ctx, &consensus.metadata(), consensus.end(), true));
+        match recovery.poll(ctx, None)? {
+            Finding::Ended(tombstone) => Some(Exit::Retire(tombstone)),
+            Finding::NoMajority => Some(Exit::Seal),
+            Finding::Reform(_) | Finding::Lost => None,
+        }
+    }
+
+    pub fn claim(&self, session: SessionId, host: &Host) -> Claim {
+        let (needs, is_serving) = (self.member.needs(), self.source.is_some());
+        let priority = match self.duty {
+            _ if is_serving => Priority::Service,
+            Duty::Successor { .. } => Priority::Service,
+            Duty::Standby if !self.member.source_is_stopped => Priority::Standby,
+            Duty::Standby | Duty::Follower => Priority::Follower,
+        };
+        // A copy is one thread.
+        let cores = host.busy_share(&needs).min(1.0);
+        let is_running = !self.member.is_paused;
+        Claim { session, priority, cores, state_bytes: needs.state_bytes, is_running, is_serving }
+    }
+
+    pub fn holding(&self) -> Holding {
+        let consensus = &self.member.consensus;
+        let leader = consensus.leader().filter(|_| consensus.hears_leader()).map(MemberId::host);
+        Holding::Replica { member: consensus.me, crew: consensus.log().newest_crew().clone(), leader }
+    }
+
+    pub fn term(&self) -> Term {
+        self.member.consensus.term()
+    }
+
+    pub fn status(&self, ctx: &Context) -> SessionStatus {
+        let (member, consensus) = (&self.member, &self.member.consensus);
+
+        SessionStatus {
+            session: ctx.session,
+            name: consensus.spec.name.clone(),
+            site: consensus.spec.site,
+            bundle: member.bundle(),
+            upgrades: member.ledger().map(|ledger| ledger.upgrades.attempts),
+            restored_from: consensus.spec.ancestors.iter().map(|ancestor| ancestor.session).collect(),
+            role: self.source.as_ref().map_or(Role::Follower(self.duty), |source| source.role(ctx.now)),
+            term: self.term(),
+            crew: consensus.crew().clone(),
+            log_start: consensus.log().outline.start.index,
+            log_end: consensus.end(),
+            committed: consensus.committed(),
+            base: member.base(),
+            lag: member.lag(ctx.now),
+            needs: member.needs(),
+            clients: member.local_clients().len(),
+            state: state::of(ctx, &self.member, self.source.as_ref()),
+            unanswered_effects: self.member.ledger().map_or(0, Ledger::unanswered_effects),
+        }
+    }
+}

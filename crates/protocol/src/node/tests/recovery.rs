@@ -1,0 +1,207 @@
+use super::metadata;
+use crate::context::Host;
+use crate::fixtures::{at, crew, joint_crew, member, ms, outline, restarted};
+use crate::node::recovery::{Finding, Own, Recovery};
+use crate::wire::{Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
+use crate::{Action, Crew, Ending, HostId, MemberId, Position, SessionId, Settings};
+
+/// Host 0, asking since 1000 ms. Once it has restarted, its log runs from 3@1 to 9@1.
+struct Asker {
+    recovery: Recovery,
+    host: Host,
+    now: u64,
+    alive: bool,
+    has_base: bool,
+    round: u64,
+    /// Whom the last poll asked.
+    asked: Vec<u32>,
+}
+
+impl Asker {
+    fn new(crew: Crew, alive: bool) -> Self {
+        let mut host = Host::new(HostId(0), Settings::default(), 0);
+        let recovery = Recovery::new(
+            &mut host.at(ms(1000), SessionId::default()),
+            &metadata(crew),
+            Position::GENESIS,
+            alive,
+        );
+        let mut asker =
+            Self { recovery, host, now: 1000, alive, has_base: true, round: 0, asked: Vec::new() };
+        asker.poll(1000);
+        asker
+    }
+
+    fn poll(&mut self, now: u64) -> Option<Finding> {
+        let (log, mut actions) = (outline(at(1, 3), at(1, 9)), Vec::new());
+        let own = (!self.alive).then_some(Own {
+            log: &log,
+            readable_after: log.start.index,
+            has_base: self.has_base,
+        });
+        let finding = self.recovery.poll(&mut self.host.at(ms(now), SessionId::default()), own);
+        self.host.drain(&mut actions);
+        (self.now, self.asked) = (now, Vec::new());
+        for action in actions {
+            let Action::Send { to, message: PeerMessage { body: PeerBody::RecoveryProbe(probe), .. } } =
+                action
+            else {
+                unreachable!()
+            };
+            self.round = probe.round;
+            self.asked.push(to.0);
+        }
+        finding
+    }
+
+    fn hear(&mut self, from: u32, round: u64, holding: Holding) {
+        self.recovery.on_probe_reply(ms(self.now), HostId(from), ProbeReply { round, holding });
+    }
+
+    /// What it finds once hosts 1, 2 and so on have given these answers to its last round.
+    fn finds<const N: usize>(&mut self, answers: [Option<Holding>; N]) -> Option<Finding> {
+        for (from, answer) in (1..).zip(answers) {
+            answer.into_iter().for_each(|holding| self.hear(from, self.round, holding));
+        }
+        self.poll(self.now)
+    }
+}
+
+fn three() -> Crew {
+    crew(at(1, 2), &[0, 1, 2])
+}
+
+fn replica(member: MemberId, leader: Option<u32>) -> Option<Holding> {
+    Some(Holding::Replica { member, crew: three(), leader: leader.map(HostId) })
+}
+
+fn disk(host: u32, log: Position, has_base: bool) -> Option<Holding> {
+    Some(Holding::Recovered { crew: three(), log, has_base, spare: restarted(host) })
+}
+
+fn nothing(host: u32) -> Option<Holding> {
+    Some(Holding::Nothing { spare: restarted(host) })
+}
+
+fn retired(crew: Crew, ending: Option<Ending>) -> Holding {
+    Holding::Retired(Tombstone { crew, ending, progress: None, owner: None })
+}
+
+#[test]
+fn it_asks_ten_times_a_second_and_less_often_once_nobody_has_answered_for_20_s() {
+    let mut asker = Asker::new(three(), false);
+    assert_eq!(asker.asked, [1, 2]);
+    let asks = |asker: &mut Asker, now| {
+        asker.poll(now);
+        !asker.asked.is_empty()
+    };
+    let times = [1099, 1100, 20_900, 21_000, 21_499, 21_500, 21_999, 22_000];
+    assert_eq!(times.map(|now| asks(&mut asker, now)), [false, true, true, true, false, true, false, true]);
+    asker.finds([nothing(1)]);
+    assert_eq!([22_500, 22_600].map(|now| asks(&mut asker, now)), [true, true]);
+}
+
+/// An answer to an earlier process, or about an earlier crew, may be of a log that has grown since.
+#[test]
+fn an_answer_counts_only_if_it_is_to_a_round_of_this_recovery_and_for_one_second() {
+    let mut asker = Asker::new(three(), false);
+    for round in [asker.round - 1, asker.round + 1] {
+        asker.hear(1, round, nothing(1).unwrap());
+    }
+    assert_eq!(asker.recovery.silent_hosts(), [1, 2].map(HostId));
+    asker.finds([nothing(1)]);
+    let silent_at = |now| {
+        asker.poll(now);
+        asker.recovery.silent_hosts().len()
+    };
+    assert_eq!([1999, 2000].map(silent_at), [1, 2]);
+}
+
+#[test]
+fn an_answer_that_was_overtaken_is_ignored() {
+    let mut asker = Asker::new(three(), false);
+    let first = asker.round;
+    asker.finds([nothing(1)]);
+    asker.poll(1100);
+    asker.finds([replica(restarted(1), Some(2))]);
+    asker.hear(1, first, nothing(1).unwrap());
+    assert!(asker.recovery.hears_of_life());
+}
+
+#[test]
+fn it_follows_a_newer_crew_and_asks_everyone_in_it_afresh() {
+    let mut asker = Asker::new(three(), false);
+    for no_news in [crew(at(1, 1), &[3, 4, 5]), crew(at(1, 2), &[3, 4, 5]), crew(at(1, 3), &[])] {
+        asker.finds([Some(retired(no_news, None)), nothing(2)]);
+        assert_eq!(asker.recovery.crew(), &three());
+    }
+    asker.finds([Some(retired(crew(at(1, 3), &[1, 2, 3]), None))]);
+    assert_eq!(asker.asked, [1, 2, 3]);
+    assert_eq!(asker.recovery.silent_hosts(), [1, 2, 3].map(HostId));
+    let older = |host| disk(host, at(1, 8), true);
+    assert!(asker.finds([older(1), older(2), older(3)]).is_none(), "only that crew's hosts recover it");
+}
+
+#[test]
+fn an_ending_that_one_host_reports_is_not_forgotten_for_anothers_answer() {
+    let answers = [Some(Ending::Closed), None].map(|ending| Some(retired(three(), ending)));
+    assert!(matches!(Asker::new(three(), false).finds(answers), Some(Finding::Ended(_))));
+}
+
+#[test]
+fn a_member_gives_up_only_when_a_majority_of_identities_are_known_to_be_dead() {
+    let gives_up = |crew, answers| matches!(Asker::new(crew, true).finds(answers), Some(Finding::NoMajority));
+    assert!(gives_up(three(), [nothing(1), replica(restarted(2), None)]));
+    assert!(!gives_up(three(), [nothing(1), replica(member(2), None)]));
+    assert!(!gives_up(three(), [nothing(1), None]));
+    let with_its_former_self = Crew { voters: vec![restarted(0), member(1), member(2)], ..three() };
+    assert!(gives_up(with_its_former_self, [nothing(1), None]));
+}
+
+#[test]
+fn a_member_also_gives_up_when_everyone_has_answered_for_two_seconds_and_nobody_leads() {
+    let gives_up_at = |answers: [Option<Holding>; 2]| {
+        let mut asker = Asker::new(three(), true);
+        (1000..5000).step_by(100).find(|&now| asker.poll(now).or(asker.finds(answers.clone())).is_some())
+    };
+    assert_eq!(gives_up_at([replica(member(1), None), replica(member(2), None)]), Some(3100));
+    assert_eq!(gives_up_at([replica(member(1), None), replica(member(2), Some(2))]), None);
+    assert_eq!(gives_up_at([replica(member(1), None), None]), None);
+}
+
+#[test]
+fn the_host_with_the_most_advanced_log_recovers_the_crew_under_fresh_identities() {
+    let finding = Asker::new(three(), false).finds([disk(1, at(1, 8), true), nothing(2)]);
+    let Some(Finding::Reform(crew)) = finding else { panic!("it did not recover the crew") };
+    assert_eq!((crew.since, crew.gaps), (at(crew.reformed.0, 10), vec![(at(1, 9), crew.reformed)]));
+    assert!(crew.reformed.0 > 1_000_000 && crew.voters[0] != member(0));
+    assert_eq!(crew.voters[1..], [restarted(1), restarted(2)]);
+}
+
+#[test]
+fn a_recovery_waits_while_any_host_is_silent_or_live_or_holds_more() {
+    for third in [None, replica(member(2), None), disk(2, at(2, 4), false), disk(1, at(1, 8), true)] {
+        let finding = Asker::new(three(), false).finds([disk(1, at(1, 8), true), third.clone()]);
+        assert!(finding.is_none(), "{third:?}");
+    }
+}
+
+/// A recovery restarts the logs that lag. If power fails just then, they are empty, and still count.
+#[test]
+fn a_recovery_needs_a_majority_of_logs_in_each_half_however_short() {
+    let empty = |host| disk(host, Position::GENESIS, false);
+    let finds = |answers| Asker::new(joint_crew(at(1, 2)), false).finds(answers);
+    assert!(matches!(finds([empty(1), nothing(2), nothing(3)]), Some(Finding::Reform(it)) if it.is_joint()));
+    assert!(matches!(finds([nothing(1), empty(2), nothing(3)]), Some(Finding::Lost)));
+    assert!(matches!(finds([nothing(1), nothing(2), empty(3)]), Some(Finding::Lost)));
+}
+
+#[test]
+fn a_recovery_needs_a_base_whose_log_joins_on_to_the_most_advanced() {
+    let is_lost = |other| {
+        let mut asker = Asker { has_base: false, ..Asker::new(three(), false) };
+        matches!(asker.finds([other, nothing(2)]).expect("everyone has answered"), Finding::Lost)
+    };
+    assert!(!is_lost(disk(1, at(1, 3), true)));
+    assert!(is_lost(disk(1, at(1, 2), true)) && is_lost(disk(1, at(1, 8), false)));
+}

@@ -1,0 +1,211 @@
+//! The source's side of one client's two streams.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::context::Context;
+use crate::stream::{Inbound, Outbound};
+use crate::wire::{Emit, Hello, HostMessage, Inputs, Reason};
+use crate::{Account, ClientId, Clients, Holder, Seq, Term, Time};
+
+/// A client with this much unconfirmed output gets no more inputs run.
+pub(super) const BRAKE: usize = 4 << 20;
+/// With this much received and not yet run, the client is asked to wait.
+const CONGESTED_BYTES: usize = 1 << 20;
+/// With this much its inputs are dropped. It has not been told that they arrived, so it keeps them.
+const FULL_BYTES: usize = 2 << 20;
+const INPUT_OVERHEAD: usize = 64;
+/// A client is prompt if it confirms each output within this long of its sending.
+const PROMPT: Duration = Duration::from_secs(1);
+
+pub(super) struct ClientChannel {
+    pub holder: Holder,
+    /// The client has shown that it saw nothing which the session lacks.
+    pub admitted: bool,
+    /// It has repeated an input with other bytes than were run.
+    pub out_of_step: bool,
+    /// Another process has said hello with its token.
+    pub is_shared: bool,
+    pub heard_at: Time,
+    /// See [`Emit::since`].
+    since: Time,
+    halted: bool,
+    inbound: Inbound,
+    /// Inputs up to here were run for an earlier holder. This one's are compared with them, and not run.
+    repeats_through: Seq,
+    /// The last input that the client knows to be acknowledged.
+    known_saved: Seq,
+    outbound: Outbound,
+    lossy: bool,
+    behind: bool,
+    queued_bytes: usize,
+    confirmed: Seq,
+    logged_confirmed: Seq,
+    /// An output that the client has yet to confirm, and when that was the last one sent.
+    awaited: Option<(Seq, Time)>,
+    /// The acknowledgement and congestion last sent; `None` when they should be sent again.
+    told: Option<(Seq, bool)>,
+}
+
+impl ClientChannel {
+    pub fn new(now: Time, clients: &Clients, account: &Account) -> Self {
+        let confirmed = clients.outputs(account).settled();
+        Self {
+            holder: account.holder,
+            admitted: false,
+            out_of_step: false,
+            is_shared: false,
+            heard_at: now,
+            since: now,
+            halted: false,
+            inbound: Inbound::after(if account.holder_agrees { account.inputs } else { Seq(0) }),
+            repeats_through: account.inputs,
+            known_saved: Seq(0),
+            outbound: Outbound::after(confirmed),
+            lossy: false,
+            behind: false,
+            queued_bytes: 0,
+            confirmed,
+            logged_confirmed: confirmed,
+            awaited: None,
+            told: None,
+        }
+    }
+
+    /// The last input that has been run or queued, for this holder or an earlier one.
+    pub fn taken_through(&self) -> Seq {
+        if self.out_of_step { self.repeats_through } else { self.inbound.through().max(self.repeats_through) }
+    }
+
+    /// Whether the client is taking its outputs as fast as they can be sent.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        let is_recent = |then: Time| now.since(then) < PROMPT;
+        self.admitted && is_recent(self.heard_at) && self.awaited.is_none_or(|(_, sent)| is_recent(sent))
+    }
+
+    /// See [`Hello::behind`].
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.behind && now.since(self.heard_at) < PROMPT
+    }
+
+    /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
+    /// rest again. A hello that merely came late costs a few repeats.
+    pub fn greet(&mut self, now: Time, hello: &Hello) {
+        (self.admitted, self.heard_at, self.told, self.lossy) = (true, now, None, hello.lossy);
+        self.behind = hello.behind;
+        self.known_saved = self.known_saved.max(hello.acknowledged);
+        let not_repeated = hello.acknowledged.min(self.repeats_through);
+        if self.inbound.through() < not_repeated {
+            self.inbound = Inbound::after(not_repeated);
+        }
+        let kept = hello.outputs.max(self.confirmed);
+        if kept < self.outbound.through() {
+            self.outbound = Outbound::after(kept);
+        }
+    }
+
+    /// Passes new inputs to `queue`, in order. `clients` and `account` are as committed.
+    pub fn on_inputs(
+        &mut self,
+        now: Time,
+        (clients, account): (&Clients, &Account),
+        mut inputs: Inputs,
+        mut queue: impl FnMut(Bytes),
+    ) {
+        if inputs.holder != self.holder || self.out_of_step {
+            return;
+        }
+        // A client cannot have had more than was committed, but a new source may not have caught up.
+        let outputs = clients.outputs(account);
+        inputs.outputs.through = inputs.outputs.through.min(outputs.last());
+        self.outbound.on_received(now, &inputs.outputs);
+        self.confirmed = self.confirmed.max(inputs.confirmed.min(self.outbound.through()));
+        self.awaited.take_if(|(output, _)| *output <= self.confirmed);
+
+        let oversized = inputs.payloads.iter().any(|payload| payload.len() > crate::MAX_PAYLOAD);
+        if self.queued_bytes >= FULL_BYTES || outputs.weight() > BRAKE || self.halted || oversized {
+            return;
+        }
+        self.inbound.accept(now, inputs.first, inputs.payloads, |number, payload| {
+            if number <= self.repeats_through {
+                self.out_of_step |= !account.ran(number, &payload);
+            } else if !self.out_of_step {
+                self.queued_bytes += payload.len() + INPUT_OVERHEAD;
+                queue(payload);
+            }
+        });
+    }
+
+    pub fn dequeued(&mut self, payload: &Bytes) {
+        self.queued_bytes -= payload.len() + INPUT_OVERHEAD;
+    }
+
+    pub fn requeued(&mut self, payload: &Bytes) {
+        self.queued_bytes += payload.len() + INPUT_OVERHEAD;
+    }
+
+    pub fn has_confirmation(&self) -> bool {
+        self.confirmed > self.logged_confirmed
+    }
+
+    pub fn take_confirmation(&mut self) -> Option<Seq> {
+        let fresh = self.has_confirmation();
+        self.logged_confirmed = self.confirmed;
+        fresh.then_some(self.confirmed)
+    }
+
+    /// Sends what the client lacks of the committed ledger. The caller holds the lease.
+    pub fn emit(
+        &mut self,
+        ctx: &mut Context,
+        (term, client): (Term, ClientId),
+        (clients, account): (&Clients, &Account),
+        halt: Option<&Reason>,
+        is_braked: bool,
+    ) {
+        if std::mem::replace(&mut self.halted, halt.is_some()) != halt.is_some() {
+            (self.since, self.told) = (ctx.now, None);
+        }
+        let outputs = clients.outputs(account);
+        let congested = is_braked || self.queued_bytes > CONGESTED_BYTES || outputs.weight() > BRAKE;
+        // What an earlier holder sent counts for this one only as far as it has sent the same.
+        let acknowledged = account.inputs.min(self.inbound.through());
+        let news = Some((acknowledged, congested));
+        let max_bytes = ctx.host.settings.datagram_bytes;
+        if self.lossy && self.outbound.next_unsent() <= outputs.last() {
+            self.outbound.send_spares(ctx.now);
+        }
+        loop {
+            let (first, run) = match self.outbound.next_run(ctx.now, max_bytes, true, |n| outputs.get(n)) {
+                Some(run) => run,
+                None if self.told != news || ctx.is_due(self.inbound.report_by()) => {
+                    (self.outbound.next_unsent().min(outputs.last().next()), Vec::new())
+                }
+                None => break,
+            };
+            self.told = news;
+            let unreported = account.failed.iter().filter(|failed| failed.number > self.known_saved);
+            let emit = Emit {
+                term,
+                since: self.since,
+                holder: self.holder,
+                acknowledged,
+                failed: unreported.cloned().collect(),
+                inputs: self.inbound.report(),
+                confirmed: outputs.settled(),
+                produced: outputs.last(),
+                congested,
+                halt: halt.cloned().map(Box::new),
+                first,
+                outputs: run,
+            };
+            ctx.reply(client, HostMessage::Emit(emit));
+        }
+        let last_sent = self.outbound.next_unsent() - 1;
+        if last_sent > self.confirmed {
+            self.awaited.get_or_insert((last_sent, ctx.now));
+        }
+        ctx.is_due(self.outbound.deadline());
+    }
+}

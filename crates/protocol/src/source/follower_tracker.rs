@@ -1,0 +1,321 @@
+//! What the source knows of its followers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_sky::Fetching;
+
+use crate::member::{Consensus, Member};
+use crate::wire::Report;
+use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Time};
+
+/// A follower that says nothing, or whose log does not grow, for this long is replaced.
+const LOST_AFTER: Duration = Duration::from_secs(1);
+/// After an election one voter has most likely gone, and clients may be waiting for its replacement.
+const LOST_AFTER_ELECTION: Duration = Duration::from_millis(300);
+/// A report counts as current for this long after it came.
+const FRESH: Duration = Duration::from_millis(150);
+/// A copy with this load cannot be relied on to keep up.
+const TOO_SLOW: f32 = statite_sky::BusyShares::HOPELESS;
+const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
+
+/// The same while the source works off a backlog, for a copy that has never yet reached the log's end.
+const HOPELESS_FOR: Duration = Duration::from_secs(5);
+/// For this long the log is kept from where a lost member left it, in case its host comes back.
+const RETURN_WITHIN: Duration = Duration::from_secs(8);
+
+/// With this many bases among the voters, no single disk holds the only one.
+pub(super) const SAFE_BASES: usize = 2;
+
+pub(super) struct Follower {
+    pub report: Option<Report>,
+    heard_at: Time,
+    silent_at: Time,
+    round_trip: Option<Duration>,
+    pub matched: Index,
+    streaming: bool,
+    /// When `matched` last grew or had nothing to grow towards.
+    advanced_at: Time,
+    /// An index that the follower has yet to reach, and when that was the log's last.
+    target: (Index, Time),
+    /// How long it took to reach the previous target.
+    log_lag: Duration,
+    /// Its host has restarted, so this identity will never answer again.
+    dead: bool,
+    slow_since: Option<Time>,
+    hopeless_since: Option<Time>,
+    pub unserved_since: Option<Time>,
+}
+
+impl Follower {
+    fn new(now: Time) -> Self {
+        Self {
+            report: None,
+            heard_at: now,
+            silent_at: now + LOST_AFTER,
+            round_trip: None,
+            matched: Index(0),
+            streaming: false,
+            advanced_at: now,
+            target: (Index(0), now),
+            log_lag: Duration::ZERO,
+            dead: false,
+            slow_since: None,
+            hopeless_since: None,
+            unserved_since: None,
+        }
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now > self.silent_at
+    }
+
+    /// Silent, and not known to have restarted.
+    pub fn is_missing(&self, now: Time) -> bool {
+        self.is_silent(now) && !self.dead
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.dead
+    }
+
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.dead || self.is_silent(now) || now.since(self.advanced_at) > LOST_AFTER
+    }
+
+    /// Its latest report, if that is current.
+    pub fn current(&self, now: Time) -> Option<&Report> {
+        self.report.as_ref().filter(|_| !self.dead && now.since(self.heard_at) < FRESH)
+    }
+
+    /// Whether its log is no further behind than the distance explains.
+    pub fn keeps_up(&self, now: Time) -> bool {
+        let allowed = self.round_trip.unwrap_or_default() + FRESH;
+        self.streaming && self.current(now).is_some() && self.log_lag.max(now.since(self.target.1)) < allowed
+    }
+
+    /// Whether entries are streaming to it, from near enough the log's end that other followers have them in memory.
+    pub fn is_streaming(&self, now: Time) -> bool {
+        self.streaming && !self.is_lost(now) && self.log_lag.max(now.since(self.target.1)) < LOST_AFTER
+    }
+
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        now.since(self.advanced_at)
+    }
+
+    pub fn is_hot(&self, now: Time) -> bool {
+        self.keeps_up(now)
+            && self.report.as_ref().is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
+    }
+
+    /// Whether its copy has replayed the log that was waiting when the copy was built.
+    pub fn has_caught_up_once(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.lag.is_some())
+    }
+
+    pub fn has_base(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.base.is_some())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FollowerTracker {
+    followers: BTreeMap<MemberId, Follower>,
+    nearest: Option<(MemberId, Duration)>,
+    /// Their entries go by way of other hosts, so they are farther than their round trips say.
+    indirect: Vec<MemberId>,
+    /// When the followers were last looked at.
+    observed: Time,
+    /// Where the log of a member that was lost and removed ends, and until when that matters.
+    left_off: Option<(Index, Time)>,
+}
+
+impl FollowerTracker {
+    pub fn after_election(now: Time, consensus: &Consensus) -> Self {
+        let voters = consensus.crew().electors().filter(|&voter| voter != consensus.me);
+        let called = |voter| (voter, Follower { silent_at: now + LOST_AFTER_ELECTION, ..Follower::new(now) });
+        Self { followers: voters.map(called).collect(), ..Self::default() }
+    }
+
+    /// Counts a voter as silent from now on, unless it has reported since the election.
+    pub fn end_roll_call(&mut self, now: Time, voter: MemberId) {
+        if let Some(follower) = self.followers.get_mut(&voter).filter(|it| it.report.is_none()) {
+            follower.silent_at = follower.silent_at.min(now);
+        }
+    }
+
+    pub fn get(&self, member: MemberId) -> Option<&Follower> {
+        self.followers.get(&member)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (MemberId, &Follower)> {
+        self.followers.iter().map(|(&member, follower)| (member, follower))
+    }
+
+    pub fn observe(&mut self, now: Time, consensus: &Consensus) {
+        let crew = consensus.crew();
+        self.left_off.take_if(|&mut (_, until)| now >= until);
+        for (_, gone) in self.followers.extract_if(.., |&member, _| !crew.contains(member)) {
+            if gone.is_lost(now) {
+                self.left_off.get_or_insert((gone.matched, now + RETURN_WITHIN));
+            }
+        }
+        let end = consensus.end().index;
+        // Time that this host spent frozen is not held against anyone else.
+        let slept = now.since(std::mem::replace(&mut self.observed, now)) > LOST_AFTER / 4;
+        for member in crew.members().filter(|&member| member != consensus.me) {
+            let follower = self.followers.entry(member).or_insert_with(|| Follower::new(now));
+            let (matched, streaming) = consensus.progress(member);
+            if matched > follower.matched || matched == end || slept {
+                follower.advanced_at = now;
+            }
+            if matched >= follower.target.0 {
+                follower.log_lag = now.since(follower.target.1);
+                follower.target = (end, now);
+            }
+            (follower.matched, follower.streaming) = (matched, streaming);
+        }
+
+        let voters =
+            self.iter().filter(|&(member, follower)| crew.voters.contains(&member) && follower.keeps_up(now));
+        let round_trips = voters.filter_map(|(member, follower)| Some((member, follower.round_trip?)));
+        // The favour for the incumbent keeps two equally near followers from taking turns.
+        let incumbent = self.nearest.map(|(member, _)| member);
+        self.nearest = round_trips.min_by_key(|&(member, trip)| {
+            (self.indirect.contains(&member), if Some(member) == incumbent { trip * 9 / 10 } else { trip })
+        });
+    }
+
+    pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
+        let Some(follower) = self.followers.get_mut(&from) else { return };
+        if follower.report.as_ref().is_some_and(|latest| latest.stamp > report.stamp) {
+            return;
+        }
+        if report.echo != Time::ZERO {
+            // Queues only ever add to the light time, so rise slowly and fall at once.
+            let sample = now.since(report.echo);
+            follower.round_trip =
+                Some(follower.round_trip.map_or(sample, |old| sample.min((old * 7 + sample) / 8)));
+        }
+        let since = |holds: bool, since: Option<Time>| holds.then(|| since.unwrap_or(now));
+        follower.slow_since = since(report.load.is_some_and(|load| load >= TOO_SLOW), follower.slow_since);
+        follower.hopeless_since =
+            since(follower.slow_since.is_some() && report.lag.is_none(), follower.hopeless_since);
+        follower.unserved_since = since(report.unserved, follower.unserved_since);
+        (follower.report, follower.heard_at, follower.silent_at) = (Some(report), now, now + LOST_AFTER);
+    }
+
+    pub fn mark_dead(&mut self, member: MemberId) {
+        self.followers.entry(member).and_modify(|follower| follower.dead = true);
+    }
+
+    /// A host that offers a new identity has lost any earlier one.
+    pub fn host_is_back_as(&mut self, now: Time, offered: MemberId) {
+        for (&member, follower) in &mut self.followers {
+            follower.dead |= member.host() == offered.host() && member != offered && follower.is_silent(now);
+        }
+    }
+
+    /// The voter that sets the commit latency, and the round trip to it.
+    pub fn nearest(&self) -> Option<(MemberId, Duration)> {
+        self.nearest
+    }
+
+    /// Whether this follower should get and sync each entry at once.
+    ///
+    /// A commit needs only the nearest voter. But a second whose round trip is `within` so much of that one's hides
+    /// its short stalls. Turning to the second once a commit is late would not: that takes another round trip.
+    pub fn is_prompt(&self, member: MemberId, crew: &Crew, within: Duration) -> bool {
+        let (Some((nearest, least)), Some(follower)) = (self.nearest, self.get(member)) else { return true };
+        let is_near = follower.round_trip.is_none_or(|trip| trip.saturating_sub(least) < within);
+        member == nearest || (is_near && crew.voters.contains(&member) && !self.indirect.contains(&member))
+    }
+
+    pub fn set_indirect(&mut self, members: Vec<MemberId>) {
+        self.indirect = members;
+    }
+
+    pub fn hot_hosts(&self, now: Time) -> Vec<HostId> {
+        self.iter().filter(|(_, follower)| follower.is_hot(now)).map(|(member, _)| member.host()).collect()
+    }
+
+    /// The members that lack a base. A voter is taken to have one until it says otherwise.
+    pub fn fetching(&self, crew: &Crew) -> Vec<Fetching> {
+        let fetching = |member: MemberId| {
+            let report = self.get(member).and_then(|follower| follower.report.as_ref());
+            // A base that has just arrived is not reported until the log has reached it, but a copy is being built from it.
+            let lacks = |it: &Report| it.base.is_none() && (it.fetch.is_some() || !it.has_copy);
+            let (donor, bytes_left) = report.and_then(|report| report.fetch).unzip();
+            let fetching = Fetching { host: member.host(), donor, bytes_left: bytes_left.flatten() };
+            report.map_or(crew.learners.contains(&member), lacks).then_some(fetching)
+        };
+        crew.members().filter_map(fetching).collect()
+    }
+
+    pub fn excuse_slowness(&mut self) {
+        self.followers.values_mut().for_each(|follower| follower.slow_since = None);
+    }
+
+    pub fn excuse_everything(&mut self) {
+        self.excuse_slowness();
+        self.followers.values_mut().for_each(|follower| follower.hopeless_since = None);
+    }
+
+    /// Hosts that are present but should be passed over for a while.
+    pub fn unfit_hosts(&self, now: Time) -> Vec<(HostId, Exclusion)> {
+        let judge = |follower: &Follower| {
+            let report = follower.current(now)?;
+            let lasted = |since: Option<Time>, span| since.is_some_and(|since| now.since(since) > span);
+            if lasted(follower.slow_since, TOO_SLOW_FOR) || lasted(follower.hopeless_since, HOPELESS_FOR) {
+                Some(Exclusion::TooSlow)
+            } else if report.draining {
+                Some(Exclusion::Declined)
+            } else {
+                follower.is_lost(now).then_some(Exclusion::Stalled)
+            }
+        };
+        self.iter().filter_map(|(member, follower)| Some((member.host(), judge(follower)?))).collect()
+    }
+
+    /// The newest base of each voter that has one.
+    pub fn bases(&self, member: &Member) -> Vec<(MemberId, Index)> {
+        let voters = self.iter().filter(|(voter, _)| member.consensus.crew().voters.contains(voter));
+        let theirs =
+            voters.filter_map(|(voter, follower)| Some((voter, follower.current(self.observed)?.base?)));
+        let own = member.base().map(|base| (member.consensus.me, base.index));
+        theirs.chain(own).collect()
+    }
+
+    pub fn base_holders(&self, member: &Member) -> Vec<MemberId> {
+        self.bases(member).into_iter().map(|(holder, _)| holder).collect()
+    }
+
+    /// The log may go up to a base that two voters have reached, and that every member's log has.
+    pub fn trim_point(&self, member: &Member) -> Index {
+        let mut bases: Vec<_> = self.bases(member).into_iter().map(|(_, base)| base).collect();
+        bases.sort();
+        let second_newest = bases.iter().rev().nth(1).copied().unwrap_or_default();
+        // A member that has been gone for long is not waited for. It would need a new base anyway. Nor is a lost
+        // one while another is draining, perhaps for want of disk: the crew would stop if that one filled up too.
+        let now = self.observed;
+        let drains = |f: &Follower| f.current(now).is_some_and(|report| report.draining);
+        let another_drains = |lost: MemberId| self.iter().any(|(member, f)| member != lost && drains(f));
+        let awaited = self.iter().filter(|&(member, f)| {
+            now.since(f.advanced_at) < 30 * LOST_AFTER && !(f.is_lost(now) && another_drains(member))
+        });
+        let ends = awaited.map(|(_, follower)| follower.matched).chain(self.left_off.map(|(end, _)| end));
+        ends.fold(second_newest, Index::min)
+    }
+
+    /// Whether former members are no longer needed: every voter has applied their removal, and two
+    /// hold a base and all the log after it.
+    pub fn is_self_sufficient(&self, member: &Member) -> bool {
+        let crew = member.consensus.crew();
+        let has_applied = |&voter: &MemberId| {
+            let report =
+                self.get(voter).filter(|f| f.keeps_up(self.observed)).and_then(|f| f.report.as_ref());
+            voter == member.consensus.me || report.is_some_and(|report| report.crew >= crew.since)
+        };
+        !crew.is_joint() && crew.voters.iter().all(has_applied) && self.bases(member).len() >= SAFE_BASES
+    }
+}

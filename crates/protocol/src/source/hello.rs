@@ -1,0 +1,56 @@
+//! A client's hello, compared with the ledger.
+
+use crate::wire::Hello;
+use crate::{Account, ClientId, Clients, Digest, Holder, Seq, Term};
+
+impl Hello {
+    /// An output from before a recovery may still be on its way, though the log has lost it. So a hello
+    /// shows all that its client will have seen only once the client has shut earlier terms out.
+    pub(super) fn is_final(&self, reformed: Term) -> bool {
+        self.term.max(self.recovery) >= reformed
+    }
+
+    /// Whether the ledger holds all that the client says it has seen.
+    pub(super) fn is_held_by(&self, clients: &Clients, client: ClientId) -> bool {
+        let outputs = match clients.get(client) {
+            Some(account) => clients.outputs(account).accounts_for(self.outputs, self.digest),
+            // Its outputs were discarded, and it will get no more.
+            None if clients.departed(client).is_some() => true,
+            None => self.outputs == Seq(0) && self.digest.is_none_or(|digest| digest == Digest::default()),
+        };
+        outputs && self.acknowledged <= clients.saved_through(client)
+    }
+
+    /// Whether the client is far enough along for the ledger to continue its two streams.
+    pub(super) fn can_continue(&self, clients: &Clients, account: &Account) -> bool {
+        let is_used = self.fresh && account.inputs > Seq(0);
+        !is_used
+            && self.outputs >= clients.outputs(account).settled()
+            && self.acknowledged >= account.forgotten_inputs()
+    }
+
+    /// Whether this process knows what the client has been told. One that began afresh does not know what an
+    /// earlier holder sent, and nor may a log that was read from old disks.
+    pub(super) fn remembers(&self, clients: &Clients, account: &Account) -> bool {
+        let is_first = account.holder == Holder::default() || account.holder.nonce == self.holder.nonce;
+        (is_first || !self.fresh) && self.can_continue(clients, account)
+    }
+
+    /// How far this process's inputs are saved. Later ones in the ledger may be another holder's.
+    pub(super) fn saved_through(&self, clients: &Clients, client: ClientId) -> Seq {
+        let are_its_own = match clients.get(client) {
+            Some(account) => account.holder == self.holder && account.holder_agrees,
+            None => clients.departed(client).is_some_and(|departed| departed.has_inputs_of(self.holder)),
+        };
+        let saved = clients.saved_through(client);
+        if are_its_own { saved } else { saved.min(self.acknowledged) }
+    }
+
+    /// The news that one of this process's inputs failed counts as an output.
+    pub(crate) fn lacks_outputs(&self, clients: &Clients, client: ClientId) -> bool {
+        let Some(account) = clients.get(client) else { return false };
+        let unreported = self.acknowledged.next()..=self.saved_through(clients, client);
+        self.outputs < clients.outputs(account).last()
+            || account.failed.iter().any(|failed| unreported.contains(&failed.number))
+    }
+}

@@ -1,0 +1,296 @@
+//! Moves the crew across the sky, one ordinary membership change at a time.
+//!
+//! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
+//! consensus. A planned swap waits until the learner has its base, and its copy has caught up. One
+//! that replaces a lost voter waits only for the log, so it takes a few round trips, unless that would
+//! leave fewer than two bases.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::follower_tracker::{Follower, FollowerTracker, SAFE_BASES};
+use super::placement::Placement;
+use crate::context::Context;
+use crate::member::Member;
+use crate::wire::{PeerBody, Welcome};
+use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Time};
+
+const MAX_LEARNERS: usize = 3;
+const RESEND_INTERVAL: Duration = Duration::from_millis(100);
+/// A host that has not answered an invitation by then is passed over.
+const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+/// An identity that was offered is not used after this long, since its host will have withdrawn it.
+const OFFER_LIFE: Duration = Duration::from_secs(2);
+/// Changes that can wait do so this long after a fence, while clients settle on the new source.
+const SETTLE: Duration = Duration::from_millis(600);
+/// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
+const RELIEF_WITHIN: Duration = Duration::from_millis(150);
+/// Advice can waver, and dismissing a learner throws away as much of its base as has been sent.
+const SECOND_THOUGHTS: Duration = Duration::from_secs(2);
+
+struct Invitation {
+    since: Time,
+    accepted: Option<MemberId>,
+}
+
+pub(super) struct MembershipManager {
+    invitations: BTreeMap<HostId, Invitation>,
+    /// The learners that the advice has no use for.
+    spare_since: BTreeMap<MemberId, Time>,
+    resend_at: Time,
+    settled_at: Time,
+    relief_due: Option<Time>,
+}
+
+impl MembershipManager {
+    pub fn new(now: Time) -> Self {
+        Self {
+            invitations: BTreeMap::new(),
+            spare_since: BTreeMap::new(),
+            resend_at: now,
+            settled_at: now + SETTLE,
+            relief_due: None,
+        }
+    }
+
+    pub fn on_accept(&mut self, member: MemberId) {
+        self.invitations.entry(member.host()).and_modify(|invitation| invitation.accepted = Some(member));
+    }
+
+    /// Returns whether the host had been invited.
+    pub fn on_decline(&mut self, host: HostId) -> bool {
+        self.invitations.remove(&host).is_some()
+    }
+
+    pub fn reshape(
+        &mut self,
+        ctx: &mut Context,
+        member: &mut Member,
+        tracker: &mut FollowerTracker,
+        placement: &mut Placement,
+    ) {
+        let now = ctx.now;
+        if !member.consensus.can_change_crew(now) || !placement.has_advice() {
+            return;
+        }
+        tracker.observe(now, &member.consensus);
+        let crew = member.consensus.crew().clone();
+        if crew.is_joint() {
+            for (gone, _) in tracker.iter().filter(|(m, f)| !crew.voters.contains(m) && f.is_missing(now)) {
+                placement.exclude(ctx, gone.host(), Exclusion::Silent);
+            }
+            return member.consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..crew });
+        }
+
+        let settling = now < self.settled_at
+            && placement.haste(ctx).is_none()
+            && placement.is_in_range(ctx.host.id, now);
+        if settling && !tracker.iter().any(|(_, follower)| follower.is_lost(now)) {
+            return;
+        }
+        if self.awaits_relief(ctx, &crew, tracker, placement) {
+            return;
+        }
+        let wanted = wanted_hosts(member, tracker, placement);
+        // A host that will be wanted soon is seeded as a learner, and does not vote until then.
+        let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
+        self.invite(ctx, member, tracker, placement, &expected);
+        let next = swap(now, member, tracker, placement, &wanted)
+            .or_else(|| self.dismiss(ctx, &crew, tracker, placement, &expected));
+        if let Some(next) = next.or_else(|| self.enrol(&crew, &expected)) {
+            self.resend_at = now;
+            member.consensus.propose_crew(ctx, next);
+        }
+    }
+
+    /// No fence can be sent during a change, which takes several round trips. A voter whose log has only just caught
+    /// up with an election's winner counts as hot a moment later, so it is waited for, once.
+    fn awaits_relief(
+        &mut self,
+        ctx: &Context,
+        crew: &Crew,
+        tracker: &FollowerTracker,
+        placement: &Placement,
+    ) -> bool {
+        let now = ctx.now;
+        let could_serve = |(voter, follower): (MemberId, &Follower)| {
+            crew.voters.contains(&voter)
+                && placement.is_in_range(voter.host(), now)
+                && follower.current(now).is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
+        };
+        !placement.is_in_range(ctx.host.id, now)
+            && tracker.iter().any(could_serve)
+            && now < *self.relief_due.get_or_insert(now + RELIEF_WITHIN)
+    }
+
+    fn invite(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        tracker: &FollowerTracker,
+        placement: &mut Placement,
+        wanted: &[HostId],
+    ) {
+        let now = ctx.now;
+        let is_member =
+            |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
+        // A host that waits for its base is spared the log too, unless its vote is needed.
+        let voters = &member.consensus.crew().voters;
+        let lacks_voter = tracker.iter().any(|(it, follower)| voters.contains(&it) && follower.is_lost(now));
+        let can_wait =
+            |host| placement.must_wait(host) && !(lacks_voter && placement.wanted().contains(&host));
+        let missing: Vec<_> =
+            wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
+        self.invitations.retain(|&host, invitation| {
+            let limit = if invitation.accepted.is_some() { OFFER_LIFE } else { ANSWER_WITHIN };
+            let expired = now.since(invitation.since) > limit;
+            if expired && invitation.accepted.is_none() {
+                placement.exclude(ctx, host, Exclusion::Silent);
+            }
+            !expired && missing.contains(&host)
+        });
+        let is_uninvited =
+            |host: &HostId| !self.invitations.contains_key(host) && !placement.is_excluded(*host);
+        if now < self.resend_at && !missing.iter().any(is_uninvited) {
+            return;
+        }
+        self.resend_at = now + RESEND_INTERVAL;
+        self.welcome(ctx, member, tracker);
+
+        // An invitation displaces a former member, whose vote counts until the others know of its removal.
+        let crew = member.consensus.crew();
+        let voters =
+            tracker.iter().filter(|(voter, follower)| crew.voters.contains(voter) && !follower.is_lost(now));
+        if !voters
+            .into_iter()
+            .all(|(_, follower)| follower.report.as_ref().is_some_and(|r| r.crew >= crew.since))
+        {
+            self.resend_at = now;
+            return;
+        }
+        // A lost member is replaced without waiting to hear how fast its replacement is.
+        let can_wait = !tracker.iter().any(|(_, follower)| follower.is_lost(now));
+        for &host in missing.iter().filter(|&&host| !placement.is_excluded(host)) {
+            if can_wait && placement.is_unmeasured(host) {
+                self.resend_at = now + RESEND_INTERVAL / 10;
+                continue;
+            }
+            self.invitations.entry(host).or_insert(Invitation { since: now, accepted: None });
+        }
+        let unanswered = self.invitations.iter().filter(|(_, invitation)| invitation.accepted.is_none());
+        // A silent host is asked too, member or not. That is how we learn that it is back, even with an empty disk.
+        let silent = tracker.iter().filter(|(_, follower)| follower.is_missing(now));
+        let silent = silent.map(|(member, _)| member.host()).chain(placement.awaited());
+        for host in unanswered.map(|(&host, _)| host).chain(silent) {
+            let (needs, may_overwrite) = (member.needs(), member.may_overwrite());
+            ctx.send(host, PeerBody::Invite { needs, crew: Box::new(crew.clone()), may_overwrite });
+        }
+    }
+
+    /// Tells members that have never been heard from that they are members, and where to start.
+    fn welcome(&self, ctx: &mut Context, member: &Member, tracker: &FollowerTracker) {
+        let consensus = &member.consensus;
+        let outline = &consensus.log().outline;
+        // The newcomer may soon be the second disk for new entries, so its log must join on to
+        // the logs of those who hold the bases.
+        let holders =
+            tracker.iter().filter(|(_, follower)| follower.has_base() && !follower.is_lost(ctx.now));
+        let start = holders.map(|(_, follower)| follower.matched).fold(consensus.applied(), Index::min);
+        let start = outline.position(start).unwrap_or(outline.start);
+        for (newcomer, _) in
+            tracker.iter().filter(|(_, follower)| follower.report.is_none() && !follower.is_dead())
+        {
+            let (spec, crew) = (consensus.spec.clone(), consensus.crew().clone());
+            let welcome =
+                Welcome { member: newcomer, spec, crew, start, continues_from: outline.start.index };
+            ctx.send(newcomer.host(), PeerBody::Welcome(Box::new(welcome)));
+        }
+    }
+
+    fn dismiss(
+        &mut self,
+        ctx: &mut Context,
+        crew: &Crew,
+        tracker: &FollowerTracker,
+        placement: &mut Placement,
+        wanted: &[HostId],
+    ) -> Option<Crew> {
+        let now = ctx.now;
+        // While clients wait, whichever host in range is hot first will serve, whatever the advice.
+        let is_stranded = !placement.is_in_range(ctx.host.id, now);
+        let is_of_use = |host| wanted.contains(&host) || (is_stranded && placement.is_in_range(host, now));
+        let spare = crew.learners.iter().filter(|learner| !is_of_use(learner.host()));
+        self.spare_since = spare.map(|&it| (it, self.spare_since.get(&it).copied().unwrap_or(now))).collect();
+
+        let is_in_the_way = crew.learners.len() >= MAX_LEARNERS && !self.invitations.is_empty();
+        let has_had_its_time = |learner: &MemberId| {
+            let must_go = is_in_the_way || placement.is_excluded(learner.host());
+            self.spare_since.get(learner).is_some_and(|&since| must_go || now.since(since) > SECOND_THOUGHTS)
+        };
+        let useless = |(member, follower): &(MemberId, &Follower)| {
+            crew.learners.contains(member) && (follower.is_lost(now) || has_had_its_time(member))
+        };
+        let (learner, follower) = tracker.iter().find(useless)?;
+        if follower.is_missing(now) {
+            placement.exclude(ctx, learner.host(), Exclusion::Silent);
+        }
+        let mut next = crew.clone();
+        next.learners.retain(|&member| member != learner);
+        Some(next)
+    }
+
+    /// Each takes a commit, so the most needed goes first.
+    fn enrol(&mut self, crew: &Crew, wanted: &[HostId]) -> Option<Crew> {
+        let is_new = |member: &MemberId| !crew.contains(*member) && crew.learners.len() < MAX_LEARNERS;
+        let learner = wanted.iter().filter_map(|host| self.invitations.get(host)?.accepted).find(is_new)?;
+        self.invitations.remove(&learner.host());
+        let mut next = crew.clone();
+        next.learners.push(learner);
+        Some(next)
+    }
+}
+
+/// The advised hosts. While bases are scarce, also those of voters that have restarted, since
+/// theirs may be the only ones left.
+fn wanted_hosts(member: &Member, tracker: &FollowerTracker, placement: &Placement) -> Vec<HostId> {
+    let scarce = tracker.base_holders(member).len() < SAFE_BASES;
+    let voters = &member.consensus.crew().voters;
+    let restarted =
+        tracker.iter().filter(|(voter, follower)| scarce && voters.contains(voter) && follower.is_dead());
+    placement.wanted().iter().copied().chain(restarted.map(|(voter, _)| voter.host())).collect()
+}
+
+fn swap(
+    now: Time,
+    member: &Member,
+    tracker: &FollowerTracker,
+    placement: &Placement,
+    wanted: &[HostId],
+) -> Option<Crew> {
+    let (crew, holders) = (member.consensus.crew(), tracker.base_holders(member));
+    let wanted = |member: MemberId| wanted.contains(&member.host());
+    let learners =
+        tracker.iter().filter(|&(m, f)| crew.learners.contains(&m) && wanted(m) && f.keeps_up(now));
+    let (learner, voter) = learners.into_iter().find_map(|(learner, seeded)| {
+        // A recovery asks only the voters' hosts, so the bases must stay among them.
+        let bases_without = |voter| {
+            holders.iter().filter(|&&holder| holder != voter).count() + usize::from(seeded.has_base())
+        };
+        // Lower goes first. No two voters may share a host, so its own former self leads.
+        let priority = |(voter, follower): (MemberId, &Follower)| match () {
+            () if voter.host() == learner.host() => Some((0, voter)),
+            () if bases_without(voter) < SAFE_BASES => None,
+            () if follower.is_lost(now) => Some((1, voter)),
+            () if wanted(voter) || !seeded.has_base() => None,
+            () if !follower.has_base() => Some((2, voter)),
+            // A base may be many seconds old when it arrives, and a slow host may never make that up.
+            () if !follower.is_hot(now) => seeded.has_caught_up_once().then_some((2, voter)),
+            () if !seeded.is_hot(now) => None,
+            () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
+            () => Some((4, voter)),
+        };
+        let voters = tracker.iter().filter(|(voter, _)| crew.voters.contains(voter));
+        Some((learner, voters.filter_map(priority).min()?.1))
+    })?;
+    Some(crew.swapping(voter, learner))
+}

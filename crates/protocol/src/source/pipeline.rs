@@ -1,0 +1,433 @@
+//! The way of an input through the source: queued in [`Pipeline::on_inputs`], handed to the copy in
+//! [`Pipeline::run`], and, once its entry is committed, answered in [`Pipeline::emit`].
+//!
+//! Running never waits for the log. Emitting always does, and needs the lease as well.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::confirmation::Confirmation;
+use super::connections::Connections;
+use super::effects::Effects;
+use super::pacer::Pacer;
+use crate::context::Context;
+use crate::member::{Consensus, LocalClients, Member, Projection};
+use crate::wire::{HostMessage, Inputs, Reason, Refusal, Resume};
+use crate::{
+    Batch, BundleHash, ClientId, Closure, CopyId, Ending, Event, Index, Ledger, Note, Notice, Owner,
+    Ownership, Position, Ran, ServiceAnswer, Tenure, Term, Time,
+};
+
+const BATCH_EVENTS: usize = 256;
+const BATCH_BYTES: usize = 64 << 10;
+/// About what an entry holds of a turn beside its input.
+const TURN_OVERHEAD: usize = 16;
+/// With a second batch waiting behind the first, a busy copy never idles while its report is on the way.
+const BATCHES_IN_FLIGHT: u64 = 2;
+/// The source stops running this far ahead of the commit.
+const UNCOMMITTED_ENTRIES: usize = 4096;
+/// Notes that nobody waits for go with the next batch, or get an entry of their own after this long.
+const NOTE_AFTER: Duration = Duration::from_millis(200);
+/// Uptime is logged in steps of about this. A step is never counted as more than twice as long.
+const UPTIME_STEP: Duration = Duration::from_millis(500);
+/// A queue of more than this much work is a backlog.
+const BACKLOG: Duration = Duration::from_millis(50);
+/// Below this share of a thread, a queue is waiting for something other than the copy.
+const BUSY: f32 = 0.8;
+
+pub(super) struct Pipeline {
+    pub copy: CopyId,
+    connections: Connections,
+    effects: Effects,
+    /// These six are as they will be once `notes` and every earlier entry are committed.
+    confirmation: Option<Confirmation>,
+    suspended: bool,
+    closure: Closure,
+    is_final: bool,
+    ownership: Ownership,
+    upgrades: u64,
+    /// The clients that this service has barred, whether or not that is committed yet.
+    barred: BTreeSet<ClientId>,
+    /// For the next entry, which they do not wait for.
+    notes: Vec<Note>,
+    /// How many batches the copy has been given and has not reported.
+    running: u64,
+    /// Events that those batches had no room for, in order. They are queued again once all have reported.
+    left_over: Vec<Event>,
+    last_batch: Time,
+    next_timer: Time,
+    uptime_logged_at: Time,
+    serving_since: Option<Time>,
+    /// Since when every batch has left more waiting.
+    flat_out_since: Option<Time>,
+}
+
+impl Pipeline {
+    pub fn open(now: Time, copy: &Projection, consensus: &Consensus) -> Self {
+        let ledger = copy.newest_ledger();
+        let mut connections = Connections::new(now, &copy.released().clients, &ledger.clients);
+        if !ledger.started {
+            connections.push(Event::Start { args: consensus.spec.args.clone() });
+        }
+        Self {
+            copy: copy.id,
+            connections,
+            effects: Effects::after(ledger.effects.settled()),
+            confirmation: Confirmation::of(&ledger, consensus.crew().reformed),
+            suspended: ledger.suspension.is_some(),
+            closure: ledger.closure,
+            is_final: ledger.is_final,
+            ownership: ledger.ownership,
+            upgrades: ledger.upgrades.attempts,
+            barred: BTreeSet::new(),
+            notes: Vec::new(),
+            running: 0,
+            left_over: Vec::new(),
+            last_batch: Time::ZERO,
+            // Only the copy knows its timers, and it says so with each batch.
+            next_timer: now,
+            uptime_logged_at: now,
+            serving_since: None,
+            flat_out_since: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running > 0
+    }
+
+    /// Since when this source has been free to emit without a break.
+    pub fn serving_since(&self) -> Option<Time> {
+        self.serving_since
+    }
+
+    /// For how long the copy has never been without work.
+    pub fn flat_out_for(&self, now: Time) -> Duration {
+        self.flat_out_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    /// Whether the clients have done their part in confirming a recovery, so that it waits for the service.
+    pub fn awaits_service(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.awaits_clients())
+    }
+
+    pub fn on_inputs(&mut self, now: Time, member: &Member, client: ClientId, mut inputs: Inputs) {
+        if let (Some(copy), None) = (member.copy(), &self.confirmation) {
+            if self.closure != Closure::Open {
+                inputs.payloads.clear();
+            }
+            self.connections.on_inputs(now, &copy.released().clients, client, inputs);
+        }
+    }
+
+    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
+        if let Some(event) = self.effects.on_answer(now, answer) {
+            self.connections.push(event);
+        }
+    }
+
+    pub fn close(&mut self, closure: Closure) {
+        if closure > self.closure {
+            self.closure = closure;
+            self.notes.push(Note::Closure(closure));
+        }
+    }
+
+    /// Waits while a recovered log is unconfirmed: without the client's account, any newcomer could confirm it.
+    pub fn bar(&mut self, clients: &BTreeSet<ClientId>, member: &Member) {
+        if self.confirmation.is_some() || self.closure == Closure::Closed {
+            return;
+        }
+        for &client in clients {
+            let has_departed = || member.ledger().is_some_and(|it| it.clients.departed(client).is_some());
+            if self.barred.insert(client) && !has_departed() {
+                self.notes.push(Note::Barred(client));
+            }
+        }
+    }
+
+    /// Lifts one thing that stops the session: the doubt about a recovery if there is one, or else a failure.
+    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if self.closure == Closure::Open && self.ownership.tenure != Tenure::Current {
+            return Err("another session with this state has taken it over".into());
+        }
+        if let Some(confirmation) = &mut self.confirmation {
+            return confirmation.waive(resume);
+        }
+        if self.closure != Closure::Open {
+            return Err("the session is closing, and runs no more turns".into());
+        }
+        if std::mem::take(&mut self.suspended) {
+            self.notes.push(Note::Resumed);
+        }
+        Ok(())
+    }
+
+    /// This and [`resume`](Self::resume) are decided in the order of the log, so only one of two rivals succeeds.
+    pub fn log_owner(&mut self, owner: Owner, is_own: bool) -> Result<(), String> {
+        // Members copy the owner into their tombstones as soon as they see the close.
+        if self.closure == Closure::Closed || self.ownership.recorded == Some(owner) {
+            return Ok(());
+        }
+        owner.check_follows(self.ownership.recorded)?;
+        let awaits_operator =
+            self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
+        let is_stopped = awaits_operator && self.closure == Closure::Open;
+        if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
+            return Err("the session is neither suspended nor closed, and can still emit".into());
+        }
+        self.ownership.record(owner, is_own);
+        self.notes.push(Note::Owner { owner, is_own });
+        Ok(())
+    }
+
+    /// How many upgrades have been tried.
+    pub fn upgrades(&self) -> u64 {
+        self.upgrades
+    }
+
+    /// A suspended session may be upgraded, since that is how its app is mended. False while a recovered log
+    /// waits to be confirmed, which may need no operator.
+    pub fn may_upgrade(&self) -> Result<bool, &'static str> {
+        match () {
+            () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
+            () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
+            () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
+                Err("the session's recovered log has been contradicted; resume it first")
+            }
+            () => Ok(self.confirmation.is_none()),
+        }
+    }
+
+    /// Gives the upgrade an entry of its own, as soon as the copy has finished its batches.
+    pub fn upgrade(&mut self, ctx: &mut Context, member: &mut Member, bundle: BundleHash) {
+        if self.is_running() || !member.copy().is_some_and(|copy| copy.is_at(member.consensus.end())) {
+            return;
+        }
+        // A note that waits may be what allows it, such as the confirmation of a recovery, and must come first.
+        let upgrade = self.notes.is_empty().then_some(bundle);
+        let batch = Batch {
+            position: member.consensus.next_position(),
+            host: ctx.host.id,
+            upgrade,
+            events: Vec::new(),
+            notes: std::mem::take(&mut self.notes),
+            most_bytes: 0,
+            sent_ahead: false,
+            is_backlog: false,
+        };
+        member.run(ctx, batch);
+        (self.running, self.last_batch) = (1, ctx.now);
+        self.upgrades += u64::from(upgrade.is_some());
+    }
+
+    /// Hands the copy its next batch, if there is anything to run or to note.
+    pub fn run(&mut self, ctx: &mut Context, member: &mut Member, pacer: &mut Pacer, may_run_turns: bool) {
+        let consensus = &member.consensus;
+        let last = consensus.end().index + self.running;
+        let Some(copy) = member.copy().filter(|copy| copy.is_fed_to(last)) else { return };
+        if copy.unreleased_entries() > UNCOMMITTED_ENTRIES || consensus.is_backed_up(ctx) {
+            return;
+        }
+        let committed = copy.released();
+        if self.closure == Closure::Closing && !self.is_running() {
+            self.wind_down(committed, member.local_clients());
+        }
+        // Notes apply after an entry's turns, which would still be judged by the failures that a resumption forgives.
+        let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
+        let runs_turns =
+            self.connections.brake(ctx.now, &committed.clients, copy.unreleased_weight()) && is_serving;
+        if !ctx.is_due(pacer.poll(ctx.now, runs_turns && self.connections.has_backlog(ctx.now))) {
+            self.connections.hold_backlogs(ctx.now);
+        }
+        let has_events = runs_turns && self.connections.waiting() > 0;
+        let may_send_ahead = self.running < BATCHES_IN_FLIGHT && self.left_over.is_empty() && has_events;
+        if self.is_running() && !may_send_ahead {
+            return;
+        }
+        let uptime_since = self.serving_since.filter(|_| is_serving).map(|it| it.max(self.uptime_logged_at));
+        if !has_events && !ctx.is_due(self.idle_until(committed, runs_turns, uptime_since)) {
+            return;
+        }
+
+        let mut notes = std::mem::take(&mut self.notes);
+        self.connections.take_notes(&committed.clients, &mut notes);
+        if let Some(span) = uptime_since.map(|since| ctx.now.since(since)).filter(|&span| span >= UPTIME_STEP)
+        {
+            notes.push(Note::Served { millis: span.min(2 * UPTIME_STEP).as_millis() as u32 });
+            self.uptime_logged_at = ctx.now;
+        }
+        let most_bytes = if runs_turns { BATCH_BYTES.min(pacer.batch_bytes()) } else { 0 };
+        let (events, backlog_bytes) = self.take_events(ctx.now, copy.meter.turns_per_order(), most_bytes);
+        pacer.charge(ctx.now, backlog_bytes);
+        let batch = Batch {
+            position: Position { term: consensus.term(), index: last.next() },
+            host: ctx.host.id,
+            upgrade: None,
+            events,
+            notes,
+            most_bytes: if runs_turns { ctx.host.settings.entry_bytes } else { 0 },
+            sent_ahead: self.is_running(),
+            is_backlog: backlog_bytes > 0,
+        };
+        member.run(ctx, batch);
+        (self.running, self.last_batch) = (self.running + 1, ctx.now);
+    }
+
+    fn is_open_for_turns(&self) -> bool {
+        let is_owner = self.ownership.tenure == Tenure::Current;
+        is_owner && self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
+    }
+
+    /// When a batch is due although no event is waiting.
+    fn idle_until(&self, committed: &Ledger, runs_turns: bool, uptime_since: Option<Time>) -> Time {
+        let notes = match self.connections.has_notes(&committed.clients) {
+            _ if !self.notes.is_empty() => Time::ZERO,
+            Some(true) => Time::ZERO,
+            Some(false) => self.last_batch + NOTE_AFTER,
+            None => Time::NEVER,
+        };
+        let uptime = uptime_since.filter(|_| committed.depends_on_uptime()).map(|since| since + UPTIME_STEP);
+        let timer = runs_turns.then_some(self.next_timer);
+        uptime.into_iter().chain(timer).fold(notes, Time::min)
+    }
+
+    /// The first input of a batch waits for the last, so only a long queue is worth a `full` one. Also returns
+    /// what the events that are part of a paced backlog will add to the log.
+    fn take_events(&mut self, now: Time, full: usize, most_bytes: usize) -> (Vec<Event>, usize) {
+        let waiting = self.connections.waiting();
+        let most = if waiting > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
+        let (mut events, mut bytes, mut backlog_bytes) = (Vec::with_capacity(waiting.min(most)), 0, 0);
+        while events.len() < most
+            && bytes < most_bytes
+            && let Some(event) = self.connections.pop()
+        {
+            if let Event::Input { client, payload } = &event {
+                bytes += payload.len();
+                if self.connections.is_behind(now, *client) {
+                    backlog_bytes += payload.len() + TURN_OVERHEAD;
+                }
+            }
+            events.push(event);
+        }
+        (events, backlog_bytes)
+    }
+
+    /// A closing session logs the service's answers without running them. It is closed when the last is in, and
+    /// every connected client has its outputs.
+    fn wind_down(&mut self, committed: &Ledger, local_clients: &LocalClients) {
+        while let Some(event) = self.connections.pop() {
+            if let Event::Answer { effect, .. } = event {
+                self.notes.push(Note::Answered(effect));
+            }
+        }
+        let lacks_outputs =
+            local_clients.iter().any(|(&client, it)| it.hello.lacks_outputs(&committed.clients, client));
+        if committed.closure != Closure::Closing || self.confirmation.is_some() {
+            return;
+        }
+        if !committed.owes_effects() && !lacks_outputs {
+            self.close(Closure::Closed);
+        } else if !std::mem::replace(&mut self.is_final, true) {
+            self.notes.push(Note::Final);
+        }
+    }
+
+    pub fn on_ran(&mut self, now: Time, ran: &mut Ran) {
+        self.running -= 1;
+        // Clients complain while a turn builds the state, and no host would have served them.
+        if ran.outcome.builds_state() {
+            self.serving_since = self.serving_since.and(Some(now));
+        }
+        self.suspended |= matches!(ran.outcome.unfinished_turn(), Some(Note::Failed { suspends: true, .. }));
+        self.next_timer = ran.next_timer.map_or(Time::NEVER, |wait| now + wait);
+        self.left_over.append(&mut ran.left_over);
+        if !self.is_running() {
+            self.left_over.drain(..).rev().for_each(|event| self.connections.put_back(event));
+        }
+        let is_flat_out = self.is_open_for_turns() && self.connections.waiting() > 0;
+        self.flat_out_since = is_flat_out.then(|| self.flat_out_since.unwrap_or(self.last_batch));
+    }
+
+    /// Everything that the outside world sees of a session leaves from here.
+    pub fn emit(&mut self, ctx: &mut Context, member: &mut Member, inherited: Index, is_overloaded: bool) {
+        let lease = member.consensus.lease(ctx);
+        let (Some((consensus, ledger, local_clients)), Some(lease)) =
+            (member.serving_state(inherited), lease)
+        else {
+            self.serving_since = None;
+            return;
+        };
+        ctx.lease = lease;
+        let (term, reformed) = (consensus.term(), consensus.crew().reformed);
+        if ledger.vouched < reformed {
+            refuse_unconfirmed(ctx, term, ledger, local_clients);
+            let seen = self.confirm(ctx, (term, lease), ledger, local_clients);
+            return consensus.exceed(seen);
+        }
+        let since = *self.serving_since.get_or_insert(ctx.now);
+        if ledger.closure != Closure::Closed && ledger.owes_effects() {
+            self.effects.issue(ctx, term, lease, ledger);
+        }
+        self.connections.serve(ctx, (term, reformed, since), ledger, local_clients, is_overloaded);
+    }
+
+    /// Judges a recovered log by what clients and the service have seen. Returns a term that this source's
+    /// must exceed, if all of them are to listen to it.
+    fn confirm(
+        &mut self,
+        ctx: &mut Context,
+        leased: (Term, Time),
+        ledger: &Ledger,
+        local_clients: &LocalClients,
+    ) -> Term {
+        let Some(confirmation) = self.confirmation.as_mut().filter(|_| self.closure != Closure::Closed)
+        else {
+            return Term(0);
+        };
+        if let Some(note) = confirmation.hear_objections(ledger, local_clients, &self.effects) {
+            ctx.notice(Notice::Suspended("the recovered log has been contradicted".into()));
+            self.notes.push(note);
+        }
+        if let Some(notes) = confirmation.conclude(ctx, leased, ledger, local_clients, &mut self.effects) {
+            for note in &notes {
+                if let Note::Barred(client) = note {
+                    self.connections.disconnect(*client);
+                }
+            }
+            self.notes.extend(notes);
+            self.confirmation = None;
+        }
+        let clients = local_clients
+            .values()
+            .map(|local_client| local_client.hello.term.max(local_client.hello.recovery - 1));
+        clients.chain(self.effects.position.flatten().map(|seen| seen.term - 1)).max().unwrap_or_default()
+    }
+
+    /// The length of the queue, if the copy is busy and it holds more than a moment's work.
+    pub fn backlog(&self, member: &Member) -> Option<usize> {
+        let meter = &member.copy().filter(|_| self.is_open_for_turns())?.meter;
+        let busy = meter.load(meter.turn_rate)? > BUSY;
+        Some(self.connections.waiting())
+            .filter(|&queued| busy && queued as f32 > meter.turn_rate * BACKLOG.as_secs_f32())
+    }
+
+    pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
+        self.connections.into_unrun_inputs()
+    }
+}
+
+/// Tells each client that asks why a recovered session is not serving it.
+fn refuse_unconfirmed(ctx: &mut Context, term: Term, ledger: &Ledger, local_clients: &mut LocalClients) {
+    for (&client, local_client) in local_clients.iter_mut().filter(|(_, local_client)| !local_client.warned) {
+        local_client.warned = true;
+        let held = ledger.clients.saved_through(client);
+        let reason = match ledger.closure {
+            Closure::Closed => Reason::Ended(Ending::Closed),
+            _ if ledger.dispute.is_empty() => Reason::Recovering,
+            _ => Reason::Disputed { held },
+        };
+        let refusal = Refusal { reason, saved_through: held.min(local_client.hello.acknowledged) };
+        ctx.reply(client, HostMessage::Refused { term, holder: local_client.hello.holder, refusal });
+    }
+}

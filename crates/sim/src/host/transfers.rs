@@ -1,0 +1,154 @@
+//! Bases on their way between hosts, and onto disks.
+
+use std::time::Duration;
+
+use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId, TransferId};
+
+use super::HostEvent;
+use super::copy::Await;
+use super::disk::Base;
+use crate::dice::ms;
+use crate::report::Checked;
+use crate::world::World;
+
+/// How long a transfer that gets nothing waits before it gives up.
+const TIMEOUT: Duration = ms(1_000);
+
+/// A base that is crossing the network. Once it has, it reaches the disk whether or not it is still wanted.
+#[derive(Debug)]
+pub struct Incoming {
+    transfer: TransferId,
+    donor: HostId,
+    /// What the donor cut, and in which of its lives.
+    cut: Option<(Base, u32)>,
+}
+
+#[derive(Debug)]
+pub enum PendingOperation {
+    Cut(TransferId),
+    Arrive(TransferId),
+    Store(TransferId, Option<Base>),
+    Restore { copy: CopyId, base: Option<Base> },
+    CutForDeltaSync { copy: CopyId, donor: HostId },
+    Land { copy: CopyId, donor: HostId, base: Option<Base> },
+}
+
+impl World {
+    pub(super) fn fetch(&mut self, id: HostId, transfer: TransferId, fetch: Fetch) {
+        let incoming = Incoming { transfer, donor: fetch.donor, cut: None };
+        self.process(id).map(|process| process.fetches.insert(fetch.session, incoming));
+        self.later(
+            id,
+            self.network.hop(),
+            HostEvent::PendingOperation(fetch.session, PendingOperation::Cut(transfer)),
+        );
+        self.hurry(id, fetch);
+    }
+
+    pub(super) fn hurry(&mut self, id: HostId, Fetch { session, within, .. }: Fetch) {
+        let takes =
+            2 * self.network.hop() + self.plan.transfer.max(self.dice.span(within / 4, within * 3 / 4));
+
+        let Some(incoming) = self.process(id).and_then(|process| process.fetches.get_mut(&session)) else {
+            return;
+        };
+
+        let arrive = PendingOperation::Arrive(incoming.transfer);
+        self.later(id, takes, HostEvent::PendingOperation(session, arrive));
+    }
+
+    pub(super) fn save(&mut self, id: HostId, session: SessionId, transfer: TransferId) {
+        let base = self.copy(id, session).and_then(|copy| copy.cut());
+        let delay = self.disk_delay(id) + self.plan.transfer / 4;
+        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
+    }
+
+    fn reaches(&mut self, id: HostId, donor: HostId) -> bool {
+        self.network.connects(id, donor, self.agenda.now()) && self.running(donor).is_some()
+    }
+
+    fn cut_at(&mut self, id: HostId, donor: HostId, session: SessionId) -> Option<Base> {
+        self.reaches(id, donor).then(|| self.copy(donor, session)?.cut())?
+    }
+
+    fn incoming(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<&mut Incoming> {
+        self.process(id)?.fetches.get_mut(&session).filter(|incoming| incoming.transfer == transfer)
+    }
+
+    fn is_copy(&mut self, id: HostId, session: SessionId, copy: CopyId) -> bool {
+        self.copy(id, session).is_some_and(|live| live.id == copy)
+    }
+
+    pub(super) fn run_operation(
+        &mut self,
+        id: HostId,
+        session: SessionId,
+        operation: PendingOperation,
+    ) -> Checked {
+        match operation {
+            PendingOperation::Cut(transfer) => _ = self.cut_for_fetch(id, session, transfer),
+            PendingOperation::Arrive(transfer) => _ = self.finish_fetch(id, session, transfer),
+            PendingOperation::Store(transfer, base) => self.finish_storing(id, session, transfer, base),
+            PendingOperation::Restore { copy, base } if self.is_copy(id, session, copy) => {
+                self.restore(id, session, base.as_ref());
+            }
+            PendingOperation::CutForDeltaSync { copy, donor } => {
+                let base = self.cut_at(id, donor, session);
+                let delay = if self.reaches(id, donor) {
+                    self.network.hop() + self.plan.transfer / 8
+                } else {
+                    TIMEOUT
+                };
+                self.later(
+                    id,
+                    delay,
+                    HostEvent::PendingOperation(session, PendingOperation::Land { copy, donor, base }),
+                );
+            }
+            PendingOperation::Land { copy, donor, base } if self.is_copy(id, session, copy) => match base {
+                None => self.resume(id, session),
+                Some(base) if self.reaches(id, donor) => self.restore(id, session, Some(&base)),
+                Some(_) => self.restore(id, session, None),
+            },
+            PendingOperation::Restore { .. } | PendingOperation::Land { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn cut_for_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
+        let donor = self.incoming(id, session, transfer)?.donor;
+        match self.cut_at(id, donor, session) {
+            Some(base) => self.incoming(id, session, transfer)?.cut = Some((base, self.host(donor).life)),
+            None => {
+                let delay = if self.reaches(id, donor) { self.network.hop() } else { TIMEOUT };
+                self.later(
+                    id,
+                    delay,
+                    HostEvent::PendingOperation(session, PendingOperation::Arrive(transfer)),
+                );
+            }
+        }
+        Some(())
+    }
+
+    fn finish_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
+        self.incoming(id, session, transfer)?;
+        let Incoming { donor, cut, .. } = self.process(id)?.fetches.remove(&session)?;
+        let whole = |(_, life): &(Base, u32)| self.reaches(id, donor) && self.host(donor).life == *life;
+        let base = cut.filter(whole).map(|(base, _)| base);
+        if self.copy(id, session).is_some_and(|copy| copy.awaits == Some(Await::Fetch)) {
+            self.restore(id, session, base.as_ref());
+        }
+        // A fetched base is written as it arrives, so it may be stored before the copy reports.
+        let delay = if self.dice.percent(30) { Duration::ZERO } else { self.disk_delay(id) };
+        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
+        Some(())
+    }
+
+    fn finish_storing(&mut self, id: HostId, session: SessionId, transfer: TransferId, base: Option<Base>) {
+        let base = base.filter(|_| self.agenda.now() >= self.host(id).full_disk_until);
+        let position = base.as_ref().map(|base| base.position);
+        base.into_iter().for_each(|base| self.host(id).disk.store_base(session, base));
+        self.tell_node(id, Input::BaseStored { session, transfer, base: position });
+    }
+}

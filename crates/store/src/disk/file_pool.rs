@@ -1,0 +1,196 @@
+//! Files that are no longer needed, kept to be overwritten.
+//!
+//! Freeing blocks holds up every sync on the disk, far more than writing them does. So a new base or
+//! segment takes over an old one's file. Hosts that share a disk can share a pool too, which suits the sky:
+//! one lets its sessions go as the next takes them on. A file belongs to whoever renames it first.
+//!
+//! A pool has a capacity. Without one it would keep all that its hosts once needed at the same time.
+
+use std::cmp::Reverse;
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+
+use super::{Disk, Draft, File};
+use crate::Settings;
+
+const EXTENSION: &str = "scrap";
+/// The name of a shared pool, which lies beside its hosts' directories.
+const SHARED: &str = "scrapyard";
+/// How long a file waits to be overwritten. A host's busy minutes come round once in an orbit.
+const KEEP_FOR: Duration = Duration::from_secs(2 * 3600);
+/// How often a pool with files in it is looked at, since others may be filling the disk.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The same for an empty one, to which a neighbour may add.
+const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+/// With less room than this on the disk, nothing is kept.
+const PLENTY: u64 = 12 << 30;
+/// With less than this, freeing no longer waits for a quiet disk.
+const ENOUGH: u64 = 8 << 30;
+/// How much is freed at a time.
+const SLICE: u64 = 512 << 10;
+const LONGEST_REST: Duration = Duration::from_millis(50);
+const MAX_WAITING: usize = 4096;
+
+/// Takes the unwanted files of one directory, and finds it others to overwrite.
+#[derive(Clone)]
+pub struct FilePool {
+    pool: Arc<Pool>,
+    arrivals: Sender<PathBuf>,
+}
+
+struct Pool {
+    disk: Arc<dyn Disk>,
+    /// The host's own directory.
+    home: PathBuf,
+    directory: PathBuf,
+    capacity: u64,
+}
+
+/// A file in the pool. Its name says all this.
+struct PooledFile {
+    path: PathBuf,
+    since: SystemTime,
+    bytes: u64,
+}
+
+impl FilePool {
+    /// Also takes whatever an earlier process left half written in `home`.
+    pub fn open(disk: Arc<dyn Disk>, home: &Path, settings: Settings) -> io::Result<Self> {
+        let directory = if settings.shares_file_pool { Self::shared_by(home) } else { home.to_owned() };
+        disk.create_directory(home)?;
+        disk.create_directory(&directory)?;
+        let (arrivals, arrived) = bounded(MAX_WAITING);
+        for draft in disk.list(home)?.into_iter().filter(|path| has_extension(path, Draft::EXTENSION)) {
+            arrivals.try_send(draft).ok();
+        }
+        let pool =
+            Arc::new(Pool { disk, home: home.to_owned(), directory, capacity: settings.file_pool_bytes });
+        let tended = pool.clone();
+        std::thread::Builder::new().name("file-pool".into()).spawn(move || tended.tend(&arrived))?;
+        Ok(Self { pool, arrivals })
+    }
+
+    /// Where the pool is that `home` would share with its neighbours.
+    pub fn shared_by(home: &Path) -> PathBuf {
+        home.with_file_name(SHARED)
+    }
+
+    /// Frees the file's name at once, and its space when that is wanted.
+    pub fn put(&self, path: &Path) -> io::Result<()> {
+        let (disk, draft) = (&self.pool.disk, self.pool.home.join(Draft::fresh_name()));
+        match disk.rename(path, &draft) {
+            Ok(()) if self.arrivals.try_send(draft.clone()).is_ok() => Ok(()),
+            Ok(()) => disk.remove(&draft),
+            // A full disk can refuse a rename.
+            Err(_) => disk.remove(path),
+        }
+    }
+
+    /// A file of about the largest of these sizes, under a draft's name. The newest is likeliest to be in a cache.
+    pub(crate) fn take(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>)> {
+        let mut fitting: Vec<_> = self.pool.list().filter(|pooled| sizes.contains(&pooled.bytes)).collect();
+        fitting.sort_by_key(|pooled| Reverse((pooled.bytes.checked_ilog2(), pooled.since)));
+        fitting.iter().find_map(|pooled| self.pool.claim(pooled).ok())
+    }
+}
+
+impl Pool {
+    /// Files what arrives. Deletes the oldest file if it has waited too long, or the pool or the disk is too full.
+    fn tend(&self, arrived: &Receiver<PathBuf>) {
+        loop {
+            let room = self.disk.room(&self.directory).unwrap_or(0);
+            let all: Vec<_> = self.list().collect();
+            let is_full = room < PLENTY || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
+            let oldest = all.into_iter().min_by_key(|pooled| pooled.since);
+            let is_doomed =
+                |pooled: &&PooledFile| is_full || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR);
+            let freed = oldest.as_ref().filter(is_doomed).is_some_and(|pooled| self.free(pooled, room));
+            let pause = if oldest.is_some() { LOOK_EVERY } else { IDLE_INTERVAL };
+            let first = arrived.recv_timeout(if freed { Duration::ZERO } else { pause });
+            if first == Err(RecvTimeoutError::Disconnected) {
+                return;
+            }
+            for draft in first.into_iter().chain(arrived.try_iter()) {
+                if let Err(error) = self.admit(&draft).or_else(|_| self.disk.remove(&draft)) {
+                    tracing::warn!(path = %draft.display(), %error, "cannot delete until the next start");
+                }
+            }
+        }
+    }
+
+    fn list(&self) -> impl Iterator<Item = PooledFile> {
+        let parse = |path: PathBuf| {
+            let mut numbers = path.file_stem()?.to_str()?.split('-').map(|number| number.parse().ok());
+            let (millis, bytes) = (numbers.next()??, numbers.next()??);
+            let since = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(millis))?;
+            Some(PooledFile { path, since, bytes })
+        };
+        let paths = self.disk.list(&self.directory).unwrap_or_default();
+        paths.into_iter().filter(|path| has_extension(path, EXTENSION)).filter_map(parse)
+    }
+
+    fn admit(&self, draft: &Path) -> io::Result<()> {
+        // Otherwise power loss could bring its old name back, on other contents.
+        self.disk.sync_directory(&self.home)?;
+        let bytes = self.disk.open(draft)?.size()?;
+        let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let name = format!("{millis}-{bytes}-{}.{EXTENSION}", rand::random::<u64>());
+        self.disk.rename(draft, &self.directory.join(name))?;
+        self.disk.sync_directory(&self.home)
+    }
+
+    /// Makes the file this host's to change, unless it has gone or must not be changed.
+    fn claim(&self, pooled: &PooledFile) -> io::Result<(PathBuf, Box<dyn File>)> {
+        let draft = self.home.join(Draft::fresh_name());
+        self.disk.rename(&pooled.path, &draft)?;
+        let open = || {
+            self.disk.sync_directory(&self.directory)?;
+            reserve(&*self.disk, &draft, self.disk.open(&draft)?)
+        };
+        let file = open().inspect_err(|_| drop(self.disk.remove(&draft)))?;
+        Ok((draft, file))
+    }
+
+    /// Takes seconds for a base. Returns whether it has gone.
+    fn free(&self, pooled: &PooledFile, room: u64) -> bool {
+        let mut quickest = Duration::MAX;
+        let rest = |took: Duration| {
+            // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
+            quickest = quickest.min(took).max(Duration::from_micros(1));
+            let queued = if room > ENOUGH { took.saturating_sub(quickest) } else { Duration::ZERO };
+            let rest = 4 * (took + queued.mul_f64(queued.div_duration_f64(quickest)));
+            std::thread::sleep(rest.min(LONGEST_REST));
+        };
+        // Should either step fail, the file goes in one piece.
+        let claimed = self.claim(pooled).inspect(|(_, file)| drop(shorten(&**file, 0, rest)));
+        let removed = self.disk.remove(claimed.as_ref().map_or(&pooled.path, |(draft, _)| draft));
+        removed.err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
+    }
+}
+
+/// Makes a draft safe to change. A thread can outlive its store, and the next store recycles every draft
+/// that it finds, so the name alone does not do that.
+pub(super) fn reserve(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
+    file.reserve()?;
+    // It may have changed hands since it was opened. Drafts' names are never used twice.
+    disk.open(draft).map(|_| file)
+}
+
+/// Cuts a file down to `size`, if it is longer, a slice at a time. `rest` is told how long each took.
+pub(super) fn shorten(file: &dyn File, size: u64, mut rest: impl FnMut(Duration)) -> io::Result<()> {
+    for slices in (0..file.size()?.saturating_sub(size).div_ceil(SLICE)).rev() {
+        let began = Instant::now();
+        file.truncate(size + slices * SLICE)?;
+        rest(began.elapsed());
+    }
+    Ok(())
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|own| own == extension)
+}

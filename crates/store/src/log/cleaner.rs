@@ -1,0 +1,203 @@
+//! Gives space back and keeps a spare ready, away from the writer's thread.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use statite_protocol::{Entry, SessionId};
+
+use super::catalog::Holdings;
+use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
+use super::queue::{Carry, Payload};
+use super::record::OVERHEAD;
+use super::segment::{self, Segment, SegmentNumber};
+use super::{Shared, damage, reader, reserve, room, spares};
+use crate::disk::{Aligned, gently};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// How many sessions' metadata and tombstones go into one frame.
+const FACTS_AT_ONCE: usize = 64;
+
+pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
+    let mut failing = false;
+    while !shared.queue.is_closed() {
+        let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
+        let outcome = tidy(shared, in_use);
+        if let (Err(error), false) = (&outcome, failing) {
+            tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
+        }
+        failing = outcome.is_err();
+        let cramped = room::review(shared);
+        let is_bare = shared.spares.is_empty() && shared.reserve.len() == 0;
+        let _: Result<(), RecvTimeoutError> = match (failing || cramped, is_bare) {
+            (true, _) => calls.recv_timeout(RETRY),
+            (false, false) => calls.recv_timeout(spares::KEEP_FOR),
+            (false, true) => calls.recv().map_err(Into::into),
+        };
+    }
+}
+
+fn tidy(shared: &Shared, in_use: bool) -> io::Result<()> {
+    let reserved = tend_reserve(shared, in_use);
+    // Segments that are recycled can keep the reserve whole on a disk that has no room at all.
+    let is_full = reserved.is_err()
+        || shared.disk.room(&shared.directory).is_some_and(|room| room < shared.settings.segment_bytes);
+    let reclaimed = reclaim(shared, is_full);
+    let wants_spare = in_use && reserved.is_ok() && shared.spares.is_empty();
+    let prepared = if wants_spare { spares::make(shared) } else { Ok(()) };
+    spares::expire(shared, usize::from(in_use)).and(reclaimed).and(reserved).and(prepared)
+}
+
+/// A log gets its reserve with its first entries, and keeps it until it is idle and holds no session.
+fn tend_reserve(shared: &Shared, in_use: bool) -> io::Result<()> {
+    let (mut has_sessions, mut has_entries) = (false, false);
+    for holdings in shared.catalog.lock().sessions.values() {
+        has_sessions |= !holdings.is_retired();
+        has_entries |= holdings.extents.iter().next().is_some();
+    }
+    if !has_sessions && !in_use {
+        reserve::dissolve(shared)
+    } else if has_entries || shared.reserve.is_in_use() || shared.reserve.len() > 0 {
+        reserve::refill(shared)
+    } else {
+        Ok(())
+    }
+}
+
+/// Frees segments from the old end, as far as that is worth while or a damaged one remains.
+fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
+    let last = shared.catalog.lock().segments.back().map(|segment| segment.header.number);
+    if let Some(last) = last.filter(|&last| shared.damage.reaches(last)) {
+        carry(shared, last, Payload::Nothing)?;
+    }
+    let numbers: Vec<_> = shared.catalog.lock().segments.iter().map(|s| s.header.number).collect();
+    let Some((_head, sealed)) = numbers.split_last() else {
+        return Ok(());
+    };
+    // A sealed segment only ever loses pins, so a count taken piecemeal errs on the safe side.
+    let mut pinned = BTreeMap::<SegmentNumber, Pins>::new();
+    visit(shared, |_, holdings| {
+        holdings.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
+        holdings
+            .extents
+            .iter()
+            .for_each(|extent| pinned.entry(extent.span.segment).or_default().extents += 1);
+    });
+    let pins: Vec<_> = sealed.iter().map(|number| pinned.get(number).copied().unwrap_or_default()).collect();
+    let size = shared.settings.segment_bytes;
+    let count = if is_full {
+        compaction::without_room(&pins, size)
+    } else {
+        let damaged = sealed.partition_point(|&number| shared.damage.reaches(number));
+        compaction::with_room(&pins, pinned.values().map(|pins| pins.bytes).sum(), size).max(damaged)
+    };
+
+    let frame_bytes = if is_full { (size / CARRIES_PER_SEGMENT) as usize } else { usize::MAX };
+    for (&number, pins) in sealed.iter().zip(pins).take(count) {
+        if is_full && !compaction::is_affordable(pins, shared.reserve.len() + shared.spares.len(), size) {
+            break;
+        }
+        let oldest = shared.catalog.lock().segments[0].clone();
+        if pinned.contains_key(&number) {
+            evacuate(shared, &oldest, frame_bytes)?;
+        }
+        if shared.queue.is_closed() {
+            // Another process may have the directory by now.
+            break;
+        }
+        if shared.damage.is_in(number) {
+            spares::discard(shared, &oldest.path)?;
+        } else {
+            spares::recycle(shared, &oldest.path)?;
+        }
+        shared.catalog.lock().segments.pop_front();
+    }
+    Ok(())
+}
+
+/// Has everything that lives in `segment` written again at the log's end.
+fn evacuate(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<()> {
+    let from = segment.header.number;
+    if !carry_entries(shared, segment, frame_bytes, || read_whole(shared, segment))?
+        && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment))?
+    {
+        let what = format!("{} reads differently each time", segment.path.display());
+        return Err(io::Error::new(ErrorKind::InvalidData, what));
+    }
+    // Facts come last, because entries that were found to be unreadable are now among them.
+    let mut with_facts = Vec::new();
+    visit(shared, |session, holdings| {
+        with_facts.extend(holdings.facts().any(|(_, at)| at == from).then_some(session));
+    });
+    with_facts
+        .chunks(FACTS_AT_ONCE)
+        .try_for_each(|sessions| carry(shared, from, Payload::Facts(sessions.to_vec())))
+}
+
+/// Empty if the disk refuses, which [`damage::assess`] then looks into.
+fn read_whole(shared: &Shared, segment: &Segment) -> io::Result<Aligned> {
+    let (file, mut contents) = (shared.disk.open(&segment.path)?, Aligned::default());
+    Ok(segment::read(&*file, 0..segment.end, &mut contents).map(|()| contents).unwrap_or_default())
+}
+
+/// Carries the segment's entries, out of what `read` returns. Stops and returns false at one that is not there.
+fn carry_entries(
+    shared: &Shared,
+    segment: &Segment,
+    frame_bytes: usize,
+    read: impl FnOnce() -> io::Result<Aligned>,
+) -> io::Result<bool> {
+    let from = segment.header.number;
+    let extents = || {
+        let mut extents = Vec::new();
+        visit(shared, |session, holdings| {
+            extents.extend(holdings.extents.readable_in(from).map(|extent| (session, extent.clone())));
+        });
+        extents
+    };
+    if extents().is_empty() {
+        return Ok(true);
+    }
+    let contents = read()?;
+    for (session, extent) in extents() {
+        let found = reader::extract(segment.header, session, &extent, extent.bytes_in(&contents));
+        let Some(entries) = found.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        for part in split(entries, frame_bytes) {
+            carry(shared, from, Payload::Entries(session, part))?;
+        }
+    }
+    Ok(true)
+}
+
+fn split(entries: Vec<Entry>, most_bytes: usize) -> Vec<Vec<Entry>> {
+    let (mut parts, mut bytes) = (Vec::<Vec<Entry>>::new(), 0);
+    for entry in entries {
+        let size = OVERHEAD + entry.data.len();
+        match parts.last_mut() {
+            Some(part) if bytes + size <= most_bytes => part.push(entry),
+            _ => {
+                parts.push(vec![entry]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    parts
+}
+
+fn carry(shared: &Shared, from: SegmentNumber, payload: Payload) -> io::Result<()> {
+    let (written, outcome) = crossbeam_channel::bounded(1);
+    shared.queue.push_carry(Carry { from, payload, written });
+    gently(|| outcome.recv()).map_err(|_| ErrorKind::StorageFull.into())
+}
+
+/// Takes the lock anew for each session, so that the writer never waits for the whole walk.
+fn visit(shared: &Shared, mut visitor: impl FnMut(SessionId, &Holdings)) {
+    let sessions: Vec<_> = shared.catalog.lock().sessions.keys().copied().collect();
+    for session in sessions {
+        if let Some(holdings) = shared.catalog.lock().sessions.get(&session) {
+            visitor(session, holdings);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! A donor's view of the way to one receiver: the links that the sky names, and the queue in them.
+
+use std::time::{Duration, Instant};
+
+use statite_protocol::HostId;
+use statite_sky::Route;
+
+use crate::schedule::Resource;
+use crate::throttle::Throttle;
+use crate::wire::PIECE;
+
+/// How long a route is believed.
+const ROUTE_LIFE: Duration = Duration::from_millis(100);
+/// A probe goes with every other piece, but within these bounds.
+const LEAST_PROBE_GAP: Duration = Duration::from_millis(2);
+const MOST_PROBE_GAP: Duration = Duration::from_millis(10);
+/// A throttle's findings are kept for this long after the last shipment, for the next round of a delta sync.
+const MEMORY: Duration = Duration::from_secs(5);
+/// Going slower than this many bytes per second, or than this share of the path, spares the links nothing
+/// that matters. It only keeps a cut in memory, and leaves the receiver more to replay.
+const LEAST_RATE: f64 = 8e6;
+const LEAST_SHARE: f64 = 0.15;
+
+pub(crate) struct Path {
+    to: HostId,
+    /// The capacities that this host may plan for, in bytes per second.
+    links: Vec<(Resource, f64)>,
+    capacity: f64,
+    /// The bytes per second that the deadlines on this path call for.
+    needed: f64,
+    light: Duration,
+    routed: Option<Instant>,
+    throttle: Throttle,
+    /// Probes are numbered by the microseconds since this.
+    origin: Instant,
+    probed: Instant,
+    unprobed_bytes: usize,
+}
+
+impl Path {
+    pub fn new(to: HostId, now: Instant) -> Self {
+        Self {
+            to,
+            links: Vec::new(),
+            capacity: 1.0,
+            needed: 0.0,
+            light: Duration::ZERO,
+            routed: None,
+            throttle: Throttle::new(now),
+            origin: now,
+            probed: now,
+            unprobed_bytes: 2 * PIECE,
+        }
+    }
+
+    /// Looks the route up again if it is old. One that names no links is taken for a single link
+    /// of `unknown_rate`.
+    pub fn refresh(&mut self, route: impl FnOnce() -> Route, share: f64, unknown_rate: u64, now: Instant) {
+        if self.routed.is_some_and(|routed| now < routed + ROUTE_LIFE) {
+            return;
+        }
+        let route = route();
+        let planned = |link: &statite_sky::Link| {
+            (Resource::Link { from: link.from, to: link.to }, link.bits_per_second as f64 / 8.0 * share)
+        };
+        self.links = route.links.iter().map(planned).collect();
+        let narrowest = self.links.iter().map(|&(_, capacity)| capacity).reduce(f64::min);
+        self.capacity = narrowest.unwrap_or(unknown_rate as f64 * share).max(1.0);
+        (self.light, self.routed) = (2 * route.delay, Some(now));
+    }
+
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.routed.is_none_or(|routed| now > routed + MEMORY)
+    }
+
+    /// The bytes per second that the throttle allows.
+    fn allowance(&self) -> f64 {
+        self.capacity * self.throttle.share()
+    }
+
+    pub fn need(&mut self, rate: f64) {
+        self.needed = rate;
+        self.throttle.pressed = rate > self.allowance();
+    }
+
+    /// Has the pace be all that the throttle allows.
+    pub fn fill(&mut self, pressed: bool) {
+        (self.needed, self.throttle.pressed) = (f64::INFINITY, pressed);
+        self.throttle.is_backlogged = true;
+    }
+
+    /// The bytes per second at which shipments leave, unless others crowd them out.
+    pub fn pace(&self) -> f64 {
+        self.needed.max(LEAST_RATE).max(LEAST_SHARE * self.capacity).min(self.allowance())
+    }
+
+    /// The rate at which the transport spreads out each piece. The pieces' own timing sets the
+    /// average, so this must not hold them up; and each step of a slow spread wakes both hosts.
+    pub fn burst_rate(&self) -> f64 {
+        (1.2 * self.pace()).max(0.3 * self.capacity)
+    }
+
+    /// In `haste`, shipments go as fast as the throttle allows, whatever their deadlines.
+    pub fn resources(&self, haste: bool) -> Vec<(Resource, f64)> {
+        let rate = if haste { self.allowance() } else { self.pace() };
+        self.links.iter().copied().chain([(Resource::Peer(self.to), rate)]).collect()
+    }
+
+    /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes
+    /// ride with pieces so that they never wake either host by themselves.
+    pub fn sent(&mut self, bytes: usize, now: Instant) -> Option<u64> {
+        self.spend(bytes);
+        self.unprobed_bytes += bytes;
+        let gap = if self.unprobed_bytes >= 2 * PIECE { LEAST_PROBE_GAP } else { MOST_PROBE_GAP };
+        (now >= self.probed + gap).then(|| self.probe(now))
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.throttle.spend(bytes as f64 / self.capacity);
+    }
+
+    pub fn probe(&mut self, now: Instant) -> u64 {
+        (self.probed, self.unprobed_bytes) = (now, 0);
+        (now - self.origin).as_micros() as u64
+    }
+
+    pub fn echoed(&mut self, probe: u64, now: Instant) {
+        if let Some(sent) = self.origin.checked_add(Duration::from_micros(probe)).filter(|&sent| sent <= now)
+        {
+            self.throttle.observe(sent, now, self.light);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The two ends of a transfer as its workers see them: something to write to, something to read.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bytes::{Buf, Bytes};
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use statite_net::Waker;
+use statite_store::Haste;
+use statite_sys::give_way;
+
+use crate::Error;
+use crate::wire::{Message, PIECE, ToReceiver, TransferId};
+
+/// How many pieces a donor's worker may have ready.
+const READY_PIECES: usize = 16;
+/// The donor is told each time that this much more has been consumed.
+pub(crate) const CREDIT_STEP: u64 = 2 << 20;
+
+/// What a donor's worker hands to the pump.
+pub enum Packed {
+    /// An encoded message that carries the stream up to `end`.
+    Piece {
+        message: Bytes,
+        end: u64,
+        last: bool,
+    },
+    Failed(String),
+}
+
+/// What a donor's worker lets the pump see.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub has_cut: AtomicBool,
+    /// The size of the cut, and the part of it that is not packed yet.
+    pub held: AtomicU64,
+    pub remaining: AtomicU64,
+}
+
+pub(crate) struct Outlet {
+    id: TransferId,
+    pieces: Sender<Packed>,
+    waker: Waker,
+    piece: Vec<u8>,
+    offset: u64,
+    pub progress: Arc<Progress>,
+}
+
+impl Outlet {
+    pub fn new(id: TransferId, waker: Waker) -> (Self, Receiver<Packed>) {
+        let (pieces, packed) = crossbeam_channel::bounded(READY_PIECES);
+        (Self { id, pieces, waker, piece: Vec::new(), offset: 0, progress: Arc::default() }, packed)
+    }
+
+    pub fn announce_cut(&self, bytes: usize) {
+        self.progress.held.store(bytes as u64, Relaxed);
+        self.progress.remaining.store(bytes as u64, Relaxed);
+        self.progress.has_cut.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    pub fn close(mut self, outcome: io::Result<()>) {
+        // If this fails, the pump has already dropped the shipment.
+        let _ = match outcome {
+            Ok(()) => self.send_piece(true),
+            Err(error) => self.hand_over(Packed::Failed(error.to_string())),
+        };
+        // Even then it must wake, to learn of the spare image that was left.
+        self.waker.wake();
+    }
+
+    fn send_piece(&mut self, last: bool) -> io::Result<()> {
+        give_way();
+        let left = self.progress.remaining.load(Relaxed);
+        let head = Message::Receiver(self.id, ToReceiver::Piece { offset: self.offset, left, last }).encode();
+        let message = [&head[..], &self.piece].concat().into();
+        self.offset += self.piece.len() as u64;
+        self.piece.clear();
+        self.hand_over(Packed::Piece { message, end: self.offset, last })
+    }
+
+    fn hand_over(&self, packed: Packed) -> io::Result<()> {
+        self.pieces.send(packed).map_err(|_| io::Error::other(Error::Cancelled))?;
+        // With a piece ahead of this one, the pump is waiting for its own clock and not for us.
+        if self.pieces.len() <= 1 {
+            self.waker.wake();
+        }
+        Ok(())
+    }
+}
+
+impl Write for Outlet {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.piece.len() == PIECE {
+            self.send_piece(false)?;
+        }
+        let taken = bytes.len().min(PIECE - self.piece.len());
+        self.piece.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// What a receiver's worker, the pump and the host share about one fetch.
+#[derive(Default)]
+pub(crate) struct Reception {
+    pub consumed: AtomicU64,
+    pub bytes_left: Mutex<Option<u64>>,
+    pub keep: AtomicBool,
+    pub vital: AtomicBool,
+    /// Pressed once the fetch is down to its slack.
+    pub haste: Haste,
+    pub cancelled: AtomicBool,
+}
+
+/// An empty piece is the end of the stream.
+pub(crate) type Arrived = Result<Bytes, Error>;
+
+pub(crate) struct Inlet {
+    pieces: Receiver<Arrived>,
+    piece: Bytes,
+    reception: Arc<Reception>,
+    waker: Waker,
+}
+
+impl Inlet {
+    /// The pump bounds the channel, by failing a donor that overruns its window.
+    pub fn new(reception: Arc<Reception>, waker: Waker) -> (Sender<Arrived>, Self) {
+        let (sender, pieces) = crossbeam_channel::unbounded();
+        (sender, Self { pieces, piece: Bytes::new(), reception, waker })
+    }
+
+    /// Waits until there is something to read.
+    pub fn fill(&mut self) -> Result<(), Error> {
+        if self.piece.is_empty() {
+            give_way();
+            self.piece = self.pieces.recv().unwrap_or(Err(Error::Cancelled))?;
+            let len = self.piece.len() as u64;
+            let before = self.reception.consumed.fetch_add(len, Relaxed);
+            if before / CREDIT_STEP != (before + len) / CREDIT_STEP {
+                self.waker.wake();
+            }
+        }
+        if self.reception.cancelled.load(Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
+    }
+}
+
+impl Read for Inlet {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill().map_err(io::Error::other)?;
+        let len = buffer.len().min(self.piece.len());
+        self.piece.copy_to_slice(&mut buffer[..len]);
+        Ok(len)
+    }
+}

@@ -1,0 +1,123 @@
+//! The thread that owns the socket. It sleeps for as long as no transfer needs it.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use statite_net::{Endpoint, Event, Peer};
+use statite_protocol::HostId;
+
+use crate::Error;
+use crate::fetches::{Fetch, Fetches};
+use crate::payload::DonorData;
+use crate::shipments::Shipments;
+use crate::transport::{Packer, Socket};
+use crate::wire::{Message, ToDonor, TransferId};
+
+pub(crate) enum Command {
+    Fetch(TransferId, Fetch),
+    Hashes(TransferId, Bytes),
+    Hurry(TransferId, Instant),
+    Cancel(TransferId),
+    Stop,
+}
+
+pub(crate) struct Pump {
+    endpoint: Endpoint,
+    commands: Receiver<Command>,
+    fetches: Fetches,
+    donor_data: DonorData,
+    shipments: Shipments<Packer>,
+}
+
+impl Pump {
+    pub fn new(
+        endpoint: Endpoint,
+        commands: Receiver<Command>,
+        donor_data: DonorData,
+        shipments: Shipments<Packer>,
+    ) -> Self {
+        Self { endpoint, commands, fetches: Fetches::default(), donor_data, shipments }
+    }
+
+    pub fn run(mut self) {
+        let mut events = Vec::new();
+        loop {
+            self.endpoint.receive(&mut events);
+            let now = Instant::now();
+            events.drain(..).for_each(|event| self.handle(event, now));
+            while let Ok(command) = self.commands.try_recv() {
+                let (fetches, endpoint) = (&mut self.fetches, &mut self.endpoint);
+                match command {
+                    Command::Fetch(id, fetch) => fetches.begin(id, fetch, endpoint, now),
+                    Command::Hashes(id, hashes) => fetches.add_hashes(id, hashes, endpoint),
+                    Command::Hurry(id, deadline) => fetches.hurry(id, deadline, now),
+                    Command::Cancel(id) => fetches.fail(id, Error::Cancelled, endpoint),
+                    Command::Stop => return,
+                }
+            }
+            let next = [
+                self.fetches.tend(&mut self.endpoint, now),
+                self.shipments
+                    .tend(&mut Socket { endpoint: &mut self.endpoint, donor_data: &self.donor_data }, now),
+                self.donor_data.expire_spare(now),
+            ];
+            self.endpoint.flush();
+            statite_sys::give_way();
+            self.endpoint.wait(next.into_iter().flatten().min());
+        }
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Message { from: Peer::Host(from), bytes, .. }
+            | Event::Datagram { from: Peer::Host(from), bytes, .. } => {
+                self.receive(from, &bytes, now);
+            }
+            Event::Disconnected(Peer::Host(host)) => self.fetches.disconnected(host, &mut self.endpoint, now),
+            Event::Rejected { host, reason } => {
+                tracing::warn!(%host, %reason, "a transfer manager rejected us")
+            }
+            // Only hosts may have a session's state.
+            Event::Connected(peer @ (Peer::Client(_) | Peer::Operator(_))) => self.endpoint.disconnect(peer),
+            _ => {}
+        }
+    }
+
+    fn receive(&mut self, from: HostId, bytes: &Bytes, now: Instant) {
+        let endpoint = &mut self.endpoint;
+        match Message::decode(bytes) {
+            Some((Message::Donor(message), payload)) => self.shipments.handle(
+                from,
+                message,
+                payload,
+                &mut Socket { endpoint, donor_data: &self.donor_data },
+                now,
+            ),
+            Some((Message::Receiver(id, message), payload)) => {
+                self.fetches.handle((from, id), message, payload, false, endpoint, now);
+            }
+            Some((Message::Stripe(stripe), piece)) if stripe.receiver != self.donor_data.host => {
+                self.shipments.pass_on(
+                    stripe,
+                    piece,
+                    &mut Socket { endpoint, donor_data: &self.donor_data },
+                    now,
+                );
+            }
+            Some((Message::Stripe(stripe), piece)) => {
+                if let Some((Message::Receiver(id, message), payload)) = Message::decode(&piece) {
+                    stripe.arrived().send(endpoint, stripe.donor);
+                    self.fetches.handle((stripe.donor, id), message, payload, true, endpoint, now);
+                }
+            }
+            Some((Message::LinkProbe(number), _)) => {
+                Message::Donor(ToDonor::LinkEcho(number)).send(endpoint, from)
+            }
+            Some((Message::Probe(number), _)) => Message::Donor(ToDonor::Echo(number)).send(endpoint, from),
+            None => {
+                tracing::debug!(host = from.0, "dropping a message that is malformed or of another version")
+            }
+        }
+    }
+}

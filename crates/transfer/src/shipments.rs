@@ -1,0 +1,426 @@
+//! The pump's half of donating: decides when each request gets its cut, and when its pieces leave.
+//!
+//! It does no I/O and reads no clock. All that it touches is behind a [`Transport`], so it also runs in virtual time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use statite_protocol::{HostId, SessionId};
+use statite_sky::{Link, Route};
+
+use crate::Settings;
+use crate::forwarder::Forwarder;
+use crate::path::Path;
+use crate::pipe::Packed;
+use crate::schedule::{self, Demand};
+use crate::stripes::Stripes;
+use crate::wire::{Message, PIECE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+
+const MAX_SHIPMENTS: usize = 4096;
+const MAX_WORKERS: usize = 32;
+/// A cut's size is unknown until it is taken, so only a few are taken on trust at once.
+const MAX_CUTTING: usize = 2;
+/// A request this close to its deadline may exceed each of the limits above by as much again.
+const URGENT: Duration = Duration::from_secs(2);
+/// The transport gets no more than this at a time, so that an earlier deadline can overtake.
+pub(crate) const MAX_QUEUED: usize = 4 * PIECE;
+/// A base is cut when those ahead of it have about this long to go, which covers the cut itself.
+const CUT_AHEAD: Duration = Duration::from_millis(250);
+/// How much lateness of the pump a shipment may make up for.
+pub(crate) const CATCH_UP: Duration = Duration::from_millis(2);
+
+/// A donor's copies and its socket.
+pub trait Transport {
+    type Worker: Worker;
+
+    fn host(&self) -> HostId;
+    /// The instant that is this long from now.
+    fn deadline(&self, within: Duration) -> Instant;
+    /// As [`Donor::size`](crate::Donor::size).
+    fn size(&self, session: SessionId) -> u64;
+    fn route(&self, to: HostId) -> Option<Route>;
+    fn parallel_links(&self, to: HostId) -> Vec<Link>;
+    /// Begins to cut and pack. A delta sync's worker gets the receiver's page hashes from `hashes`.
+    fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
+    fn send(&mut self, to: HostId, message: Message);
+    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
+    /// One that cannot be sent is dropped.
+    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes);
+    /// The bytes of pieces that have yet to leave.
+    fn queued(&mut self, to: HostId) -> usize;
+    /// The bytes per second at which each piece is spread out.
+    fn set_rate(&mut self, to: HostId, rate: u64);
+}
+
+/// Cuts and packs one shipment, until it is dropped. Shipments must be tended whenever it gets further.
+pub trait Worker {
+    fn has_cut(&self) -> bool;
+    /// What its cut takes in memory.
+    fn held(&self) -> u64;
+    /// The part of that which is not packed yet.
+    fn remaining(&self) -> u64;
+    fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
+}
+
+struct Shipment<W> {
+    to: HostId,
+    id: TransferId,
+    want: Want,
+    /// What its cut is expected to weigh.
+    size: u64,
+    /// When the deadline was set.
+    began: Instant,
+    deadline: Instant,
+    /// A session waits for this, and not just for a spare copy.
+    vital: bool,
+    heard: Instant,
+    hashes: (Sender<Bytes>, Receiver<Bytes>),
+    /// None while it waits for its turn to be cut. Dropping it stops the worker.
+    worker: Option<W>,
+    cut_at: Option<Instant>,
+    sent: u64,
+    consumed: u64,
+    rate: f64,
+    /// When the last piece was due.
+    paced: Option<Instant>,
+    /// With these it has no rate of its own, since forwarders pace it.
+    stripes: Option<Stripes>,
+}
+
+impl<W: Worker> Shipment<W> {
+    fn new(to: HostId, id: TransferId, want: Want, size: u64, time: Range<Instant>) -> Self {
+        Self {
+            to,
+            id,
+            want,
+            size,
+            began: time.start,
+            deadline: time.end,
+            vital: false,
+            heard: time.start,
+            hashes: crossbeam_channel::bounded(1),
+            worker: None,
+            cut_at: None,
+            sent: 0,
+            consumed: 0,
+            rate: 0.0,
+            paced: None,
+            stripes: None,
+        }
+    }
+
+    fn is_cutting(&self) -> bool {
+        self.worker.as_ref().is_some_and(|worker| !worker.has_cut())
+    }
+
+    /// What its cut takes in memory.
+    fn held(&self) -> u64 {
+        self.worker.as_ref().map_or(0, W::held)
+    }
+
+    fn remaining(&self) -> u64 {
+        self.worker.as_ref().filter(|worker| worker.has_cut()).map_or(self.size, W::remaining)
+    }
+
+    /// Lower goes first. A delta sync grows for as long as it waits, and a bundle is small. A base that
+    /// has been cut grows old, so only one that is late overtakes it.
+    fn rank(&self, now: Instant) -> impl Ord + use<W> {
+        let is_late = self.is_late(now);
+        let turn = (!is_late).then_some((self.cut_at.is_none(), self.cut_at));
+        (self.is_base(), !(self.vital && is_late), turn, self.deadline)
+    }
+
+    fn is_base(&self) -> bool {
+        matches!(self.want, Want::Base(_))
+    }
+
+    /// Whether it is down to its slack.
+    fn is_late(&self, now: Instant) -> bool {
+        schedule::is_late(self.deadline - self.began, self.deadline - now)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.sent > self.consumed + WINDOW
+    }
+
+    /// When the next piece may leave, if it may at all.
+    fn next_piece(&self) -> Option<Instant> {
+        let gap =
+            Duration::try_from_secs_f64(PIECE as f64 / self.rate).ok().filter(|_| !self.is_stalled())?;
+        self.paced.map_or(Some(self.began), |paced| paced.checked_add(gap))
+    }
+
+    fn refuse(&self, why: String, transport: &mut impl Transport) {
+        transport.send(self.to, Message::Receiver(self.id, ToReceiver::Refused(why)));
+    }
+
+    /// Sends the pieces that are due. Returns false once there will be no more.
+    fn send(&mut self, path: &mut Path, transport: &mut impl Transport, now: Instant) -> bool {
+        while let Some(due) = self.next_piece().filter(|&due| due <= now)
+            && transport.queued(self.to) < MAX_QUEUED
+            && let Some(worker) = &mut self.worker
+        {
+            let why = match worker.next_piece() {
+                Ok(Packed::Piece { message, end, last }) => {
+                    if let Some(probe) = path.sent(message.len(), now) {
+                        transport.send(self.to, Message::Probe(probe));
+                    }
+                    (self.sent, self.paced) = (end, Some(due.max(now - CATCH_UP)));
+                    match transport.send_piece(self.to, self.id, message, last) {
+                        Ok(()) if last => return false,
+                        Ok(()) => continue,
+                        Err(why) => why,
+                    }
+                }
+                Ok(Packed::Failed(why)) => why,
+                Err(TryRecvError::Disconnected) => "its worker has died".into(),
+                Err(TryRecvError::Empty) => break,
+            };
+            self.refuse(why, transport);
+            return false;
+        }
+        true
+    }
+
+    /// The same for a striped shipment, which goes on until every piece has arrived.
+    fn send_stripes(
+        &mut self,
+        forwarder: &mut Forwarder,
+        transport: &mut impl Transport,
+        now: Instant,
+    ) -> bool {
+        let (whole, left) = (self.deadline - self.began, self.deadline - now);
+        let is_behind = whole.mul_f64(self.remaining() as f64 / self.size.max(1) as f64) > left;
+        let (Some(stripes), Some(worker)) = (&mut self.stripes, &mut self.worker) else { return true };
+        let mut failure = None;
+        while let Some((piece, link, bytes_per_second)) = stripes.next(now, || {
+            match (self.sent <= self.consumed + WINDOW).then(|| worker.next_piece())? {
+                Ok(Packed::Piece { message, end, last }) => return Some((message, end, last)),
+                Ok(Packed::Failed(why)) => failure = Some(why),
+                Err(TryRecvError::Disconnected) => failure = Some("its worker has died".into()),
+                Err(TryRecvError::Empty) => {}
+            }
+            None
+        }) {
+            self.sent = self.sent.max(piece.end);
+            let (id, number, donor, receiver) = (self.id, piece.number, transport.host(), self.to);
+            let stripe = Stripe { id, number, donor, receiver, link, bytes_per_second, is_behind };
+            forwarder.pass_on(stripe, piece.message, transport, now);
+        }
+        let goes_on = failure.is_none() && !stripes.is_complete();
+        failure.into_iter().for_each(|why| self.refuse(why, transport));
+        goes_on
+    }
+}
+
+/// Stripes for a transfer to `to`, if its way has parallel links.
+fn stripes(transport: &impl Transport, to: HostId, now: Instant) -> Option<Stripes> {
+    let links = transport.parallel_links(to);
+    let fallback = Link { from: transport.host(), to, ..*links.first()? };
+    Some(Stripes::new(&links, fallback, now))
+}
+
+pub struct Shipments<W> {
+    settings: Settings,
+    /// The bytes per second of a link that the sky does not describe.
+    unknown_rate: u64,
+    /// In order of [`Shipment::rank`].
+    queue: Vec<Shipment<W>>,
+    paths: BTreeMap<HostId, Path>,
+    forwarder: Forwarder,
+}
+
+impl<W: Worker> Shipments<W> {
+    pub fn new(settings: Settings, unknown_rate: u64) -> Self {
+        Self {
+            settings,
+            unknown_rate,
+            queue: Vec::new(),
+            paths: BTreeMap::new(),
+            forwarder: Forwarder::default(),
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        to: HostId,
+        message: ToDonor,
+        payload: Bytes,
+        transport: &mut impl Transport<Worker = W>,
+        now: Instant,
+    ) {
+        let find = |queue: &[Shipment<W>], id| queue.iter().position(|s| (s.to, s.id) == (to, id));
+        match message {
+            ToDonor::Ask { id, .. } if find(&self.queue, id).is_some() => {}
+            ToDonor::Ask { id, want, within } => {
+                let size = if let Want::Base(session) = want { transport.size(session) } else { 0 };
+                let may_stripe = self.settings.scheduled && !matches!(want, Want::Bundle(_));
+                let stripes = may_stripe.then(|| stripes(transport, to, now)).flatten();
+                let new = Shipment {
+                    stripes,
+                    ..Shipment::new(to, id, want, size, now..transport.deadline(within))
+                };
+                if self.queue.len() == MAX_SHIPMENTS {
+                    return new.refuse("it has too many requests waiting".into(), transport);
+                }
+                self.queue.push(new);
+            }
+            ToDonor::Hashes(id) => {
+                if let Some(at) = find(&self.queue, id) {
+                    self.queue[at].hashes.0.try_send(payload).ok();
+                }
+            }
+            ToDonor::Waiting { id, consumed, within, vital } => {
+                let Some(at) = find(&self.queue, id) else { return };
+                let shipment = &mut self.queue[at];
+                shipment.heard = now;
+                shipment.vital |= vital;
+                shipment.consumed = shipment.consumed.max(consumed.min(shipment.sent));
+                // Every pulse restates the deadline, blurred by its own time on the way.
+                if transport.deadline(within) + Duration::from_millis(100) < shipment.deadline {
+                    (shipment.began, shipment.deadline) = (now, transport.deadline(within));
+                }
+                transport.send(to, Message::Receiver(id, ToReceiver::Working));
+            }
+            ToDonor::Arrived { id, number, link } => {
+                if let Some(stripes) = find(&self.queue, id).and_then(|at| self.queue[at].stripes.as_mut()) {
+                    stripes.on_arrived(number, link, now);
+                }
+            }
+            ToDonor::LinkEcho(probe) => self.forwarder.on_echo(to, probe, now),
+            ToDonor::Cancel(id) => self.queue.retain(|s| (s.to, s.id) != (to, id)),
+            ToDonor::Echo(probe) => self.paths.get_mut(&to).map_or((), |path| path.echoed(probe, now)),
+        }
+    }
+
+    /// Takes a piece that is on its way to another host.
+    pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
+        self.forwarder.pass_on(stripe, piece, transport, now);
+    }
+
+    /// Does all that is due, and says when to come back.
+    pub fn tend(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) -> Option<Instant> {
+        self.queue.retain(|shipment| now < shipment.heard + SILENCE);
+        self.queue.sort_by_key(|shipment| shipment.rank(now));
+        loop {
+            self.survey(transport, now);
+            self.admit(transport, now);
+            self.plan(transport);
+            let before = self.queue.len();
+            self.queue.retain_mut(|shipment| {
+                if shipment.stripes.is_some() {
+                    return shipment.send_stripes(&mut self.forwarder, transport, now);
+                }
+                let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
+                shipment.send(path, transport, now)
+            });
+            // A shipment that ends leaves memory and bandwidth to the others.
+            if self.queue.len() == before {
+                break;
+            }
+        }
+        // The receiver's pulses bring a striped shipment back often enough to send overdue pieces again.
+        let forwarded = self.forwarder.tend(transport, now);
+        let pieces = self.queue.iter().filter(|shipment| shipment.stripes.is_none()).filter_map(|shipment| {
+            match shipment.next_piece()? {
+                due if due > now => Some(due),
+                _ if transport.queued(shipment.to) >= MAX_QUEUED => Some(now + CATCH_UP / 2),
+                // It waits for its worker, which will wake us.
+                _ => None,
+            }
+        });
+        pieces.chain(forwarded).chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+    }
+
+    /// Brings the path to each receiver up to date, with the rate that its shipments need.
+    fn survey(&mut self, transport: &impl Transport, now: Instant) {
+        self.paths.retain(|_, path| !path.is_stale(now));
+        for &Shipment { to, .. } in &self.queue {
+            let route = || transport.route(to).unwrap_or_default();
+            let path = self.paths.entry(to).or_insert_with(|| Path::new(to, now));
+            path.refresh(route, self.settings.link_share, self.unknown_rate, now);
+        }
+        for (&to, path) in &mut self.paths {
+            let waiting = self.queue.iter().filter(|s| s.to == to);
+            path.need(schedule::needed_together(
+                waiting.map(|s| (s.remaining(), s.deadline - s.began, s.deadline - now)),
+            ));
+        }
+    }
+
+    /// The first shipment that has no cut, and has little left ahead of it on the way to its receiver.
+    fn next_to_cut(&self) -> Option<usize> {
+        let mut ahead = BTreeMap::<HostId, u64>::new();
+        self.queue.iter().position(|shipment| {
+            let ahead = ahead.entry(shipment.to).or_default();
+            let is_near = *ahead as f64 <= self.paths[&shipment.to].pace() * CUT_AHEAD.as_secs_f64();
+            *ahead += shipment.remaining();
+            shipment.worker.is_none() && (is_near || shipment.stripes.is_some() || !self.settings.scheduled)
+        })
+    }
+
+    /// Starts workers in order, for as long as there is room for their cuts.
+    fn admit(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) {
+        while let Some(at) = self.next_to_cut() {
+            let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
+            let workers = self.queue.iter().filter(|shipment| shipment.worker.is_some()).count();
+            let cutting = self.queue.iter().filter(|shipment| shipment.is_cutting()).count();
+            let held: u64 = self.queue.iter().map(Shipment::held).sum();
+            if workers >= stretch * MAX_WORKERS
+                || cutting >= stretch * MAX_CUTTING
+                || held / stretch as u64 > self.settings.cut_memory_bytes
+            {
+                return;
+            }
+            let shipment = &mut self.queue[at];
+            match transport.start(shipment.id, shipment.want, shipment.hashes.1.clone()) {
+                Ok(worker) => (shipment.worker, shipment.cut_at) = (Some(worker), Some(now)),
+                Err(why) => self.queue.remove(at).refuse(why, transport),
+            }
+        }
+    }
+
+    /// Gives every shipment its rate.
+    fn plan(&mut self, transport: &mut impl Transport<Worker = W>) {
+        // While a request waits for room, trickling would spend its time too.
+        let crowded = self.next_to_cut().is_some() && !self.queue.iter().any(Shipment::is_cutting);
+        let demand = |shipment: &Shipment<W>| {
+            let rate =
+                if shipment.worker.is_some() && shipment.stripes.is_none() { f64::INFINITY } else { 0.0 };
+            let stalled = shipment.is_stalled() || shipment.is_cutting();
+            Demand { rate, uses: self.paths[&shipment.to].resources(crowded), stalled }
+        };
+        let demands: Vec<_> = self.queue.iter().map(demand).collect();
+        let rates = schedule::allot(&demands);
+
+        let unscheduled = (!self.settings.scheduled).then_some(self.unknown_rate as f64);
+        for (shipment, rate) in self.queue.iter_mut().zip(rates).filter(|(it, _)| it.stripes.is_none()) {
+            shipment.rate = unscheduled.unwrap_or(rate);
+            let path = &self.paths[&shipment.to];
+            transport.set_rate(shipment.to, unscheduled.unwrap_or(path.burst_rate()) as u64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transport::Packer;
+
+    /// The next base is cut just before the last has gone. One was once overtaken at that point by
+    /// each of four in turn, and arrived 27 s old.
+    #[test]
+    fn a_base_that_has_been_cut_is_overtaken_only_by_one_that_is_late() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let base = |due, cut: Option<u64>| Shipment::<Packer> {
+            cut_at: cut.map(at),
+            ..Shipment::new(HostId(0), TransferId(0), Want::Base(SessionId([0; 16])), 1, start..at(due))
+        };
+        let in_order = [base(6, None), base(50, Some(0)), base(30, Some(4)), base(20, None), base(40, None)];
+        assert!(in_order.is_sorted_by_key(|shipment| shipment.rank(at(5))));
+    }
+}

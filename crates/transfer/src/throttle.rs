@@ -1,0 +1,232 @@
+//! Backs off when a queue builds on the way to a peer.
+//!
+//! A donor plans only its own shipments. Other hosts' cross the same links, whose queues are first
+//! in, first out, and by the time that one overflows, live traffic has long been waiting in it. So
+//! the signal is delay: a probe's round trip, less the light time that the sky predicts.
+
+use std::time::{Duration, Instant};
+
+/// A standing queue longer than this many seconds means congestion.
+const TOLERATED_QUEUE: f64 = 0.0012;
+/// The same while a deadline is slipping. A session that misses its window waits for seconds, and on
+/// a busy machine or a thin link, late threads and live bursts alone look like the shorter queue.
+const TOLERATED_WHEN_PRESSED: f64 = 0.003;
+/// A quiet machine has this much spread, from jitter and from the queue's own growth.
+const QUIET_SPREAD: f64 = 0.001;
+/// The spread is averaged over about this many rounds.
+const SPREAD_ROUNDS: f64 = 16.0;
+/// The least growth in a round while a deadline is slipping. On a thin link rounds are few.
+const PRESSED_EXTRA_GROWTH: f64 = 0.02;
+/// A round judges by the quickest of this many probes. A standing queue delays them all; a late
+/// thread or a burst does not.
+const PROBES_PER_ROUND: u32 = 3;
+/// The most of its share that a sender keeps on meeting a queue.
+const LEAST_BACK_OFF: f64 = 0.9;
+/// The share creeps on past where it last met a queue for this many rounds. If none has come back by
+/// then, whoever caused it has gone.
+const CAUTIOUS_ROUNDS: u32 = 7;
+/// Growth goes on for two rounds before its queue is noticed, so this bounds the overshoot.
+const MOST_EXTRA_GROWTH: f64 = 0.12;
+/// The least delay seen is forgotten after between one and two of these.
+const BASELINE_LIFE: Duration = Duration::from_secs(5);
+/// Shares of the path's capacity: where a throttle starts, and below which it never goes.
+const FIRST_SHARE: f64 = 0.15;
+const LEAST_SHARE: f64 = 0.01;
+/// The same while a deadline is slipping. On a host that is short of cores, every probe is late.
+const LEAST_SHARE_WHEN_PRESSED: f64 = 0.04;
+
+pub(crate) struct Throttle {
+    /// Whether the present share is too little for the deadlines of what waits to be sent.
+    pub pressed: bool,
+    /// The sender always has something to send, so it is using its share even in a round that sees no piece leave.
+    pub is_backlogged: bool,
+    /// The share of the path's capacity that may be used.
+    share: f64,
+    /// The share at which the queue is expected back, and the rounds spent above it without one.
+    suspect: f64,
+    rounds_beyond: u32,
+    last_queue: f64,
+    /// How much the delays within a round differ, as a moving average. A standing queue delays them all alike.
+    spread: f64,
+    /// The least delays of this period and the one before. Whatever they include is not a queue.
+    baselines: [f64; 2],
+    period_began: Instant,
+    round: Round,
+}
+
+/// Probes sent since the share was last changed.
+struct Round {
+    began: Instant,
+    probes: u32,
+    least_delay: f64,
+    most_delay: f64,
+    /// For how many seconds what was sent would occupy the whole capacity.
+    busy: f64,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, probes: 0, least_delay: f64::INFINITY, most_delay: f64::NEG_INFINITY, busy: 0.0 }
+    }
+}
+
+impl Throttle {
+    pub fn new(now: Instant) -> Self {
+        let baselines = [f64::INFINITY; 2];
+        Self {
+            pressed: false,
+            is_backlogged: false,
+            share: FIRST_SHARE,
+            suspect: 0.0,
+            rounds_beyond: u32::MAX,
+            last_queue: 0.0,
+            spread: 0.0,
+            baselines,
+            period_began: now,
+            round: Round::new(now),
+        }
+    }
+
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// Counts bytes as sent, by the seconds that they take at the path's whole capacity.
+    pub fn spend(&mut self, seconds: f64) {
+        self.round.busy += seconds;
+    }
+
+    /// Takes in the echo of a probe. `light` is the round trip of an empty path.
+    pub fn observe(&mut self, sent: Instant, now: Instant, light: Duration) {
+        let round_trip = now.saturating_duration_since(sent).as_secs_f64();
+        let delay = round_trip - light.as_secs_f64();
+        if now >= self.period_began + BASELINE_LIFE {
+            (self.baselines, self.period_began) = ([f64::INFINITY, self.baselines[0]], now);
+        }
+        self.baselines[0] = self.baselines[0].min(delay);
+        if sent < self.round.began {
+            return;
+        }
+        self.round.probes += 1;
+        self.round.least_delay = self.round.least_delay.min(delay);
+        self.round.most_delay = self.round.most_delay.max(delay);
+        if self.round.probes < PROBES_PER_ROUND {
+            return;
+        }
+
+        self.spread += (self.round.most_delay - self.round.least_delay - self.spread) / SPREAD_ROUNDS;
+        // On a busy machine even the quickest probe of a round is often late. While a deadline is slipping, as much delay
+        // as the usual spread is put down to that: live traffic there is already as late.
+        let noise = if self.pressed { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
+        let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]) - noise;
+        let used = self.round.busy / (now - self.round.began).as_secs_f64();
+        if queue > if self.pressed { TOLERATED_WHEN_PRESSED } else { TOLERATED_QUEUE } {
+            self.back_off(queue, round_trip, if self.is_backlogged { self.share } else { used });
+        } else if used >= 0.75 * self.share {
+            // A share that is not being used has not been tested, so it does not grow.
+            self.advance();
+        }
+        self.last_queue = queue;
+        self.round = Round::new(now);
+    }
+
+    fn back_off(&mut self, queue: f64, round_trip: f64, used: f64) {
+        if queue < 0.85 * self.last_queue {
+            // It is draining already.
+            return;
+        }
+        // Enough to drain the queue in about two round trips.
+        let kept = (1.0 - queue / (2.0 * round_trip)).clamp(0.5, LEAST_BACK_OFF);
+        (self.suspect, self.rounds_beyond) = (self.share.min(used), 0);
+        self.share =
+            (self.suspect * kept).max(if self.pressed { LEAST_SHARE_WHEN_PRESSED } else { LEAST_SHARE });
+    }
+
+    fn advance(&mut self) {
+        self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.suspect).into());
+        let extra_growth = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.005;
+        let extra_growth = if self.pressed && self.last_queue < TOLERATED_QUEUE {
+            extra_growth.max(PRESSED_EXTRA_GROWTH)
+        } else {
+            extra_growth
+        };
+        // The part that is the same for everybody is what evens out the senders' shares.
+        let crept = self.share * (1.01 + extra_growth.min(MOST_EXTRA_GROWTH)) + 0.001;
+        let regained = (0.85 * self.suspect - self.share).max(0.0) / 4.0;
+        self.share = (crept + regained).min(1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds of traffic that the link's queue holds.
+    const BUFFER: f64 = 0.02;
+
+    /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
+    /// link's use and its longest queue in seconds, over the last eight.
+    fn share_a_link(senders: usize, pressed: bool, noise: impl Fn(u32) -> f64) -> (f64, f64) {
+        let (start, light, step) = (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
+        let mut throttles: Vec<_> =
+            (0..senders).map(|_| Throttle { pressed, ..Throttle::new(start) }).collect();
+        let (mut queue, mut echoes, mut carried, mut longest) = (0.0_f64, Vec::new(), 0.0, 0.0_f64);
+        for tick in 0..10_000 {
+            let now = start + step * tick;
+            let offered: f64 = throttles.iter().map(|throttle| 0.8 * throttle.share()).sum();
+            throttles.iter_mut().for_each(|t| t.spend(t.share() * step.as_secs_f64()));
+            if tick % 3 == 0 {
+                echoes.push((now, now + light + Duration::from_secs_f64(queue + noise(tick / 3))));
+            }
+            queue = (queue + (offered - 1.0) * step.as_secs_f64()).clamp(0.0, BUFFER);
+            for (sent, back) in echoes.extract_if(.., |(_, back)| *back <= now) {
+                throttles.iter_mut().for_each(|t| t.observe(sent, back, light));
+            }
+            if tick >= 2_000 {
+                carried += if queue > 0.0 { 1.0 } else { offered };
+                longest = longest.max(queue);
+            }
+        }
+        (carried / 8_000.0, longest)
+    }
+
+    #[test]
+    fn senders_that_know_nothing_of_each_other_fill_a_link_but_not_its_queue() {
+        for senders in [2, 5, 16] {
+            let (used, longest) = share_a_link(senders, false, |_| 0.0);
+            assert!(used > 0.85 && longest < 0.005, "{senders} senders: {used}, {longest}");
+        }
+    }
+
+    #[test]
+    fn senders_that_are_pressed_still_keep_the_queue_under_half_full() {
+        for senders in [2, 5, 16] {
+            let (used, longest) = share_a_link(senders, true, |_| 0.0);
+            assert!(used > 0.85 && longest < BUFFER / 2.0, "{senders} senders: {used}, {longest}");
+        }
+    }
+
+    #[test]
+    fn spells_of_late_probes_do_not_starve_a_sender_that_is_pressed() {
+        let (used, _) = share_a_link(1, true, |probe| if probe % 40 < 10 { 0.0025 } else { 0.0 });
+        assert!(used > 0.75, "{used}");
+    }
+
+    #[test]
+    fn a_busy_machine_does_not_starve_a_sender_that_is_pressed() {
+        for mean in [0.001, 0.003, 0.007, 0.015] {
+            // Exponential delays, each of which holds up two probes in a row.
+            let uniform = |probe: u32| {
+                f64::from((probe / 2 + 1).pow(2).wrapping_mul(2_654_435_761) >> 8 | 1) / 16_777_216.0
+            };
+            let (used, _) = share_a_link(1, true, |probe| -mean * uniform(probe).ln());
+            assert!(used > 0.7, "{used} with delays of {mean} s");
+        }
+    }
+
+    #[test]
+    fn stray_late_probes_and_a_constant_excess_are_not_a_queue() {
+        let (used, _) = share_a_link(1, false, |probe| if probe % 4 == 0 { 0.02 } else { 0.005 });
+        assert!(used > 0.79, "{used}");
+    }
+}

@@ -1,0 +1,132 @@
+//! What transfer managers say to each other: a version byte, a message, and for some a payload after it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use statite_net::{Endpoint, Lane, SendError};
+use statite_protocol::{HostId, SessionId};
+use statite_sky::LinkId;
+
+const VERSION: u8 = 2;
+const CONTROL: Lane = Lane(0);
+pub(crate) const DATA: Lane = Lane(1);
+
+/// The size of a piece, which leaves in one burst: 0.4 ms of a 2.5 Gbit/s link.
+pub const PIECE: usize = 128 << 10;
+/// How far a donor may be ahead of what the receiver has consumed.
+pub(crate) const WINDOW: u64 = 24 << 20;
+/// How often a receiver says that it still wants a transfer.
+pub const PULSE: Duration = Duration::from_millis(150);
+/// Either end gives a transfer up after hearing nothing of it for this long.
+pub const SILENCE: Duration = Duration::from_secs(1);
+
+/// Drawn at random by the receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Want {
+    Bundle([u8; 32]),
+    Base(SessionId),
+    DeltaSync(SessionId),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Donor(ToDonor),
+    Receiver(TransferId, ToReceiver),
+    /// Answered at once with an echo of the same number.
+    Probe(u64),
+    /// The same from a forwarder.
+    LinkProbe(u64),
+    /// The payload is a whole message for the receiver, with a piece in it.
+    Stripe(Stripe),
+}
+
+/// The way of one piece of a striped transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub id: TransferId,
+    pub number: u64,
+    pub donor: HostId,
+    pub receiver: HostId,
+    pub link: LinkId,
+    /// That link's capacity.
+    pub bytes_per_second: u64,
+    /// At its pace so far, the transfer will be late.
+    pub is_behind: bool,
+}
+
+impl Stripe {
+    /// What the receiver tells the donor.
+    pub fn arrived(&self) -> Message {
+        Message::Donor(ToDonor::Arrived { id: self.id, number: self.number, link: self.link })
+    }
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToDonor {
+    Ask {
+        id: TransferId,
+        want: Want,
+        within: Duration,
+    },
+    /// The payload is the hash of each page that a delta-syncing receiver has.
+    Hashes(TransferId),
+    /// The receiver's pulse. It also opens the window, and may bring the deadline forward.
+    Waiting {
+        id: TransferId,
+        consumed: u64,
+        within: Duration,
+        vital: bool,
+    },
+    Arrived {
+        id: TransferId,
+        number: u64,
+        link: LinkId,
+    },
+    Cancel(TransferId),
+    Echo(u64),
+    LinkEcho(u64),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToReceiver {
+    /// The payload is the stream from `offset` on. About `left` bytes of the state come after it.
+    Piece {
+        offset: u64,
+        left: u64,
+        last: bool,
+    },
+    /// The answer to a pulse.
+    Working,
+    Refused(String),
+}
+
+impl Message {
+    pub(crate) fn decode(bytes: &Bytes) -> Option<(Self, Bytes)> {
+        let (message, payload) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        Some((message, bytes.slice_ref(payload)))
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("writing to memory cannot fail")
+    }
+
+    /// A message that cannot be sent is dropped: the other end's timeout covers for it.
+    pub(crate) fn send(&self, endpoint: &mut Endpoint, to: HostId) {
+        let _: Result<(), SendError> = match self {
+            Self::Probe(_)
+            | Self::LinkProbe(_)
+            | Self::Donor(ToDonor::Waiting { .. } | ToDonor::Echo(_) | ToDonor::LinkEcho(_))
+            | Self::Receiver(_, ToReceiver::Working) => endpoint.send_datagram(to, &self.encode()),
+            _ => endpoint.send(to, CONTROL, self.encode()),
+        };
+    }
+
+    /// Sends a message with a payload, in order behind whatever [`send`](Self::send) has queued.
+    pub(crate) fn send_with(&self, payload: &[u8], endpoint: &mut Endpoint, to: HostId) {
+        endpoint.send(to, CONTROL, [&self.encode(), payload].concat()).ok();
+    }
+}

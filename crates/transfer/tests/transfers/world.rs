@@ -1,0 +1,158 @@
+//! Transfer managers on real sockets, with an emulated sky between them and apps that are only memory.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng};
+use statite_emulator::{Emulator, Lane};
+use statite_membrane::Image;
+use statite_net::{AddressBook, Authority, ClusterKey, Config, Credential, HostAddress, Plane};
+use statite_protocol::{HostId, Index, Position, SessionId, Term};
+use statite_sky::{Link, Route, Sky, SkyConfig, WrittenPass};
+use statite_store::{Disk, Store};
+use statite_transfer::{Base, Donor, Error, Fetched, Settings, Transfer, TransferManager};
+
+pub const POSITION: Position = Position { term: Term(2), index: Index(40) };
+
+pub struct World {
+    pub emulator: Emulator,
+    sky: Arc<Sky>,
+    authority: Authority,
+    credentials: Vec<Credential>,
+}
+
+pub struct Host {
+    pub transfer_manager: TransferManager,
+    pub store: Store,
+    pub apps: Arc<Apps>,
+}
+
+pub struct Apps {
+    host: HostId,
+    sky: Arc<Sky>,
+    pub memories: Mutex<BTreeMap<SessionId, Arc<Vec<u8>>>>,
+    /// The sessions that have been cut, in order.
+    pub cuts: Mutex<Vec<SessionId>>,
+}
+
+impl Donor for Apps {
+    fn cut(&self, session: SessionId, _: Option<Image>) -> Result<Base, String> {
+        let memory = self.memories.lock().get(&session).cloned().ok_or("no such session")?;
+        self.cuts.lock().push(session);
+        Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
+    }
+
+    fn size(&self, session: SessionId) -> u64 {
+        self.memories.lock().get(&session).map_or(0, |memory| memory.len() as u64)
+    }
+
+    fn route(&self, to: HostId) -> Option<Route> {
+        self.sky.route(self.host, to, Duration::ZERO)
+    }
+
+    fn parallel_links(&self, to: HostId) -> Vec<Link> {
+        self.sky.parallel_links(self.host, to, Duration::ZERO)
+    }
+}
+
+impl World {
+    /// `sky` gives the links. Its hosts are always in reach.
+    pub fn new(hosts: u32, sky: SkyConfig, loss: f64) -> Self {
+        let passes =
+            (0..hosts).map(|host| WrittenPass { host, set_s: 3600.0, ..Default::default() }).collect();
+        let sky = Arc::new(SkyConfig { sites: vec!["farm".into()], passes, ..sky }.build().unwrap());
+        let mut settings = statite_emulator::Settings::new(1, Instant::now(), Vec::new());
+        settings.laser.loss = loss;
+        let key = ClusterKey::generate();
+        let credentials = sky.hosts().map(|host| key.host(host)).collect();
+        Self {
+            emulator: Emulator::start(sky.clone(), settings).unwrap(),
+            sky,
+            authority: key.authority(),
+            credentials,
+        }
+    }
+
+    pub fn host(&self, number: u32, disk: impl Disk + 'static, directory: &Path, settings: Settings) -> Host {
+        let (host, addresses) = (HostId(number), self.emulator.addresses());
+        let address = |host| {
+            let [live, bulk] = Lane::ALL.map(|lane| addresses.reach(host, lane));
+            HostAddress { host, cell: <_>::default(), live, bulk }
+        };
+        let (bind, book) =
+            (addresses.bind_host(host, Lane::Bulk), AddressBook::listing(self.sky.hosts().map(address)));
+        let net = Config::new(
+            bind,
+            Plane::Bulk,
+            book,
+            self.authority.clone(),
+            self.credentials[number as usize].clone(),
+        );
+        let (store, _) = Store::open(Arc::new(disk), directory, directory, Default::default(), drop).unwrap();
+        let apps = Arc::new(Apps {
+            host,
+            sky: self.sky.clone(),
+            memories: Mutex::default(),
+            cuts: Mutex::default(),
+        });
+        let transfer_manager = TransferManager::start(
+            host,
+            net,
+            settings,
+            store.bases.clone(),
+            store.bundles.clone(),
+            apps.clone(),
+        );
+        Host { transfer_manager: transfer_manager.unwrap(), store, apps }
+    }
+}
+
+impl Host {
+    pub fn run(&self, session: SessionId, memory: Arc<Vec<u8>>) {
+        self.apps.memories.lock().insert(session, memory);
+    }
+
+    pub fn fetch(&self, session: SessionId, donor: u32, within: Duration) -> Fetch {
+        let (sender, outcome) = crossbeam_channel::bounded(1);
+        let done = move |outcome| drop(sender.send((outcome, Instant::now())));
+        Fetch {
+            transfer: self.transfer_manager.fetch_base(session, HostId(donor), within, done).unwrap(),
+            outcome,
+        }
+    }
+}
+
+pub struct Fetch {
+    pub transfer: Transfer,
+    pub outcome: Receiver<(Result<Fetched, Error>, Instant)>,
+}
+
+impl Fetch {
+    /// Waits for the outcome, and says when it came.
+    pub fn end(&self) -> (Result<Fetched, Error>, Instant) {
+        self.outcome.recv_timeout(Duration::from_secs(60)).expect("the fetch never ended")
+    }
+}
+
+pub fn session(number: u8) -> SessionId {
+    SessionId([number; 16])
+}
+
+/// Six tenths random, three tenths repetitive and the rest zero.
+pub fn memory(seed: u64, mib: usize) -> Arc<Vec<u8>> {
+    let (mut random, mut memory) = (rand::rngs::StdRng::seed_from_u64(seed), vec![0; mib << 20]);
+    let tenth = memory.len() / 10;
+    random.fill_bytes(&mut memory[..6 * tenth]);
+    memory[6 * tenth..9 * tenth].chunks_exact_mut(64).for_each(|record| random.fill_bytes(&mut record[..8]));
+    Arc::new(memory)
+}
+
+pub fn image(header: &[u8], memory: &[u8]) -> Image {
+    let mut image = Image::blank(header.to_vec(), memory.len()).unwrap();
+    image.memory_mut().copy_from_slice(memory);
+    image
+}

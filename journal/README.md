@@ -1,0 +1,150 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what was chosen. Entries are history. Each
+describes the code at the commits that it names, in [the words of that time](#old-names). [docs/](../docs) describes the code as it is,
+and [docs/results](../docs/results/README.md) has the latest figures.
+
+## Authority and safety
+
+| Decision | Outcome |
+|---|---|
+| [Moving authority](fence.md) | The source sends its vote with the fence, so authority moves in one hop. Raft's own leader transfer takes seven |
+| [Restarting with any disk](identities.md) | A process gets a new identity at every start, and no term or vote is written |
+| [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
+| [Retransmitting to clients](outputs-over-datagrams.md) | The protocol does it over datagrams, because a transport that retransmits could emit after the fence |
+| [Clients that come, go and share a token](clients.md) | One process holds a token at a time, by a claim in the log |
+| [Sessions that cannot go on](suspending.md) | They are suspended with all their data. Only an operator's close deletes one |
+| [Undoing a failed turn](undoing-a-turn.md) | After a failure the source keeps a checkpoint for 5 s, so failures in a row cost one copy |
+| [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
+| [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
+| [Changing a running cluster](configuration.md) | The cluster file is signed and versioned, and every process takes a newer one from any peer |
+| [Clocks that are wrong](wrong-clocks.md) | Credentials expire by a time on which two machines agree, and never by one clock alone |
+| [One driver](one-driver.md) | The host, the simulator and the tests run the same `Driver`, which does no I/O |
+
+## Crews and placement
+
+| Decision | Outcome |
+|---|---|
+| [Choosing the next host](placement.md) | The cheapest chain of handovers over the next 15 minutes beat the longest window and the nearest host |
+| [A successor that is far away](far-handovers.md) | A voter near it joins at the fence, and for about a second the log also goes by way of the ground |
+| [Windows from element sets](real-windows.md) | Sites lie on the WGS 84 ellipsoid. On a sphere, windows were out by more than a fence's margin |
+| [How a member joins](joining.md) | Its log starts near the present, and it pulls a base that is cut afterwards |
+| [Seeding early](early-seeding.md) | A host that will be wanted soon is seeded as a learner |
+| [When a learner replaces a voter](swapping-in-a-learner.md) | Once its copy has caught up, and not as soon as it has a base |
+| [What the third voter does](third-voter.md) | It replays. Logging alone saved 2 to 5% of the cost and added 2 ms to the pause |
+| [Slow successors](slow-successors.md) | A copy replays, or fetches changed pages if its measured speed says that they would be sooner |
+| [Slow hosts, and too few processors](processor-time.md) | A trial measures a host before it gets a base. A busy host declines, then pauses followers, and only then refuses clients |
+| [Sending bases](seeding.md) | Earliest deadline first, no faster than needed, and slower when a queue builds |
+| [Reopening after a lost majority](recovery.md) | Survivors keep their copies, and one copy of every session is loaded first |
+| [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
+| [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
+| [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
+
+## Running apps
+
+| Decision | Outcome |
+|---|---|
+| [Cutting a base](cutting-a-base.md) | Another thread copies while the app runs a variant of its module that marks written pages |
+| [One behaviour on every host](same-everywhere.md) | Stack depth is counted in the module, and NaNs are made canonical |
+| [The stack limit](stack-limit.md) | A call is weighed by its instructions too, and each instance has a real stack that the count cannot outrun |
+| [A turn's time](turn-time.md) | A new turn is charged its thread's processor time. Replay has no limit |
+| [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
+| [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |
+| [JavaScript apps](javascript.md) | QuickJS is compiled as an ordinary app, with the scripts among its assets |
+| [A second instruction set](arm64.md) | A session moves between x86-64 and ARM64, under emulation only |
+| [The ground terminal](terminal.md) | It stores nothing: the headset holds the client's state |
+| [Idle connections and other sites' pages](idle-connections.md) | The HTTP server closes an unauthenticated connection to make room, and the terminal checks origins |
+
+## Disk and network
+
+| Decision | Outcome |
+|---|---|
+| [The log store](log-store.md) | One write-ahead log for all of a host's sessions, in files that are written ahead, with direct I/O |
+| [A full log disk](full-disks.md) | Eight segments are kept in reserve, and writes that free space go first |
+| [Entries that become unreadable](rotten-entries.md) | They stay as a marked gap until a later base lets the log be trimmed |
+| [The disk that a copy needs](disk-per-copy.md) | A busy host saves a base once its log has grown by half the state |
+| [Deleting files](a-scrapyard.md) | Unwanted files are pooled and overwritten, because freeing them stalls the disk |
+| [The transport](transport.md) | `quinn-proto` is driven by the protocol's own thread, with no async runtime |
+| [Loss on the live path](spare-copies.md) | Under loss each datagram repeats the items of the one before. That beat retransmission alone |
+
+## Latency and cost
+
+| Decision | Outcome |
+|---|---|
+| [Which threads may wait](host-threads.md) | One live thread never waits, and whatever can has a thread of its own |
+| [How long to batch](batching.md) | The client batches for 1 ms, and hosts add no wait. The target of 20 µs for each input was missed |
+| [The cost of an input](cost-per-input.md) | The live thread writes the log through io_uring, and fewer entries are sent at once. The saving fell short of its target |
+| [How many followers get entries at once](two-prompt-followers.md) | Both voters, if they are about equally near. One alone saved 4% and doubled the usual stall |
+| [The pause's tail, first part](tail-latency.md) | It came from the scheduler, the allocator and bases on the log's disk, and not from the fence |
+| [The tail, second part](sharing-a-machine.md) | Hosts that share a machine stall each other at its disk and its scheduler |
+| [The tail, third part](a-core-and-a-queue.md) | A busy live thread gets a core of its own, and a base's writes wait after one that queued |
+| [The tail, fourth part](a-lookout.md) | A watchdog moves the live thread when something takes its core |
+| [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
+
+## Testing
+
+| Decision | Outcome |
+|---|---|
+| [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
+| [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
+| [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
+| [Judging overload in real runs](judging-overload.md) | Overloads are computed from the scenario, and excuse only the sessions that are refused in them |
+| [Ordinary life in a scenario](ordinary-life.md) | Opens, closes, growth and imperfect links excuse nothing, and memory must come back by the operating system's count |
+| [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |
+| [Faults on real processes](lab.md) | The production host is held still at a phase while the lab strikes |
+| [Link emulation](link-emulation.md) | A relay on loopback, which needs no root and which hosts cannot bypass |
+| [The lab's own cost](lab-cost.md) | Its threads are counted by client batches: four for the farm in place of ten |
+| [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
+| [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
+| [Sizing a run](sizing.md) | `statite plan` adds up the forecast's copies under the layout that the lab would use |
+| [The console and the report](console.md) | They are one page, drawn from one view of the lab's events |
+| [Can the checks fail?](planted-bugs.md) | Each planted bug is caught. The stories miss none, and the simulator some |
+| [Mutation testing](mutation.md) | The protocol's tests must catch 95% of the mutants of its safety code |
+| [Fuzzing](fuzzing.md) | libFuzzer targets go past each decoder into the code that uses its result |
+| [The independent audit](audit.md) | A client, app and checker that share no code with Statite, and what they found |
+
+## Results
+
+| Decision | Outcome |
+|---|---|
+| [The baseline](baseline.md) | Later versions are measured against `927b9be` |
+| [Against QEMU's live migration](peers.md) | Statite's pause is shorter. QEMU moves any program, and costs nothing between moves |
+| [Every kind of fault](faults.md) | No run gave a wrong answer or lost an acknowledged input. Several missed a limit on time |
+| [Lossy links](lossy-links.md) | With 1% loss every input is served, and the pause is within 10 ms of the control |
+| [A whole plane passes](plane-pass.md) | The first runs, which failed because every session planned as if it were alone |
+| [The long haul](long-haul.md) | Bases grow by 19% as the workload's state compresses less, which misses promise 14. A second scenario starts incompressible, to measure the runtime alone |
+
+## Old names
+
+| In older entries and commits | Now |
+|---|---|
+| seat | replica; in placement, a crew slot; in the terminal, a registration |
+| witness | follower |
+| remnant | recovered replica |
+| papers, charter | replica metadata, session spec |
+| bookmark, blueprint | base metadata, copy spec |
+| roster | follower tracker |
+| brief | directive |
+| shun | exclude |
+| reshaper, `reshape.rs` | membership manager, `membership.rs` |
+| the source's service, gate | pipeline, client channel |
+| visitor | local client |
+| leap | delta sync |
+| inquest, enquiry, standing | recovery, recovery probe, probe reply |
+| refound | re-form |
+| revived crew | stale crew: one that old disks brought back |
+| courier, `statite-courier` | transfer manager, `statite-transfer` |
+| patience | timeout, or longest delay |
+| desk, clerk | admin handler, admin worker |
+| usher, lookout | core affinity, stall watchdog |
+| scrapyard, scrap | file pool, pooled file |
+| janitor | cleaner |
+| vitals, happening | live statistics, feed event |
+| rig, hearsay | fault injector, host reports |
+| door | gateway in the emulator, acceptor in the transport |
+| chronicle | view builder |
+| errand, weather, finale | in the simulator: pending operation, intensity, planned end |
+| reign | in the model: leadership |
+
+The keys `share_scrap`, `scrap_mib` and `sync_patience` are now `share_file_pool`, `file_pool_mib` and `longest_sync_delay`. The old ones still work,
+with a warning. Names on disk have not changed: pooled files end in `.scrap`, and a shared pool's directory is `scrapyard`.
