@@ -14,6 +14,8 @@ use crate::{Crew, HostId, MemberId, Time};
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 /// The same for a voter that gets its entries from the other voter. If that one has stalled, nothing is being committed.
 const BOTH_VOTERS_STALLED_AFTER: Duration = Duration::from_millis(45);
+/// The same for a voter on a detour, if neither voter is sent its entries directly. A busy link's queue is shorter than this.
+const DETOUR_STALLED_AFTER: Duration = Duration::from_millis(100);
 const DIRECT_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -31,9 +33,15 @@ impl LogPaths {
         advised: &[(HostId, LogPath)],
     ) {
         self.direct_until.retain(|_, &mut until| now < until);
+        let is_voter = |member| crew.voters.contains(&member);
+        let has_no_direct_voter =
+            self.indirect.iter().filter(|&&(it, _)| is_voter(it)).count() + 1 >= crew.voters.len();
         let is_stalled = |&&(member, via): &&(MemberId, Via)| {
-            let is_waited_for = matches!(via, Via::Member(other) if crew.voters.contains(&other) && crew.voters.contains(&member));
-            let limit = if is_waited_for { BOTH_VOTERS_STALLED_AFTER } else { STALLED_AFTER };
+            let limit = match via {
+                Via::Member(other) if is_voter(member) && is_voter(other) => BOTH_VOTERS_STALLED_AFTER,
+                Via::Link(_) if is_voter(member) && has_no_direct_voter => DETOUR_STALLED_AFTER,
+                _ => STALLED_AFTER,
+            };
             tracker.get(member).is_some_and(|follower| follower.stalled_for(now) > limit)
         };
         let stalled = self.indirect.iter().filter(is_stalled);

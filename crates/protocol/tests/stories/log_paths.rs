@@ -75,6 +75,21 @@ fn a_forwarder_that_dies_costs_no_member_its_place() {
 }
 
 #[test]
+fn commits_that_depend_on_a_detour_are_soon_sent_directly_when_its_forwarder_dies() {
+    let detour = LogPath::Over((HostId(4), HostId(5)));
+    for (second, longest) in [(detour, 170), (LogPath::From(HostId(1)), 120)] {
+        let mut stage = Stage::serving();
+        stage.log_paths = vec![(HostId(1), detour), (HostId(2), second)];
+        stage.run(500);
+        let crew = stage.status(0).unwrap().crew;
+        stage.kill(5);
+        stage.run(6000);
+        assert_eq!(stage.status(0).unwrap().crew, crew);
+        assert!((50..longest).contains(&stage.worst_wait), "{}", stage.worst_wait);
+    }
+}
+
+#[test]
 fn when_the_member_that_relays_is_lost_the_other_voter_is_sent_entries_directly() {
     let mut stage = indirect(LogPath::From(HostId(1)));
     stage.kill(1);

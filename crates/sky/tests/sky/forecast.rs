@@ -157,6 +157,15 @@ fn each_verdict_fails_under_a_sky_that_breaks_its_promise() {
 }
 
 #[test]
+fn seeding_fails_only_on_links_that_are_too_thin() {
+    let is_late = |mbit| {
+        let sky = sky(&format!("sites = ['a']\ntrain = {{}}\nlink_mbit = {mbit}"));
+        broken(&sky.forecast(&demand(&sky, 4, 900.0))).contains(&"seeding")
+    };
+    assert_eq!([30, 35, 60].map(is_late), [true, false, false]);
+}
+
+#[test]
 fn gaps_are_listed_and_names_are_escaped() {
     let sky = sky(
         "sites = ['a, <b>']\npasses = [{ host = 0, rise_s = 0, set_s = 100 }, { host = 2, rise_s = 120, set_s = 300 }]",
