@@ -25,8 +25,8 @@ Shares of drawn scenarios in which overload was contained: no refusal up to a lo
 | 0.3 to 0.5 | 70% | 100% | 100% |
 | 0.5 to 0.7 | 12% | 100% | 100% |
 | 0.7 to 1 | 5% | 90% | 94% |
-| 1 to 1.5 | 7% | 82% | 91% |
-| Over 1.5 | 2% | 79% | 90% |
+| 1 to 1.5 | 7% | 82% | 86% |
+| Over 1.5 | 2% | 79% | 92% |
 
 In the plan for `fleet.toml`, logs took up to 74% of one link with convoys and take up to about 50% now. In the pass of `overload.toml`, at a load of 1.5, the state never refused went from 25% to 78%.
 
@@ -36,7 +36,7 @@ The order among bases that fit is the largest first. That leaves least of the li
 
 **A whole plane asks at once.** When a plane comes within reach, every source finds the link empty and starts. That kept 13% of the state in `overload.toml`, worse than convoys. A base now waits one second on a busy link, so that it has heard of the others.
 
-**Sending every prompt voter's log directly** overloaded the one link between a source and its successor while the links beside it were idle. Such a log may now take a parallel link, at the price of two more hops.
+**Sending every prompt voter's log directly** overloaded the one link between a source and its successor while the links beside it were idle. Such a log may now take a parallel link, at the price of two more hops. If a host on that detour dies and neither voter has a direct path, commits stop for up to 170 ms.
 
 **Bases starved on wide links.** The drawn scenarios have one thin link for each route, and showed none of this. It appeared once `statite plan` followed the fleet's drain, which makes hundreds of sessions want a new member at once: 6 successors were late
 with seed 1, and one had waited 24 s for a base that needs 0.6 s of its link. There were four causes.
@@ -55,13 +55,13 @@ three probes is 3 ms late, and on that machine inputs were 7 ms late at the medi
 Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](../docs/results/README.md) have the runs since.
 
 **The dry run was wrong once.** It sent a transfer's dropped pieces again all at once, which a paced sender does not, and the bursts could keep a log off a link for a minute. Before that was corrected,
-the last column had 97% at 0.5 to 0.7, 86% at 1 to 1.5 and 92% above.
+two scenarios of the 65 at 0.5 to 0.7 had refusals.
 
 ## What is still missed
 
     statite dry-run --draw 0 --count 240
 
-None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, eight save less than 0.7/L of the state: seeds 30, 45, 69, 126, 158, 165, 189 and 206. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,463 bases, 85 went to a host that was too slow.
+None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, nine save less than 0.7/L of the state: seeds 13, 30, 69, 77, 126, 158, 165, 189 and 213. A small change moves seeds in and out of that list: one commit earlier it had eight, six of them the same. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,635 bases, 92 went to a host that was too slow.
 
 In those that I read, the links are 10 to 20 Mbit/s, so that one session's log takes most of one. The load assumes that a log can be split over links, and it cannot. When two meet on a link, their followers are passed over
 as silent and are seeded again, which wastes what had crossed. In 69 and 189, sessions that never get a turn are refused when the old plane sets. Splitting a log over links, or holding a learner's log back until its base has arrived, would be the next design.
