@@ -100,6 +100,7 @@ def local(options):
             host.kill()
             for status in host.crashes:
                 ground.faults.add("crashed", f"host {index}", status)
+        ground.faults.add("network", forwarder.lateness())
         ground.stop()
         shutil.rmtree(data, ignore_errors=True)
     return check(options)

@@ -122,6 +122,7 @@ def judge(out):
         "promises": standings(sessions) | {intruders.PROMISE: admission},
         "faults": [what for *_, what in faults],
         "reached": Counter(fields[0] for _, kind, *fields in happened if kind == "reached"),
+        "own_network": next((fields[0] for _, kind, *fields in happened if kind == "network"), None),
         "probes_passed": [fields[0] for _, kind, *fields in happened if kind == "probe passed"],
         **{key: sum((session[key] for session in sessions), Counter()) for key in ("samples", "unchecked", "counts", "refusals")},
         **{key: spread(gathered(key)) for key in ("resume_s", "pause_ms", "latency_ms")},

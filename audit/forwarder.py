@@ -5,26 +5,31 @@ second set of addresses, so nothing gets round it. Hosts are parties 1 up, and t
 Operators call from 127.0.0.1, and reach every host at all times.
 """
 
+import fcntl
 import heapq
 import itertools
 import multiprocessing
 import random
 import selectors
 import socket
+import struct
 import time
 
 from deployment import in_range
 
 FIRST_HOST, FIRST_TERMINAL, SITE_FORWARDER, OPERATOR = 1, 101, 110, 120
 LIVE, BULK, PARTIES = 0, 1, 128
+SIOCGSTAMP, BEHIND_S, LONGEST_RUN_S = 0x8906, 0.1, 3600
 
 
 class Forwarder:
     def __init__(self, net, port, windows, seed, delays):
         self.rules, rules = multiprocessing.Pipe()
         self.carried = multiprocessing.RawArray("q", PARTIES * PARTIES * 2)
+        # For each second, the longest that a packet waited for this process.
+        self.waits = multiprocessing.RawArray("d", LONGEST_RUN_S)
         delays = {(FIRST_HOST + one, FIRST_HOST + other): delay for (one, other), delay in delays.items()}
-        arguments = net, port, windows, seed, delays, self.carried, rules
+        arguments = net, port, windows, seed, delays, self.carried, self.waits, rules
         self.process = multiprocessing.Process(target=forward, args=arguments, daemon=True)
         self.process.start()
 
@@ -35,12 +40,16 @@ class Forwarder:
         busy = [at for at, now in enumerate(self.carried[:]) if now - before[at] >= bytes_per_second * seconds]
         return [(*divmod(at // 2, PARTIES), at % 2) for at in busy]
 
+    def lateness(self):
+        """A run in which this network fell behind says little about times."""
+        return {"longest_s": round(max(self.waits), 2), "seconds_behind": sum(wait > BEHIND_S for wait in self.waits)}
+
     def impose(self, links, **rule):
         """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`."""
         self.rules.send({link: rule for link in links})
 
 
-def forward(net, live_port, windows, seed, delays, carried, updates):
+def forward(net, live_port, windows, seed, delays, carried, waits, updates):
     draw, selector, sockets = random.Random(seed), selectors.DefaultSelector(), {}
     rules, held, order = {}, [], itertools.count()
 
@@ -69,6 +78,11 @@ def forward(net, live_port, windows, seed, delays, carried, updates):
                 due = now + delay + rule.get("hold_s", 0) + draw.random() * rule.get("jitter_s", 0)
                 heapq.heappush(held, (due, next(order), out, packet, address))
 
+    def note_wait(reader):
+        seconds, microseconds = struct.unpack("ll", fcntl.ioctl(reader, SIOCGSTAMP, bytes(16)))
+        second = int(now) % LONGEST_RUN_S
+        waits[second] = max(waits[second], time.time() - seconds - microseconds / 1e6)
+
     for host, *_ in windows:
         public(FIRST_HOST + host, live_port), public(FIRST_HOST + host, live_port + BULK)
     selector.register(updates, selectors.EVENT_READ)
@@ -84,8 +98,10 @@ def forward(net, live_port, windows, seed, delays, carried, updates):
                 rules.update(updates.recv())
                 continue
             try:
-                for _ in range(32):
+                for count in range(32):
                     packet, (ip, sender_port) = key.fileobj.recvfrom(65536)
+                    if count == 0:
+                        note_wait(key.fileobj)
                     sender = OPERATOR if ip == "127.0.0.1" else int(ip.rpartition(".")[2])
                     carry(packet, sender, sender_port, *key.data)
             except BlockingIOError:
