@@ -269,8 +269,19 @@ fn swap(
 ) -> Option<Crew> {
     let (crew, holders) = (member.consensus.crew(), tracker.base_holders(member));
     let wanted = |member: MemberId| wanted.contains(&member.host());
-    let learners =
-        tracker.iter().filter(|&(m, f)| crew.learners.contains(&m) && wanted(m) && f.keeps_up(now));
+    let voters = || tracker.iter().filter(|(voter, _)| crew.voters.contains(voter));
+    // Otherwise a voter that is alive could be removed beside one that has died and is not yet known to have.
+    let others_answer = |leaving| {
+        voters().all(|(it, follower)| {
+            it == leaving || (follower.current(now).is_some() && !follower.is_lost(now))
+        })
+    };
+    let learners = tracker.iter().filter(|&(it, follower)| {
+        crew.learners.contains(&it)
+            && wanted(it)
+            && follower.is_streaming(now)
+            && follower.current(now).is_some()
+    });
     let (learner, voter) = learners.into_iter().find_map(|(learner, seeded)| {
         // A recovery asks only the voters' hosts, so the bases must stay among them.
         let bases_without = |voter| {
@@ -279,9 +290,9 @@ fn swap(
         // Lower goes first. No two voters may share a host, so its own former self leads.
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
-            () if bases_without(voter) < SAFE_BASES => None,
+            () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
             () if follower.is_lost(now) => Some((1, voter)),
-            () if wanted(voter) || !seeded.has_base() => None,
+            () if wanted(voter) || !seeded.has_base() || !seeded.keeps_up(now) => None,
             () if !follower.has_base() => Some((2, voter)),
             // A base may be many seconds old when it arrives, and a slow host may never make that up.
             () if !follower.is_hot(now) => seeded.has_caught_up_once().then_some((2, voter)),
@@ -289,8 +300,7 @@ fn swap(
             () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
             () => Some((4, voter)),
         };
-        let voters = tracker.iter().filter(|(voter, _)| crew.voters.contains(voter));
-        Some((learner, voters.filter_map(priority).min()?.1))
+        Some((learner, voters().filter_map(priority).min()?.1))
     })?;
     Some(crew.swapping(voter, learner))
 }

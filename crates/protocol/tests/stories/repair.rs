@@ -171,3 +171,47 @@ fn a_voter_without_a_base_does_not_wait_until_the_sky_needs_it() {
     stage.run_until("host 3 votes", |stage| stage.voters(3) == Some(vec![0, 1, 3]));
     assert!(next_directive(&mut stage, 3).seed_within <= Duration::from_secs(10));
 }
+
+/// A swap once kept a dead voter in place of a live one, and the loss of one more disk then lost the session.
+#[test]
+fn a_live_voter_is_not_swapped_out_beside_one_that_has_fallen_silent() {
+    for also_stalled in [false, true] {
+        let mut stage = Stage::serving();
+        stage.wanted = vec![0, 2, 3];
+        stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
+        stage.kill(2);
+        // Host 3 is ready before host 2 counts as lost, or else once host 1 does too.
+        stage.meddle(move |from, to, body| match (from, to) {
+            (3, 0) if !also_stalled => Fate::Hold,
+            (0, 1) if also_stalled && is_raft(body, MsgAppend) => Fate::Hold,
+            (3, 0) if !matches!(body, PeerBody::Member { message: MemberMessage::Raft(_), .. }) => Fate::Hold,
+            _ => Fate::Deliver,
+        });
+        stage.run(300);
+        if also_stalled {
+            stage.run(900);
+            stage.meddle(
+                |_, to, body| if to == 1 && is_raft(body, MsgAppend) { Fate::Hold } else { Fate::Deliver },
+            );
+            stage.run(300);
+        }
+        stage.heal();
+        stage.release();
+        stage.run_until("host 3 votes", |stage| stage.voters(0).is_some_and(|voters| voters.contains(&3)));
+        assert_eq!(stage.voters(0), Some(vec![0, 1, 3]), "{also_stalled}");
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn a_learner_that_is_a_little_behind_replaces_a_lost_voter() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 1, 2, 3];
+    stage.kill(2);
+    stage.meddle(|_, to, body| if to == 3 && is_raft(body, MsgAppend) { Fate::Hold } else { Fate::Deliver });
+    for _ in 0..12 {
+        stage.run(300);
+        stage.release();
+    }
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 3]));
+}
