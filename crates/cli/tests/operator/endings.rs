@@ -99,3 +99,13 @@ fn a_close_succeeds_only_once_the_service_has_every_effect_unless_it_is_forced()
     assert_eq!(fleet.json("session close graceful --wait 60s")["closed"], true);
     assert_eq!(service.applied(&graceful), [1, 2, 3]);
 }
+
+#[test]
+fn a_close_that_is_repeated_after_the_data_is_deleted_still_succeeds() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    fleet.json("session close job");
+    eventually("it is deleted", || fleet.json("session list").as_array().unwrap().is_empty());
+    assert_eq!(fleet.json(&format!("session close {id}"))["closed"], true);
+    assert!(fleet.failure(2, &format!("session close {}", "7".repeat(32))).contains("no host that answers"));
+}

@@ -6,8 +6,8 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::{Call, Fate, Operator, Sighting};
-use statite_protocol::HostId;
 use statite_protocol::wire::{Request, State};
+use statite_protocol::{HostId, SessionId};
 
 use super::condition::{numbers, waits_for};
 use super::{find, within};
@@ -39,7 +39,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let session = find(operator, &args.session)?;
+    let session = match find(operator, &args.session) {
+        Ok(session) => session,
+        // A closed session is soon deleted, and its tombstones know it only by its id.
+        Err(error) => {
+            let id = args.session.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error)?;
+            let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
+            out.print(json, &format!("{id} is closed"));
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
     if args.force && session.is_open() {
         return force(&args, session, operator, out);
     }
@@ -60,7 +69,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             };
             let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
             format!(
-                "{name} is not closed: it waits for {waiting}.\n{next}; or --force discards what it owes."
+                "{name} is not closed: when last seen, it waited for {waiting}.\n{next}; or --force discards what it owes.\n\
+                 `statite session close {id}` tells whether it has closed since."
             )
         }
     };
@@ -124,13 +134,15 @@ fn through_source(
         }
         match operator.follow(&session) {
             Some(newer) => session = newer,
-            // Silence is no proof. The hosts must have left tombstones.
-            None => {
-                let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none())?;
-                return matches!(operator.fate(&survey, id), Fate::Stopped(_)).then_some(());
-            }
+            None => return is_deleted(operator, id).then_some(()),
         }
         (!session.is_open()).then_some(())
     });
     closed.ok_or(session)
+}
+
+/// Silence is no proof. The hosts must have left tombstones.
+fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
+    let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none());
+    survey.is_some_and(|survey| matches!(operator.fate(&survey, id), Fate::Stopped(_)))
 }
