@@ -39,6 +39,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
 | [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
+| [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 
 ## Running apps
 

@@ -45,6 +45,12 @@ A host could still answer invitations and nothing else. So it is taken back earl
 The new terminal begins its 1.8 s afresh, and the audit saw a headset told after 3.67 s. The headset could tell the terminal how long it has waited, but a terminal that is killed at 1.75 s and takes
 0.3 s to come back is too late whatever it is told. So the headset's library now reports the refusal itself. In `headset/test/client.test.js` that case is told at 1.80 s.
 
+## A swap that kept a dead voter
+
+The [audit](audit.md) lost a session to two emptied disks, 5 s apart. Between them the source had swapped out its live voter and kept the dead one: after a stall both counted as lost, and the tie went to the lower number.
+A planned swap could do the same in the second before a death is noticed. A voter now leaves only while the other has answered within 150 ms, which costs nothing, since no change could commit without it.
+In that run a learner then failed to replace the dead voter, probably because its log was over 150 ms behind on a busy machine. To replace a lost voter, it may now be up to 1 s behind.
+
 ## Wrong guesses
 
 - **That a full session could always wait 250 ms before it gave a place away.** A story holds that a goodbye frees it at once, and for a token with one process that is right.
