@@ -64,6 +64,19 @@ Adding `turns=1` to the first was stopped unfinished at 18 GiB. The simulator gi
 - **Placement preferred an outage to two far hops.** Without forwarders, the plan for `crossing.toml` waited for a later host while another was in range, and served only 99.3 to 99.7% of the time.
   That also flattered the alternatives: prepared was forecast at 35 ms, since a hop across a gap has no pause. Such a gap is now priced out. The plans of the farm and the fleet did not change.
 
+## Runs
+
+**None of these can judge the limit of 10 ms.** Other work kept the machine at up to six times its cores, and sessions had 16 MiB and 400 inputs a second. Every run served every input and kept every promise of safety.
+
+| Scenario | Commit | Handovers | Refusals | Far pause, median | Control, median | Ground bytes | |
+|---|---|---|---|---|---|---|---|
+| `crossing` | `5c34578` | 76, 70 of them far | 0 | 17.6 ms | 16.8 ms | +3.2% | The forwarder cost 1.1 of 275 µs an input |
+| `crossing-faults`, 18 faults | Before `6267097` | 81 | 0 | 16.6 ms | 13.9 ms | +3.8% | One fence lapsed, as told above |
+| The same | `dde8139` | 86 | **65** | 17.1 ms | 19.2 ms | +4.2% | Refusals came in two spells, 58 of them with no fault in force, while hosts' loops stalled for up to 0.4 s |
+| The same, at a higher priority | `5c34578` | 81 | 0 | 15.4 ms | 16.0 ms | +3.3% | Every session resumed within 0.29 s of each fault |
+| `sparse-shell`, three times as fast | `5c34578` | 73 | **55** | | | +16% | The link emulator itself ran a second late, beside 1,584 host processes |
+
 ## What remains
 
 For the last minute before a far fence, a source has one near voter and the far successor. If that voter stalls, nothing hides it as [a second near one would](two-prompt-followers.md), until the far round trip ends.
+If it is judged too slow, it is replaced by a far one for 20 s, and each input then takes that round trip.
