@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName};
 
-use crate::{Ancestor, MemberId, Position, SessionId, Term, Workload, wire};
+use crate::{MemberId, Position, Seq, SessionId, Term, wire};
 
 const MOST_GAPS: usize = 16;
 
@@ -23,6 +23,14 @@ pub struct SessionSpec {
     pub ancestors: Vec<Ancestor>,
 }
 
+/// A session whose state another has taken over.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub session: SessionId,
+    /// The last effect that the app had made when it was saved from there, by the app's count.
+    pub effects: Seq,
+}
+
 impl SessionSpec {
     /// The identity covers the founders, so a creation that is retried with others makes another
     /// session, never a second crew for this one.
@@ -31,17 +39,6 @@ impl SessionSpec {
         id.copy_from_slice(&blake3::hash(&wire::encode(self)).as_bytes()[..16]);
         SessionId(id)
     }
-}
-
-/// What a copy of a session takes from its host, as last measured.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Needs {
-    pub state_bytes: u64,
-    /// On the reference processor. See [`Speed`](crate::Speed).
-    pub cores: f32,
-    /// Turns per second.
-    pub turn_rate: f32,
-    pub workload: Workload,
 }
 
 /// A session's members from one log position on.

@@ -27,6 +27,7 @@ mod node;
 mod owner;
 #[cfg(feature = "host")]
 mod peer_speeds;
+mod recording;
 mod restore;
 mod settings;
 #[cfg(feature = "host")]
@@ -52,6 +53,7 @@ pub use io::*;
 pub use ledger::*;
 pub use machine::*;
 pub use owner::*;
+pub use recording::Recording;
 pub use restore::*;
 pub use settings::*;
 pub use speed::*;

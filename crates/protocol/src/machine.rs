@@ -12,7 +12,7 @@ use crate::backlog::ITEM_OVERHEAD;
 use crate::undo::Undo;
 use crate::{
     Account, App, BundleHash, ClientId, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Ledger,
-    Note, Outcome, Position, Step, Trap, wire,
+    Note, Outcome, Position, Recording, Step, Trap, wire,
 };
 
 /// One slice of the app's state is digested after each this many turns.
@@ -39,27 +39,6 @@ pub struct Batch {
     pub sent_ahead: bool,
     /// It works off a reopened client's backlog, so other sessions' turns should have the processor first.
     pub is_backlog: bool,
-}
-
-/// The data of an entry of kind [`EntryKind::Turns`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Recording {
-    /// Each turn's event, and the length of its part of `tape`.
-    pub turns: Vec<(Event, u32)>,
-    pub tape: Bytes,
-    pub notes: Vec<Note>,
-    /// Two bytes of the digest after each turn, so that a divergence can name its turn.
-    pub marks: Vec<[u8; 2]>,
-    /// Chained over every emission and state slice since the session began.
-    pub digest: Digest,
-}
-
-impl Entry {
-    /// The version that this entry upgrades the app to, if it does. It decodes the whole entry.
-    pub fn upgrade(&self) -> Option<BundleHash> {
-        let recording: Recording = wire::decode(&self.data).ok().filter(|_| self.kind == EntryKind::Turns)?;
-        if let (Event::Upgrade { bundle }, _) = recording.turns.first()? { Some(*bundle) } else { None }
-    }
 }
 
 /// A batch that has been run.

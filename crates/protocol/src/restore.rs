@@ -7,16 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BaseMetadata, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, SessionSpec, Step, Tenure, Term,
+    Ancestor, BaseMetadata, ClientId, Index, Ledger, Outcome, Position, Seq, SessionId, SessionSpec, Step,
+    Tenure, Term,
 };
-
-/// A session whose state another has taken over.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ancestor {
-    pub session: SessionId,
-    /// The last effect that the app had made when it was saved from there, by the app's count.
-    pub effects: Seq,
-}
 
 /// How the outside service knows an effect.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -9,8 +9,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use statite_sky::Engine;
 
-use crate::Needs;
-
 /// The result of a trial. Time spent waiting for a core is no part of it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Speed {
@@ -28,6 +26,17 @@ impl Speed {
     pub(crate) fn overhead(&self, turn_rate: f32) -> f32 {
         self.empty_turn.as_secs_f32() * turn_rate
     }
+}
+
+/// What a copy of a session takes from its host, as last measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    pub state_bytes: u64,
+    /// On the reference processor. See [`Speed`].
+    pub cores: f32,
+    /// Turns per second.
+    pub turn_rate: f32,
+    pub workload: Workload,
 }
 
 /// What sessions of one app took on a host, over what its trial had predicted.

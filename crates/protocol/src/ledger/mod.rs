@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::account::{Account, FailedInput, Holder};
 pub use self::clients::{Clients, Departed, Removal};
 pub use self::outbox::Outputs;
-pub use self::step::{Dispute, Failure, Note, Objection, Outcome, Step};
+pub use self::step::{Closure, Dispute, Failure, Note, Objection, Outcome, Step};
 pub use self::upgrades::{Upgrade, Upgrades};
 use crate::{Backlog, Effect, Event, Ownership, Position, Seq, Tenure, Term};
 
@@ -58,17 +58,6 @@ pub struct Ledger {
 pub struct Suspension {
     pub position: Position,
     pub failure: Failure,
-}
-
-/// Only an operator moves a session from one of these to the next, and nothing moves it back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Closure {
-    #[default]
-    Open,
-    /// No more turns run, and what earlier turns emitted is being delivered.
-    Closing,
-    /// The session's data may be deleted.
-    Closed,
 }
 
 impl Ledger {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Closure, Holder};
+use super::Holder;
 use crate::{BundleHash, ClientId, Effect, Event, HostId, Owner, Position, Seq, Term};
 
 /// What one entry did to the ledger.
@@ -133,6 +133,17 @@ impl Note {
             _ => None,
         }
     }
+}
+
+/// Only an operator moves a session from one of these to the next, and nothing moves it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Closure {
+    #[default]
+    Open,
+    /// No more turns run, and what earlier turns emitted is being delivered.
+    Closing,
+    /// The session's data may be deleted.
+    Closed,
 }
 
 /// A turn that did not finish, with all that is needed to run it again.

@@ -3,18 +3,12 @@
 use std::time::Duration;
 
 use super::consensus::Consensus;
-use super::log::Verdict;
+use super::outline::Verdict;
+use super::requirements::Urgency;
 use crate::context::{Context, Need};
 use crate::{Fetch, HostId, Notice, Position, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-
-/// How badly a base is needed.
-#[derive(Clone, Copy)]
-pub(crate) struct Urgency {
-    pub within: Duration,
-    pub vital: bool,
-}
 
 #[derive(Clone, Copy)]
 enum Job {

@@ -2,40 +2,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::Consensus;
 use crate::context::Context;
 use crate::{Action, BundleHash, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-
-/// Every bundle that a member's bases and log may name. It is in the metadata, so that a host which has restarted
-/// deletes none of them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Versions {
-    /// The newest that is known to have been committed.
-    pub current: BundleHash,
-    others: Vec<BundleHash>,
-}
-
-impl Versions {
-    pub fn only(current: BundleHash) -> Self {
-        Self { current, others: Vec::new() }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = BundleHash> {
-        self.others.iter().copied().chain([self.current])
-    }
-
-    /// Keeps all of these, with `current` and `more`.
-    pub fn with(&self, current: BundleHash, more: Option<BundleHash>) -> Self {
-        let mut others: Vec<_> = self.iter().chain(more).filter(|&it| it != current).collect();
-        others.sort();
-        others.dedup();
-        Self { current, others }
-    }
-}
 
 /// Gets one bundle onto the disk and compiled, before the log or a base needs it.
 #[derive(Default)]

@@ -10,19 +10,18 @@ use std::time::Duration;
 
 use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, Raft, StateRole};
-use serde::{Deserialize, Serialize};
 
-use super::bundles::Versions;
 use super::gather::Gathering;
 use super::lease::Lease;
 use super::log::Log;
+use super::metadata::{ReplicaMetadata, Versions};
 use super::relay::{self, Relays, Via};
 use super::translate;
 use crate::context::Context;
 use crate::wire::{self, Duty, MemberMessage, RaftMessage, Relay, Tombstone};
 use crate::{
-    BundleHash, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, HostId, Index, MemberId, Notice,
-    Position, SessionId, SessionSpec, StoredLog, Term, Ticket, Time, Write,
+    BundleHash, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, Index, MemberId, Notice, Position,
+    SessionSpec, StoredLog, Term, Ticket, Time, Write,
 };
 
 /// Beyond this much unsynced log, a follower drops entries and a source stops running turns.
@@ -35,24 +34,6 @@ const PRE_VOTE_TICKS: usize = 2;
 const RIGHT_OF_WAY_TICKS: usize = 16;
 /// A candidate stands again after between one and two times this. It is above any round trip.
 const SPLIT_TICKS: usize = 10;
-
-/// What a restarted host must know to make sense of a log.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReplicaMetadata {
-    pub spec: Arc<SessionSpec>,
-    pub member: MemberId,
-    pub newest_crew: Crew,
-    pub committed_crew: Position,
-    /// The session is closed, so nothing is left to recover.
-    pub tombstone: Option<Tombstone>,
-    pub versions: Versions,
-}
-
-impl ReplicaMetadata {
-    pub fn is_of(&self, session: SessionId, host: HostId) -> bool {
-        self.spec.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
-    }
-}
 
 /// How a leader's entries leave, for the followers that do not get them directly and at once.
 #[derive(Clone, Copy, Default)]

@@ -5,7 +5,7 @@
 //! a disk that holds the session, and gets a new base from its own copy or from another member's. Only then does
 //! it trim the damage away. Until then it gives up nothing that it can still read.
 
-use super::log::Verdict;
+use super::outline::Verdict;
 use crate::{Index, Position, StoredLog};
 
 /// The last entry that is known to be unreadable. It stops mattering once it is trimmed or replaced.

@@ -25,40 +25,6 @@ const REREAD_AFTER: Duration = Duration::from_millis(250);
 const EVICT_AT_ONCE: usize = 256;
 const ENTRY_OVERHEAD: usize = 64;
 
-/// Whether a log contains a position. This alone decides if a copy or a base is valid.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Verdict {
-    Holds,
-    NotYet,
-    Never,
-}
-
-impl StoredLog {
-    pub(crate) fn after(start: Position) -> Self {
-        Self { start, term_starts: Vec::new(), last: start.index }
-    }
-
-    pub(crate) fn end(&self) -> Position {
-        Position { term: self.term_starts.last().unwrap_or(&self.start).term, index: self.last }
-    }
-
-    pub(crate) fn position(&self, index: Index) -> Option<Position> {
-        let earlier = self.term_starts.partition_point(|first| first.index <= index);
-        let term = self.term_starts[..earlier].last().unwrap_or(&self.start).term;
-        (self.start.index..=self.last).contains(&index).then_some(Position { term, index })
-    }
-
-    pub(crate) fn judge(&self, position: Position) -> Verdict {
-        if self.position(position.index) == Some(position) {
-            Verdict::Holds
-        } else if position.index > self.last && position.term >= self.end().term {
-            Verdict::NotYet
-        } else {
-            Verdict::Never
-        }
-    }
-}
-
 pub(crate) struct Log {
     pub outline: StoredLog,
     pub damage: Damage,

@@ -20,6 +20,16 @@ pub(crate) struct Work {
     pub running: Duration,
 }
 
+/// What one copy did in a window.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Activity {
+    /// The orders that it finished, and the processor time that they took.
+    pub orders: u32,
+    pub running: Duration,
+    /// For how long it had an order that was not finished.
+    pub occupied: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Meter {
     /// Since it was last taken.

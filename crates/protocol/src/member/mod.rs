@@ -9,9 +9,12 @@ mod fence;
 mod gather;
 mod lease;
 mod log;
+mod metadata;
 mod meter;
+mod outline;
 mod projection;
 mod relay;
+mod requirements;
 #[cfg(test)]
 mod tests;
 mod translate;
@@ -19,16 +22,17 @@ mod translate;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub(crate) use bases::{Bases, Urgency};
-pub(crate) use bundles::{Preparation, Versions};
-pub(crate) use consensus::{Consensus, ReplicaMetadata, Sending};
+pub(crate) use bases::Bases;
+pub(crate) use bundles::Preparation;
+pub(crate) use consensus::{Consensus, Sending};
 pub(crate) use damage::Damage;
-pub(crate) use meter::Work;
+pub(crate) use metadata::{ReplicaMetadata, Versions};
+pub(crate) use meter::{Activity, Work};
 pub(crate) use projection::Projection;
 pub(crate) use relay::{Via, forward};
+pub(crate) use requirements::{Requirements, Urgency};
 
 use crate::context::{Context, Need};
-use crate::node::Activity;
 use crate::wire::{Ending, Hello, Tombstone};
 use crate::{
     Batch, BundleHash, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs,
@@ -68,17 +72,6 @@ pub(crate) struct LocalClient {
     /// The nonce of a process with this token that has just said that it is not served, and when. Only that process
     /// can take it back, or a second one's hellos would hide it.
     pub complaint: Option<(u64, Time)>,
-}
-
-/// What a member should hold, and where it can get it.
-pub(crate) struct Requirements<'a> {
-    pub donors: &'a [HostId],
-    pub urgency: Urgency,
-    pub waits_to_load: bool,
-    pub trim_through: Index,
-    pub turn_rate: f32,
-    pub catching_up: bool,
-    pub bundle: Option<BundleHash>,
 }
 
 impl Member {

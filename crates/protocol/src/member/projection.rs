@@ -5,12 +5,11 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Requirements;
 use super::consensus::Consensus;
-use super::log::Verdict;
-use super::meter::{Forecast, Meter};
+use super::meter::{Activity, Forecast, Meter};
+use super::outline::Verdict;
+use super::requirements::Requirements;
 use crate::context::{Context, Need};
-use crate::node::Activity;
 use crate::{
     Batch, BundleHash, CatchUp, CopyId, CopySpec, HOT, HostId, Index, Ledger, Notice, Order, Origin, Outcome,
     Position, Time, Usage,

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use statite_sky::LinkId;
 
-use super::log::{Log, Verdict};
+use super::log::Log;
+use super::outline::Verdict;
 use crate::context::Context;
 use crate::wire::{Forwarded, MemberMessage, PeerBody, RaftMessage, Relay};
 use crate::{MemberId, Position};

@@ -25,7 +25,6 @@ use self::recovered_replica::RecoveredReplica;
 use self::replica::{Exit, Replica};
 use self::shedding::Shedder;
 use self::trials::Trials;
-pub(crate) use self::waiting::Activity;
 use crate::bookings::Origin;
 use crate::context::{Host, Need};
 use crate::member::{ReplicaMetadata, Versions, forward};

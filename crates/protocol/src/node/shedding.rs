@@ -172,7 +172,7 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::node::waiting::Activity;
+    use crate::member::Activity;
 
     /// Half a core each. Later ones have more state.
     fn claims(priorities: &[Priority]) -> Vec<Claim> {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::member::Activity;
 
 const WINDOW: Duration = Duration::from_millis(250);
 /// A host with copies is polled every tick. After a longer gap than this, it was the whole process that waited.
@@ -18,16 +19,6 @@ const WINDOWS_IF_CONTENDED: u32 = 16;
 const LONG_WAIT: Duration = Duration::from_millis(10);
 /// Copies that get less of a core than this between them are not what the host is busy with.
 const LEAST_USED: f32 = 0.25;
-
-/// What one copy did in a window.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Activity {
-    /// The orders that it finished, and the processor time that they took.
-    pub orders: u32,
-    pub running: Duration,
-    /// For how long it had an order that was not finished.
-    pub occupied: Duration,
-}
 
 #[derive(Default)]
 pub(super) struct Waiting {

@@ -32,7 +32,7 @@ use statite_sky::{Advice, Move};
 use self::crossing::Crossing;
 use self::demand::Demand;
 use self::follower_tracker::FollowerTracker;
-pub(crate) use self::handover::Handover;
+pub(crate) use self::handover::{Departure, Handover};
 use self::log_paths::LogPaths;
 use self::membership::MembershipManager;
 use self::overload::Overload;
@@ -101,12 +101,6 @@ pub(crate) struct Source {
     log_paths: LogPaths,
     /// Something has changed that may call for a fence or a change of crew.
     review: bool,
-}
-
-/// How a source's time ends, unless an election ends it.
-pub(crate) enum Departure {
-    Fenced { to: MemberId, stopped: Duration },
-    Disbanded(Tombstone),
 }
 
 impl Source {

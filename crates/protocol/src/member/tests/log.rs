@@ -3,7 +3,8 @@ use raft::{GetEntriesContext, Storage, StorageError};
 
 use crate::context::{Context, Host};
 use crate::fixtures::{at, crew, crew_entry, entry, joint_crew, ms, outline};
-use crate::member::log::{Log, Verdict};
+use crate::member::log::Log;
+use crate::member::outline::Verdict;
 use crate::{Action, Entry, HostId, Index, Position, SessionId, Settings, StoredLog};
 
 /// With what an entry is charged beside its data, each of these takes 100 bytes.

@@ -6,11 +6,10 @@ mod choice;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Departure;
 use super::follower_tracker::FollowerTracker;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
-use crate::wire::{Fence, Inputs, MemberMessage};
+use crate::wire::{Fence, Inputs, MemberMessage, Tombstone};
 use crate::{ClientId, Crew, HostId, MemberId, MoveCause, Notice, Time};
 
 /// A stop that has not become a fence by then is given up.
@@ -51,6 +50,12 @@ enum Phase {
     Sent { to: MemberId, fence: Fence, repeats: u32 },
     /// The fence waits for the log under it to be synced.
     Arrived { from: MemberId, fence: Fence },
+}
+
+/// How a source's time ends, unless an election ends it.
+pub(crate) enum Departure {
+    Fenced { to: MemberId, stopped: Duration },
+    Disbanded(Tombstone),
 }
 
 impl Handover {

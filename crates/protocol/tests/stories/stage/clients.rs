@@ -4,8 +4,9 @@ use bytes::Bytes;
 use statite_protocol::wire::*;
 use statite_protocol::*;
 
+use super::Stage;
 use super::app::Tally;
-use super::{HOP, Packet, Stage};
+use super::packet::{HOP, Packet};
 
 /// One of [`Stage::processes`].
 pub type Pid = usize;

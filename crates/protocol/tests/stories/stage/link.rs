@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use statite_protocol::wire::{self, PeerMessage};
 
-use super::Packet;
+use super::packet::Packet;
 
 pub struct Link {
     pub to: usize,

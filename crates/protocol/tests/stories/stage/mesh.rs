@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use statite_protocol::SessionId;
 use statite_protocol::wire::PeerMessage;
 
-use super::HOP;
+use super::packet::HOP;
 
 #[derive(Default)]
 pub struct Mesh {

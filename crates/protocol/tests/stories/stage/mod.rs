@@ -10,6 +10,7 @@ mod host;
 mod link;
 mod mesh;
 mod operator;
+mod packet;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,9 +27,9 @@ pub use self::host::Disk;
 use self::host::Host;
 pub use self::link::Link;
 pub use self::mesh::Mesh;
+pub use self::packet::HOP;
+use self::packet::Packet;
 
-/// Every link takes this many milliseconds, unless the [`Mesh`] says otherwise.
-pub const HOP: u64 = 4;
 const CLIENT: ClientId = ClientId(0);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,15 +38,6 @@ pub enum Fate {
     Lose,
     /// Until [`Stage::release`].
     Hold,
-}
-
-enum Packet {
-    Peer(usize, usize, PeerMessage),
-    Up(usize, ClientMessage),
-    Down(usize, HostMessage),
-    /// Between a host and the processes that hold this token.
-    From(ClientId, usize, ClientMessage),
-    To(ClientId, usize, HostMessage),
 }
 
 type Meddler = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;

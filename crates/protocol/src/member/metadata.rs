@@ -1,0 +1,53 @@
+//! What a replica stores on disk besides its log and bases.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Tombstone;
+use crate::{BundleHash, Crew, HostId, MemberId, Position, SessionId, SessionSpec};
+
+/// What a restarted host must know to make sense of a log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplicaMetadata {
+    pub spec: Arc<SessionSpec>,
+    pub member: MemberId,
+    pub newest_crew: Crew,
+    pub committed_crew: Position,
+    /// The session is closed, so nothing is left to recover.
+    pub tombstone: Option<Tombstone>,
+    pub versions: Versions,
+}
+
+impl ReplicaMetadata {
+    pub fn is_of(&self, session: SessionId, host: HostId) -> bool {
+        self.spec.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
+    }
+}
+
+/// Every bundle that a member's bases and log may name. It is in the metadata, so that a host which has restarted
+/// deletes none of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Versions {
+    /// The newest that is known to have been committed.
+    pub current: BundleHash,
+    others: Vec<BundleHash>,
+}
+
+impl Versions {
+    pub fn only(current: BundleHash) -> Self {
+        Self { current, others: Vec::new() }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = BundleHash> {
+        self.others.iter().copied().chain([self.current])
+    }
+
+    /// Keeps all of these, with `current` and `more`.
+    pub fn with(&self, current: BundleHash, more: Option<BundleHash>) -> Self {
+        let mut others: Vec<_> = self.iter().chain(more).filter(|&it| it != current).collect();
+        others.sort();
+        others.dedup();
+        Self { current, others }
+    }
+}

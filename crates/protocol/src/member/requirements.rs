@@ -1,0 +1,23 @@
+//! What the source asks a member to hold, and how soon.
+
+use std::time::Duration;
+
+use crate::{BundleHash, HostId, Index};
+
+/// What a member should hold, and where it can get it.
+pub(crate) struct Requirements<'a> {
+    pub donors: &'a [HostId],
+    pub urgency: Urgency,
+    pub waits_to_load: bool,
+    pub trim_through: Index,
+    pub turn_rate: f32,
+    pub catching_up: bool,
+    pub bundle: Option<BundleHash>,
+}
+
+/// How badly a base is needed.
+#[derive(Clone, Copy)]
+pub(crate) struct Urgency {
+    pub within: Duration,
+    pub vital: bool,
+}

@@ -1,0 +1,27 @@
+//! The contents of a log entry that holds turns.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BundleHash, Digest, Entry, EntryKind, Event, Note, wire};
+
+/// The data of an entry of kind [`EntryKind::Turns`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recording {
+    /// Each turn's event, and the length of its part of `tape`.
+    pub turns: Vec<(Event, u32)>,
+    pub tape: Bytes,
+    pub notes: Vec<Note>,
+    /// Two bytes of the digest after each turn, so that a divergence can name its turn.
+    pub marks: Vec<[u8; 2]>,
+    /// Chained over every emission and state slice since the session began.
+    pub digest: Digest,
+}
+
+impl Entry {
+    /// The version that this entry upgrades the app to, if it does. It decodes the whole entry.
+    pub fn upgrade(&self) -> Option<BundleHash> {
+        let recording: Recording = wire::decode(&self.data).ok().filter(|_| self.kind == EntryKind::Turns)?;
+        if let (Event::Upgrade { bundle }, _) = recording.turns.first()? { Some(*bundle) } else { None }
+    }
+}
