@@ -16,6 +16,8 @@ const TELL_INTERVAL: Duration = Duration::from_millis(400);
 /// A source books several times in this, for as long as it leads.
 const OWN_LIFE: Duration = Duration::from_secs(1);
 const HEARD_LIFE: Duration = Duration::from_secs(2);
+const _: () =
+    assert!(2 * TELL_INTERVAL.as_millis() < HEARD_LIFE.as_millis(), "a booking must survive a lost message");
 /// Sources plan from a view that is at most this old, so that they can share it.
 const VIEW_LIFE: Duration = Duration::from_millis(100);
 const MOST_BOOKINGS: usize = 4096;

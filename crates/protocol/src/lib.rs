@@ -4,6 +4,7 @@
 #![cfg_attr(not(feature = "host"), allow(dead_code, reason = "hosts use the rest"))]
 
 mod app;
+mod back_pressure;
 mod backlog;
 #[cfg(feature = "host")]
 mod bookings;
@@ -36,6 +37,7 @@ mod speed;
 mod stream;
 #[cfg(feature = "host")]
 mod sync_times;
+mod timing;
 mod undo;
 pub mod wire;
 
@@ -57,4 +59,5 @@ pub use recording::Recording;
 pub use restore::*;
 pub use settings::*;
 pub use speed::*;
+pub use timing::{HOT, LEASE};
 pub use wire::Ending;

@@ -10,6 +10,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(250);
 /// A report that has not been renewed for this long is dropped.
 const REPORT_LIFE: Duration = Duration::from_secs(10);
+const _: () =
+    assert!(2 * ASK_AGAIN.as_millis() < REPORT_LIFE.as_millis(), "a report must survive a lost question");
 /// A host is no longer asked once it has not been advised for this long, which is more than any window.
 const INTEREST: Duration = Duration::from_secs(300);
 

@@ -1,20 +1,6 @@
-//! What an operator may tune, and the times that safety rests on, which they may not.
+//! What an operator may tune. The timeouts that safety depends on cannot be tuned: see `timing.rs`.
 
 use std::time::Duration;
-
-/// Raft's clock. A tick that is missed is never made up.
-pub(crate) const TICK: Duration = Duration::from_millis(25);
-pub(crate) const HEARTBEAT_TICKS: usize = 2;
-/// The least election timeout.
-pub(crate) const ELECTION_TICKS: usize = 16;
-/// How long a source may emit after sending a message that a quorum went on to answer.
-pub const LEASE: Duration = Duration::from_millis(350);
-/// How long a follower's answer binds it. The excess covers clocks that run up to 5% apart.
-pub(crate) const PROMISE: Duration = Duration::from_millis(375);
-/// A projection within this of the source is hot.
-pub const HOT: Duration = Duration::from_millis(50);
-
-const _: () = assert!(PROMISE.as_millis() < TICK.as_millis() * ELECTION_TICKS as u128);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {

@@ -7,13 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::outbox::{Outbox, Outputs};
 use super::{Account, Holder};
+use crate::back_pressure::{CLIENT_LIMIT, TOTAL_LIMIT};
 use crate::{Backlog, ClientId, Seq};
 
-/// A client with this much unconfirmed output is removed, since timers and other clients can go on producing it.
-const CLIENT_LIMIT: usize = 32 << 20;
-/// All clients together may not hold more, so that a base always has room for its ledger. Back-pressure keeps
-/// those that are connected well below this.
-const TOTAL_LIMIT: usize = 128 << 20;
 /// With more accounts than this, the client that has been away longest expires early.
 const ACCOUNTS: usize = 1024;
 

@@ -1,4 +1,4 @@
-//! One member's Raft node, with its disk writes, elections and lease.
+//! One member's Raft node, with its disk writes and its lease.
 //!
 //! Raft's messages leave at once, with two exceptions that wait for the log's sync: an
 //! acknowledgement of entries, and a request for votes. Terms and votes are never written, because
@@ -18,10 +18,11 @@ use super::metadata::{ReplicaMetadata, Versions};
 use super::relay::{self, Relays, Via};
 use super::translate;
 use crate::context::Context;
-use crate::wire::{self, Duty, MemberMessage, RaftMessage, Relay, Tombstone};
+use crate::timing::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use crate::wire::{self, MemberMessage, RaftMessage, Relay, Tombstone};
 use crate::{
-    BundleHash, Crew, ELECTION_TICKS, Entry, EntryKind, HEARTBEAT_TICKS, Index, MemberId, Notice, Position,
-    SessionSpec, StoredLog, Term, Ticket, Time, Write,
+    BundleHash, Crew, Entry, EntryKind, Index, MemberId, Notice, Position, SessionSpec, StoredLog, Term,
+    Ticket, Time, Write,
 };
 
 /// Beyond this much unsynced log, a follower drops entries and a source stops running turns.
@@ -29,11 +30,6 @@ const UNSYNCED_LIMIT: usize = 16 << 20;
 const HELD_LIMIT: usize = 16_384;
 const APPEND_BYTES: u64 = 128 << 10;
 const APPENDS_IN_FLIGHT: usize = 1024;
-/// An unanswered pre-vote is repeated this often, since the others may time out a little later.
-const PRE_VOTE_TICKS: usize = 2;
-const RIGHT_OF_WAY_TICKS: usize = 16;
-/// A candidate stands again after between one and two times this. It is above any round trip.
-const SPLIT_TICKS: usize = 10;
 
 /// How a leader's entries leave, for the followers that do not get them directly and at once.
 #[derive(Clone, Copy, Default)]
@@ -233,15 +229,6 @@ impl Consensus {
         }
     }
 
-    /// Two members whose pre-votes cross would grant each other's, and then split the real vote. So
-    /// of two with equal logs, the lower identity ignores the other, though only for a while:
-    /// it may be unable to win.
-    fn has_right_of_way(&self, rival: MemberId, request: &pb::Message) -> bool {
-        let equal = translate::position(request.log_term, request.index) == self.end();
-        let lately = self.raft.election_elapsed < ELECTION_TICKS + RIGHT_OF_WAY_TICKS;
-        self.raft.state == StateRole::PreCandidate && equal && lately && self.me < rival
-    }
-
     pub(super) fn step_raft(&mut self, ctx: &mut Context, message: pb::Message) {
         let led = self.is_leader();
         // Raft only fails to step proposals and local messages, and neither comes this way.
@@ -250,50 +237,6 @@ impl Consensus {
             self.lease.began_leading();
         }
         self.absorb(ctx);
-    }
-
-    /// `duty` decides who stands first.
-    pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
-        self.raft.tick();
-        // A member whose log has not reached its own crew's entry may lack what that crew holds.
-        let eligible = self.end() >= self.crew().since && !self.is_leader();
-        let overdue = self.raft.election_elapsed.checked_sub(self.election_timeout(duty));
-        if eligible && overdue.is_some_and(|ticks| ticks % PRE_VOTE_TICKS == 0) {
-            self.stand(ctx);
-        }
-    }
-
-    /// Ticks without a leader before this member stands.
-    fn election_timeout(&self, duty: Duty) -> usize {
-        let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
-        let by_duty = match duty {
-            // A member on its way out would have to step down again at once.
-            _ if !self.log().newest_crew().voters.contains(&self.me) => 8 + rank,
-            Duty::Standby | Duty::Successor { standby: true, .. } => 1,
-            Duty::Successor { .. } | Duty::Follower => 4 + rank,
-        };
-        // After a split vote the same order would only split it again.
-        let split = self.raft.state == StateRole::Candidate;
-        let shuffle = xxhash_rust::xxh3::xxh3_64_with_seed(&self.me.0.to_le_bytes(), self.raft.term);
-        if split { SPLIT_TICKS + shuffle as usize % SPLIT_TICKS } else { ELECTION_TICKS + by_duty }
-    }
-
-    /// Begins a pre-vote, which disturbs nobody who still hears a leader.
-    pub fn stand(&mut self, ctx: &mut Context) {
-        if self.raft.promotable() && self.is_synced() {
-            self.step_raft(ctx, pb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
-        }
-    }
-
-    pub fn is_campaigning(&self) -> bool {
-        self.raft.state == StateRole::Candidate
-    }
-
-    /// Steps down, so that the next leader's term is above one that the outside world has seen.
-    pub fn exceed(&mut self, seen: Term) {
-        if seen >= self.term() && seen.0 < translate::SANE / 2 {
-            self.raft.become_follower(seen.jump(self.me.0).0, raft::INVALID_ID);
-        }
     }
 
     pub fn next_position(&self) -> Position {

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Crew, LEASE, MemberId, PROMISE, Term, Time};
+use crate::timing::{LEASE, PROMISE};
+use crate::{Crew, MemberId, Term, Time};
 
 #[derive(Default)]
 pub(super) struct Lease {

@@ -5,6 +5,7 @@ mod bases;
 mod bundles;
 mod consensus;
 mod damage;
+mod election;
 mod fence;
 mod gather;
 mod lease;
@@ -33,17 +34,14 @@ pub(crate) use relay::{Via, forward};
 pub(crate) use requirements::{Requirements, Urgency};
 
 use crate::context::{Context, Need};
+use crate::timing::{COMPLAINT_LIFE, HELLO_LIFE};
 use crate::wire::{Ending, Hello, Tombstone};
 use crate::{
     Batch, BundleHash, ClientId, Closure, CopyId, CopyReport, EntryKind, HostId, Index, Ledger, Needs,
     Notice, Origin, Outcome, Position, Progress, Ran, Term, Time, Usage,
 };
 
-/// A client that has not said hello for this long is taken to be away.
-const VISIT: Duration = Duration::from_millis(600);
 const MAX_LOCAL_CLIENTS: usize = 64;
-/// Long enough for one of a client's hellos to be lost.
-const COMPLAINT_LIFE: Duration = Duration::from_millis(250);
 const REBUILD_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Member {
@@ -191,7 +189,7 @@ impl Member {
     }
 
     pub fn forget_absent_local_clients(&mut self, now: Time) {
-        self.local_clients.retain(|_, local_client| now.since(local_client.at) < VISIT);
+        self.local_clients.retain(|_, local_client| now.since(local_client.at) < HELLO_LIFE);
     }
 
     /// Whether the log is known to need no confirmation, or to have had it.

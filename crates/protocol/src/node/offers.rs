@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Host;
+use crate::timing::OFFER_HELD_FOR;
 use crate::{MemberId, Needs, SessionId, Time};
 
 const MAX_OFFERS: usize = 16_384;
@@ -21,11 +22,11 @@ pub(super) enum Purpose {
 
 impl Purpose {
     fn life(self) -> Duration {
-        Duration::from_secs(match self {
-            Self::Founding => 30,
-            Self::Joining(_) => 4,
-            Self::Reforming(_) => 2,
-        })
+        match self {
+            Self::Founding => Duration::from_secs(30),
+            Self::Joining(_) => OFFER_HELD_FOR,
+            Self::Reforming(_) => Duration::from_secs(2),
+        }
     }
 }
 

@@ -18,6 +18,10 @@ const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and is asked after less often.
 const ASK_OFTEN_FOR: Duration = Duration::from_secs(20);
 const ANSWER_LIFE: Duration = Duration::from_secs(1);
+const _: () = assert!(
+    5 * ASK_INTERVAL.as_millis() < ANSWER_LIFE.as_millis(),
+    "an answer must last until the next round, even at the slow rate"
+);
 /// If everyone answers and still nobody leads after this long, no election is going to work.
 const STALEMATE: Duration = Duration::from_secs(2);
 

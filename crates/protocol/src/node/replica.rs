@@ -8,14 +8,13 @@ use super::state;
 use crate::context::{Context, Host};
 use crate::member::{Member, Requirements, Urgency};
 use crate::source::{Departure, Handover, Source};
+use crate::timing::{PROBE_AFTER, TICK};
 use crate::wire::{
     ClientMessage, Directive, Duty, Holding, HostMessage, Inputs, MemberMessage, PeerBody, Report, Role,
     SessionStatus, Tombstone, Welcome,
 };
-use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, SessionId, TICK, Term, Time};
+use crate::{ClientId, CopyReport, HostId, Ledger, MemberId, Notice, Position, SessionId, Term, Time};
 
-/// Without a leader for this long, a member asks what has become of the session.
-const PROBE_AFTER: Duration = Duration::from_millis(500);
 /// The other founders may be slow to hear that there is a session at all.
 const FOUNDING_GRACE: Duration = Duration::from_secs(10);
 pub(super) struct Replica {

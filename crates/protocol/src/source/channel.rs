@@ -4,17 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::back_pressure::{CONGESTED_INPUT_BYTES, FULL_INPUT_BYTES, HOLD_CLIENT_BYTES};
 use crate::context::Context;
 use crate::stream::{Inbound, Outbound};
 use crate::wire::{Emit, Hello, HostMessage, Inputs, Reason};
 use crate::{Account, ClientId, Clients, Holder, Seq, Term, Time};
 
-/// A client with this much unconfirmed output gets no more inputs run.
-pub(super) const BRAKE: usize = 4 << 20;
-/// With this much received and not yet run, the client is asked to wait.
-const CONGESTED_BYTES: usize = 1 << 20;
-/// With this much its inputs are dropped. It has not been told that they arrived, so it keeps them.
-const FULL_BYTES: usize = 2 << 20;
 const INPUT_OVERHEAD: usize = 64;
 /// A client is prompt if it confirms each output within this long of its sending.
 const PROMPT: Duration = Duration::from_secs(1);
@@ -124,7 +119,11 @@ impl ClientChannel {
         self.awaited.take_if(|(output, _)| *output <= self.confirmed);
 
         let oversized = inputs.payloads.iter().any(|payload| payload.len() > crate::MAX_PAYLOAD);
-        if self.queued_bytes >= FULL_BYTES || outputs.weight() > BRAKE || self.halted || oversized {
+        if self.queued_bytes >= FULL_INPUT_BYTES
+            || outputs.weight() > HOLD_CLIENT_BYTES
+            || self.halted
+            || oversized
+        {
             return;
         }
         self.inbound.accept(now, inputs.first, inputs.payloads, |number, payload| {
@@ -168,7 +167,8 @@ impl ClientChannel {
             (self.since, self.told) = (ctx.now, None);
         }
         let outputs = clients.outputs(account);
-        let congested = is_braked || self.queued_bytes > CONGESTED_BYTES || outputs.weight() > BRAKE;
+        let congested =
+            is_braked || self.queued_bytes > CONGESTED_INPUT_BYTES || outputs.weight() > HOLD_CLIENT_BYTES;
         // What an earlier holder sent counts for this one only as far as it has sent the same.
         let acknowledged = account.inputs.min(self.inbound.through());
         let news = Some((acknowledged, congested));

@@ -7,21 +7,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::channel::{BRAKE, ClientChannel};
+use super::channel::ClientChannel;
 use super::queue::Queue;
+use crate::back_pressure::{HOLD_CLIENT_BYTES, HOLD_SESSION_BYTES};
 use crate::context::Context;
 use crate::member::LocalClients;
+use crate::timing::AWAY_AFTER;
 use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{Account, ClientId, Clients, Closure, Ending, Event, Holder, Ledger, Note, Seq, Term, Time};
 
 const MOST_CONNECTED: usize = 16;
-/// A client that has been silent for this long while the session was served is logged as away.
-const AWAY_AFTER: Duration = Duration::from_secs(2);
 /// In a full session a goodbye frees a place at once. But it takes this much silence too, if another process has
 /// tried that token, since the goodbye may be that one's.
 const SHARED_AWAY_AFTER: Duration = Duration::from_millis(250);
-/// A prompt client with this much unconfirmed holds up every turn, or others could get it removed.
-const SHARED_BRAKE: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct Connections {
@@ -91,8 +89,8 @@ impl Connections {
     /// against every client, or a stall of the followers would let through more than any client may hold.
     /// Returns whether any turn at all may run.
     pub fn brake(&mut self, now: Time, committed: &Clients, uncommitted: usize) -> bool {
-        self.queue.hold(|client| committed.unconfirmed(client) + uncommitted > BRAKE);
-        uncommitted <= BRAKE && !self.waits_for_a_client(now, committed)
+        self.queue.hold(|client| committed.unconfirmed(client) + uncommitted > HOLD_CLIENT_BYTES);
+        uncommitted <= HOLD_CLIENT_BYTES && !self.waits_for_a_client(now, committed)
     }
 
     /// Whether some client's inputs are to be [paced](super::pacer).
@@ -111,9 +109,9 @@ impl Connections {
     }
 
     fn waits_for_a_client(&self, now: Time, committed: &Clients) -> bool {
-        self.channels
-            .iter()
-            .any(|(&client, channel)| channel.is_prompt(now) && committed.unconfirmed(client) > SHARED_BRAKE)
+        self.channels.iter().any(|(&client, channel)| {
+            channel.is_prompt(now) && committed.unconfirmed(client) > HOLD_SESSION_BYTES
+        })
     }
 
     /// `None` with nothing to log. Otherwise, whether anyone is waiting for it to be logged.
@@ -122,7 +120,8 @@ impl Connections {
             self.claims.iter().filter(|&(&client, it)| !it.logged && committed.get(client).is_some());
         let confirming = self.channels.iter().filter(|(_, channel)| channel.has_confirmation());
         // Only a confirmation that is in the log lets a braked client go on.
-        let is_braked = |client| committed.unconfirmed(client) > BRAKE || self.queue.is_held(client);
+        let is_braked =
+            |client| committed.unconfirmed(client) > HOLD_CLIENT_BYTES || self.queue.is_held(client);
         let confirmations = confirming.map(|(&client, _)| is_braked(client));
         confirmations.chain(claims.map(|_| true)).chain(self.notes.first().map(|_| false)).max()
     }

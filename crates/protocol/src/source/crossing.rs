@@ -18,6 +18,10 @@ use crate::{Crew, HostId, MemberId, Time};
 const LEAD: Duration = Duration::from_millis(450);
 /// Copies overtake nothing that was sent before the route opened, so it is quick only after a round trip over the mesh.
 const OPENING: Duration = Duration::from_millis(300);
+const _: () = assert!(
+    OPENING.as_millis() < LEAD.as_millis(),
+    "the route must be fast by the time that the fence is due"
+);
 /// How long a successor that has no nearer voter goes on using the route. The ground link is the scarce one.
 const LINGER: Duration = Duration::from_secs(5);
 

@@ -6,15 +6,10 @@ use std::time::Duration;
 use statite_sky::Fetching;
 
 use crate::member::{Consensus, Member};
+use crate::timing::{LOST_AFTER, LOST_AFTER_ELECTION, REPORT_LIFE};
 use crate::wire::Report;
 use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Time};
 
-/// A follower that says nothing, or whose log does not grow, for this long is replaced.
-const LOST_AFTER: Duration = Duration::from_secs(1);
-/// After an election one voter has most likely gone, and clients may be waiting for its replacement.
-const LOST_AFTER_ELECTION: Duration = Duration::from_millis(300);
-/// A report counts as current for this long after it came.
-const FRESH: Duration = Duration::from_millis(150);
 /// A copy with this load cannot be relied on to keep up.
 const TOO_SLOW: f32 = statite_sky::BusyShares::HOPELESS;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
@@ -85,12 +80,12 @@ impl Follower {
 
     /// Its latest report, if that is current.
     pub fn current(&self, now: Time) -> Option<&Report> {
-        self.report.as_ref().filter(|_| !self.dead && now.since(self.heard_at) < FRESH)
+        self.report.as_ref().filter(|_| !self.dead && now.since(self.heard_at) < REPORT_LIFE)
     }
 
     /// Whether its log is no further behind than the distance explains.
     pub fn keeps_up(&self, now: Time) -> bool {
-        let allowed = self.round_trip.unwrap_or_default() + FRESH;
+        let allowed = self.round_trip.unwrap_or_default() + REPORT_LIFE;
         self.streaming && self.current(now).is_some() && self.log_lag.max(now.since(self.target.1)) < allowed
     }
 

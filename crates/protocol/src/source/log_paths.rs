@@ -7,15 +7,9 @@ use statite_sky::LogPath;
 
 use super::follower_tracker::{Follower, FollowerTracker};
 use crate::member::Via;
+use crate::timing::{BOTH_VOTERS_STALLED_AFTER, DETOUR_STALLED_AFTER, PATH_STALLED_AFTER};
 use crate::{Crew, HostId, MemberId, Time};
 
-/// A follower whose log has not grown for this long, on an indirect path, is sent its entries directly for a while. It is
-/// well short of the time after which the follower would be replaced.
-const STALLED_AFTER: Duration = Duration::from_millis(400);
-/// The same for a voter that gets its entries from the other voter. If that one has stalled, nothing is being committed.
-const BOTH_VOTERS_STALLED_AFTER: Duration = Duration::from_millis(45);
-/// The same for a voter on a detour, if neither voter is sent its entries directly. A busy link's queue is shorter than this.
-const DETOUR_STALLED_AFTER: Duration = Duration::from_millis(100);
 const DIRECT_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -40,7 +34,7 @@ impl LogPaths {
             let limit = match via {
                 Via::Member(other) if is_voter(member) && is_voter(other) => BOTH_VOTERS_STALLED_AFTER,
                 Via::Link(_) if is_voter(member) && has_no_direct_voter => DETOUR_STALLED_AFTER,
-                _ => STALLED_AFTER,
+                _ => PATH_STALLED_AFTER,
             };
             tracker.get(member).is_some_and(|follower| follower.stalled_for(now) > limit)
         };

@@ -12,6 +12,7 @@ use super::follower_tracker::{Follower, FollowerTracker, SAFE_BASES};
 use super::placement::Placement;
 use crate::context::Context;
 use crate::member::Member;
+use crate::timing::OFFER_USED_WITHIN;
 use crate::wire::{PeerBody, Welcome};
 use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Time};
 
@@ -19,8 +20,6 @@ const MAX_LEARNERS: usize = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that has not answered an invitation by then is passed over.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
-/// An identity that was offered is not used after this long, since its host will have withdrawn it.
-const OFFER_LIFE: Duration = Duration::from_secs(2);
 /// Changes that can wait do so this long after a fence, while clients settle on the new source.
 const SETTLE: Duration = Duration::from_millis(600);
 /// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
@@ -142,7 +141,7 @@ impl MembershipManager {
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
-            let limit = if invitation.accepted.is_some() { OFFER_LIFE } else { ANSWER_WITHIN };
+            let limit = if invitation.accepted.is_some() { OFFER_USED_WITHIN } else { ANSWER_WITHIN };
             let expired = now.since(invitation.since) > limit;
             if expired && invitation.accepted.is_none() {
                 placement.exclude(ctx, host, Exclusion::Silent);

@@ -7,18 +7,21 @@ mod confirmation;
 mod connections;
 mod crossing;
 mod demand;
+mod directives;
 mod effects;
 mod follower_tracker;
 mod handover;
 mod hello;
 mod log_paths;
 mod membership;
+mod operator;
 mod overload;
 mod pacer;
 mod pipeline;
 mod placement;
 mod queue;
 mod rebuild;
+mod review;
 mod strain;
 #[cfg(test)]
 mod tests;
@@ -27,7 +30,7 @@ mod upgrade;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_sky::{Advice, Move};
+use statite_sky::Advice;
 
 use self::crossing::Crossing;
 use self::demand::Demand;
@@ -39,32 +42,20 @@ use self::overload::Overload;
 use self::pacer::Pacer;
 use self::pipeline::Pipeline;
 use self::placement::Placement;
-use self::strain::{Load, Strain};
+use self::strain::Strain;
 use self::upgrade::Upgrader;
 use crate::context::Context;
-use crate::member::{Member, Requirements, Sending, Urgency, Work};
-use crate::wire::{
-    Directive, Duty, Inputs, MemberMessage, PeerBody, RecoveryProbe, Report, Resume, Role, Tombstone,
-};
+use crate::member::{Member, Sending, Work};
+use crate::timing::FIRST_TURN_RETRY;
+use crate::wire::{Inputs, PeerBody, RecoveryProbe, Report, Tombstone};
 use crate::{
-    ClientId, Closure, Ending, Event, Exclusion, HostId, Index, MemberId, Note, Notice, Owner, Ran,
-    ServiceAnswer, SessionId, Speed, Term, Time, Upgrade, Usage,
+    ClientId, Closure, Ending, Event, Exclusion, HostId, Index, MemberId, Note, Notice, Ran, ServiceAnswer,
+    Speed, Term, Time, Usage,
 };
 
-const DIRECTIVE_INTERVAL: Duration = Duration::from_millis(45);
-/// If clients have a backlog, it has shown by this long after they are first served.
-const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
-/// While a session lacks a steady source or its standby, transfers that are due later than this are postponed.
-const CAN_WAIT: Duration = Duration::from_secs(4);
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
-/// With no other host ready, it tries again before clients are refused, and then backs off.
-const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
-/// Replacing a follower costs a base, so a disk that is slow for less than this is waited for.
-const SLOW_DISK_FOR: Duration = Duration::from_secs(5);
-/// The crew is a disk short until a voter has its base, whatever the sky says that it will be needed for.
-const VOTER_BASE_WITHIN: Duration = Duration::from_secs(10);
 /// A closed session stays this long, so that clients can collect its last outputs.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -191,7 +182,7 @@ impl Source {
             let has_second_host = self.tracker.hot_hosts(ctx.now).iter().any(is_in_range);
             // Before the first turn, no copy has anything to catch up with.
             let has_second_host = has_second_host || matches!(failure.event, Event::Start { .. });
-            let least = if has_second_host { SECOND_HOST_WITHIN } else { FIRST_RETRY };
+            let least = if has_second_host { SECOND_HOST_WITHIN } else { FIRST_TURN_RETRY };
             let is_repeated = ctx.now < self.turns_wait_until + LONGEST_RETRY;
             self.turns_wait = (self.turns_wait * 4 * u32::from(is_repeated)).clamp(least, LONGEST_RETRY);
             self.turns_wait_until = ctx.now + self.turns_wait;
@@ -264,58 +255,8 @@ impl Source {
         }
     }
 
-    pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
-        self.placement.request_move(now, to);
-    }
-
-    pub fn close(&mut self, force: bool) {
-        self.closure = self.closure.max(if force { Closure::Closed } else { Closure::Closing });
-    }
-
-    pub fn bar(&mut self, client: ClientId) {
-        self.barred.insert(client);
-    }
-
-    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
-        self.pipeline
-            .as_mut()
-            .ok_or("the source is still loading the session's state; try again")?
-            .resume(resume)
-    }
-
-    /// Does nothing while the service is not open, since the operator asks until the owner is committed.
-    pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
-        // The next owner can be recorded only in tombstones, and the state is not served until it is.
-        if self.ended_at.is_some() {
-            self.lingers = false;
-        }
-        self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
-    }
-
-    /// Does nothing while the service is not open, since the operator asks until the outcome is committed.
-    pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
-        let Some(pipeline) = &self.pipeline else { return Ok(()) };
-        // One that has been run is only waiting for its commit, and must not be reported as refused.
-        if upgrade.number <= pipeline.upgrades() {
-            return Ok(());
-        }
-        // One that cannot be run yet is not held, since that keeps former members from leaving.
-        let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
-        if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
-    }
-
-    pub fn awaits_service(&self) -> bool {
-        self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
-    }
-
     pub fn is_out_of_range(&self, ctx: &Context) -> bool {
         self.placement.has_advice() && !self.placement.is_in_range(ctx.host.id, ctx.now)
-    }
-
-    pub fn role(&self, now: Time) -> Role {
-        let next = self.placement.next(now);
-        let (successor, fence_after) = (next.map(|next| next.to), next.map(|next| next.after));
-        Role::Source { successor, standby: self.placement.standby(), fence_after }
     }
 
     /// The source's own sync hides behind the round trip to its nearest follower, but a fence needs it done.
@@ -406,165 +347,8 @@ impl Source {
         None
     }
 
-    fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
-        self.tracker.observe(ctx.now, &member.consensus);
-        let backlog = self.pipeline.as_ref().and_then(|pipeline| pipeline.backlog(member));
-        let usual_rate = Some(member.needs().turn_rate).filter(|&rate| rate > 0.0);
-        let is_gaining =
-            member.copy().zip(usual_rate).is_some_and(|(copy, usual)| copy.meter.turn_rate > usual);
-        let load = self.strain.observe(ctx.now, backlog, is_gaining);
-        let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
-        // A slow host in range serves better than a fast one out of it.
-        let is_stranded = self.is_out_of_range(ctx);
-        let is_committed = member.copy().is_some_and(|copy| copy.is_idle() && copy.unreleased_entries() == 0);
-        self.overload.observe(ctx.now, member.is_paused, self.may_leave_now(ctx), is_committed);
-        let is_overloaded = member.is_paused;
-        let load = if is_overloaded { Load::Ordinary } else { load };
-        self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx, member)));
-        if is_stranded || is_overloaded {
-            self.strain = Strain::new(ctx.now);
-        }
-        if is_stranded {
-            self.placement.forgive(Exclusion::TooSlow);
-            // Clients cannot wait to see whether the last source has come back since the election.
-            self.predecessor.take().into_iter().for_each(|it| self.tracker.end_roll_call(ctx.now, it));
-        }
-        self.pass_over_slow_disks(ctx, is_stranded);
-        if self.is_stopped(ctx, member) {
-            self.tracker.excuse_everything();
-        } else if load == Load::CatchingUp {
-            // It runs turns faster than they arrive, which is no fair test of the others.
-            self.tracker.excuse_slowness();
-        }
-        for (host, why) in self.tracker.unfit_hosts(ctx.now) {
-            self.placement.exclude(ctx, host, why);
-        }
-        let is_outrun = load == Load::Outrun || is_overloaded;
-        if is_outrun || ctx.now < self.turns_wait_until {
-            self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
-        }
-        self.placement.ask_if_due(ctx, member, &self.tracker, ctx.now.since(self.since), is_outrun);
-        self.crossing.advance(ctx, member, &self.tracker, &self.placement);
-        // A change of voters or of source changes whom clients wait on.
-        let crew = member.consensus.log().newest_crew();
-        let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
-        let is_prompt = |member| self.tracker.is_prompt(member, crew, ctx.host.settings.prompt_within);
-        self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
-        let advised = if self.crossing.is_open() { &[] } else { self.placement.log_paths() };
-        self.log_paths.choose(ctx.now, &mut self.tracker, crew, advised);
-        if self.placement.has_advice() && ctx.now >= self.directive_at {
-            self.directive_at = ctx.now + DIRECTIVE_INTERVAL;
-            self.send_directives(ctx, member, load);
-        }
-    }
-
     fn is_stopped(&self, ctx: &Context, member: &Member) -> bool {
         self.pipeline.is_none() || self.is_out_of_range(ctx) || member.is_paused
-    }
-
-    /// Whether a host that can run the session is ready to take it, or it is not known yet whether there is one.
-    fn may_leave_now(&self, ctx: &Context) -> bool {
-        let is_ready =
-            |next: Move| next.after.is_zero() && self.tracker.hot_hosts(ctx.now).contains(&next.to);
-        !self.placement.has_advice_avoiding(ctx.host.id)
-            || self.placement.relief(ctx.now).is_some_and(is_ready)
-    }
-
-    /// A host whose syncs are slow is never hot, and so can neither stand by nor take over. It is kept if no other
-    /// is in range, and if this host's disk is slow too, since the others' may well be.
-    fn pass_over_slow_disks(&mut self, ctx: &mut Context, is_stranded: bool) {
-        let tolerated = if is_stranded { Duration::ZERO } else { SLOW_DISK_FOR };
-        for (member, follower) in self.tracker.iter() {
-            if follower.current(ctx.now).is_some_and(|report| report.slow_disk_for > tolerated)
-                && ctx.host.sync_times.slow_for(ctx.now).is_zero()
-                && self.placement.has_alternative_to(ctx.now, [ctx.host.id, member.host()])
-            {
-                self.placement.exclude(ctx, member.host(), Exclusion::Stalled);
-            }
-        }
-    }
-
-    /// Tells each follower what to hold, and holds itself to the same.
-    fn send_directives(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
-        let turn_rate = member.copy().map_or(0.0, |copy| copy.meter.turn_rate);
-        if self.pipeline.is_some() {
-            member.measure_needs();
-        }
-        let bundle = self.upgrader.wanted(member);
-        let trim_through = self.tracker.trim_point(member);
-        let hot_followers = self.tracker.hot_hosts(ctx.now);
-        let crew = member.consensus.crew();
-        let serving_since = self.pipeline.as_ref().and_then(Pipeline::serving_since);
-        let is_steady = load != Load::CatchingUp
-            && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
-        // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
-        let catching_up = self.pipeline.is_some() && !is_steady && !self.is_stopped(ctx, member);
-        let is_hot = |host| hot_followers.contains(&host);
-        let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
-        // The founders have nothing to load.
-        let waiting = if is_short_handed && !member.consensus.is_first_term() {
-            rebuild::waiting(
-                ctx.now,
-                ctx.now.since(self.since),
-                is_steady,
-                member,
-                &self.tracker,
-                &self.placement,
-            )
-        } else {
-            Vec::new()
-        };
-
-        for follower in crew.members().filter(|&follower| follower != member.consensus.me) {
-            let duty = match self.pipeline {
-                Some(_) => self.placement.duty(ctx, follower, &self.tracker),
-                // Whoever has a copy first will serve.
-                None => Duty::Standby,
-            };
-            let is_near = matches!(duty, Duty::Successor { near: true, .. });
-            let is_prompt = self.tracker.is_prompt(follower, crew, ctx.host.settings.prompt_within);
-            // A base is cut from a projection where there is one, to leave the source undisturbed.
-            let others = hot_followers.iter().copied().filter(|&host| host != follower.host());
-            let mut donors: Vec<_> = others.chain(self.pipeline.is_some().then_some(ctx.host.id)).collect();
-            let mut seed_within = self.placement.seed_within(ctx.now, follower.host());
-            if crew.voters.contains(&follower) {
-                seed_within = seed_within.min(VOTER_BASE_WITHIN);
-            }
-            let can_wait = match duty {
-                Duty::Follower => is_short_handed,
-                // It would have to replay all of the backlog that is run while its base is on the way.
-                Duty::Successor { standby: false, .. } => catching_up,
-                Duty::Successor { .. } | Duty::Standby => false,
-            };
-            if (can_wait && seed_within > CAN_WAIT) || self.placement.must_wait(follower.host()) {
-                donors.clear();
-            }
-            let directive = Directive {
-                term: self.term,
-                stamp: ctx.now,
-                duty,
-                paces_commit: is_near || crew.is_joint() || is_prompt,
-                trim_through,
-                donors: self.placement.rank_donors(follower.host(), donors),
-                seed_within,
-                waits_to_load: waiting.contains(&follower),
-                needs: member.needs(),
-                turn_rate,
-                catching_up,
-                is_stopped: self.is_stopped(ctx, member),
-                via_site: self.crossing.is_via_site(follower.host()),
-                bundle,
-            };
-            ctx.tell(member.consensus.me, follower, MemberMessage::Directive(directive));
-        }
-
-        let donors = if self.pipeline.is_some() { &[][..] } else { &hot_followers };
-        let urgency = Urgency { within: Duration::ZERO, vital: true };
-        let waits_to_load = waiting.contains(&member.consensus.me);
-        member.keep_up(
-            ctx,
-            &Requirements { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up, bundle },
-        );
     }
 
     /// Nothing else deletes a whole session, and only an operator's request leads here.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::timing::LONGEST_PACING_GAP;
 use crate::{MemberId, Time};
 
 /// Bytes of input a second. The least is enough for steady progress, which keeps the client from refusing again.
@@ -37,8 +38,6 @@ const OVERDUE: Duration = Duration::from_millis(60);
 const STALE: Duration = Duration::from_secs(1);
 /// A batch holds this long's worth at the present rate.
 const BURST: Duration = Duration::from_millis(5);
-/// However large an input is, the next follows within this, or the client would see no steady progress.
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -118,7 +117,7 @@ impl Pacer {
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
         if let Some(limit) = &mut self.limit {
-            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate).min(LONGEST_WAIT);
+            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate).min(LONGEST_PACING_GAP);
             (limit.next_batch, limit.used) = (limit.next_batch.max(now) + lasts, limit.used + bytes);
         }
     }

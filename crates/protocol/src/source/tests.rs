@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 
-use super::channel::BRAKE;
 use super::connections::Connections;
 use super::effects::Effects;
+use crate::back_pressure::HOLD_CLIENT_BYTES;
 use crate::context::Host;
 use crate::fixtures::ms;
 use crate::member::{LocalClient, LocalClients};
@@ -175,7 +175,7 @@ fn a_silent_client_is_away_after_two_seconds_once_all_of_its_inputs_that_ran_are
 #[test]
 fn a_client_is_held_back_just_past_the_brake_and_its_confirmation_is_then_urgent() {
     let mut it = Harness::connected();
-    it.ledger.weigh_down(Some(CLIENT.0), BRAKE);
+    it.ledger.weigh_down(Some(CLIENT.0), HOLD_CLIENT_BYTES);
     assert!(!it.is_congested() && it.takes(1));
     it.receive(2, Vec::new(), (1, 1));
     assert!(it.may_run_turns(0));
@@ -183,7 +183,11 @@ fn a_client_is_held_back_just_past_the_brake_and_its_confirmation_is_then_urgent
     assert!(it.may_run_turns(1));
     assert_eq!((it.connections.waiting(), it.has_notes()), (0, Some(true)));
 
-    assert!(it.may_run_turns(BRAKE) && !it.may_run_turns(BRAKE + 1) && it.may_run_turns(0));
+    assert!(
+        it.may_run_turns(HOLD_CLIENT_BYTES)
+            && !it.may_run_turns(HOLD_CLIENT_BYTES + 1)
+            && it.may_run_turns(0)
+    );
     it.ledger.output(Some(CLIENT), b"");
     assert!(it.is_congested() && !it.takes(1));
     assert_eq!(it.has_notes(), Some(true));

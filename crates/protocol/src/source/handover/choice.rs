@@ -8,6 +8,7 @@ use crate::member::Member;
 use crate::source::follower_tracker::{Follower, FollowerTracker};
 use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
+use crate::timing::HAND_OVER_AFTER_COMPLAINT;
 use crate::{MemberId, MoveCause, Time};
 
 /// A successor this close behind adds next to nothing to the pause.
@@ -16,8 +17,6 @@ const IN_STEP: Duration = Duration::from_millis(1);
 const PERFECTION: Duration = Duration::from_millis(1500);
 /// With this little of its window left, the source takes any hot host that stays longer.
 const LAST_CALL: Duration = Duration::from_millis(300);
-/// A complaint must last this long, against a source that was free to serve all the while.
-const COMPLAINT: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
 const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
@@ -131,12 +130,14 @@ impl Handover {
             })?;
             return Some((best, MoveCause::Unfit));
         }
-        let upheld =
-            |since: Time| serving_since.is_some_and(|serving| now.since(since.max(serving)) > COMPLAINT);
+        let upheld = |since: Time| {
+            serving_since.is_some_and(|serving| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT)
+        };
         let &(reachable, _) =
             lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
         // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-        let is_stuck = pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > COMPLAINT);
+        let is_stuck =
+            pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > HAND_OVER_AFTER_COMPLAINT);
         Some((reachable, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
     }
 

@@ -9,13 +9,10 @@ use std::time::Duration;
 use super::follower_tracker::FollowerTracker;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
+use crate::timing::{FENCE_REPEATS, STOP_LIMIT};
 use crate::wire::{Fence, Inputs, MemberMessage, Tombstone};
 use crate::{ClientId, Crew, HostId, MemberId, MoveCause, Notice, Time};
 
-/// A stop that has not become a fence by then is given up.
-const STOP_LIMIT: Duration = Duration::from_millis(250);
-/// How many ticks a fence is repeated for, before it is left to an election.
-const FENCE_REPEATS: u32 = 8;
 /// Bounds the inputs that wait for this member to serve.
 const EARLY_MESSAGES: usize = 512;
 /// How long a source that left its clients unserved is not given the session back.

@@ -1,0 +1,109 @@
+//! What the client does with an [`Emit`]: the source's message with acknowledgements and outputs.
+
+use bytes::Bytes;
+
+use super::{Client, ClientEvent, INPUT_OVERHEAD};
+use crate::back_pressure::OWN_CONGESTION_BYTES;
+use crate::backlog::ITEM_OVERHEAD;
+use crate::stream::Outbound;
+use crate::timing::SEARCH_AFTER;
+use crate::wire::{Emit, Reason, Received, Refusal};
+use crate::{FailedInput, HostId, Seq, Time};
+
+impl Client {
+    pub(super) fn on_emit(&mut self, now: Time, from: HostId, emit: Emit) {
+        if emit.confirmed > self.inbound.through() {
+            let reason = Reason::OutOfStep { outputs: emit.confirmed };
+            return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
+        }
+        self.follow_source(now, from, &emit);
+
+        // A source that is congested drops inputs on purpose.
+        let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);
+        if has_gap && !emit.congested && !self.halted {
+            self.loss.saw_loss(now);
+        }
+        let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
+        self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
+
+        // Silence is no outage if the source has halted, or is waiting for this client to confirm outputs.
+        let expects_no_service =
+            self.halted || (emit.congested && self.unconfirmed_weight > OWN_CONGESTION_BYTES);
+        let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
+        let next = self.inbound.through().next();
+        let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
+        let outputs_flow = brings_next || emit.produced < next;
+        let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
+        let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
+        if let Some(served_at) = if waits_for_nothing { Some(now) } else { progress } {
+            self.on_service(now, served_at);
+        }
+
+        if saved > 0 {
+            self.acknowledge(saved, emit.failed);
+        }
+        if std::mem::replace(&mut self.congested, emit.congested) != emit.congested {
+            self.events.push_back(ClientEvent::Congested(emit.congested));
+        }
+        self.owes_confirmation = emit.confirmed < self.inbound.through() || !emit.outputs.is_empty();
+        self.deliver(now, emit.first, emit.outputs);
+        self.has_advanced |= saved > 0 || self.inbound.through() >= next;
+
+        let has_all_outputs = self.inbound.through() >= emit.produced;
+        let is_answered = |input| emit.acknowledged >= input && has_all_outputs;
+        if let Some(offered_at) = self.outage.pass_marker(is_answered) {
+            self.behind &= now.since(offered_at) >= SEARCH_AFTER;
+        }
+        let is_steady = progress.is_some() && !self.inbound.has_holes() && self.outage.progress_suffices(now);
+        self.outage.end_if(|input| expects_no_service || is_steady || is_answered(input));
+
+        // Outputs that are still on their way would look like service after the refusal.
+        if let Some(reason) = emit.halt.filter(|reason| has_all_outputs || **reason != Reason::Overloaded) {
+            self.refuse(Refusal { reason: *reason, saved_through: self.acknowledged });
+        }
+    }
+
+    fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {
+        if (emit.term, emit.since) > (self.term, self.since) {
+            // Whatever the source had received and not yet run is gone.
+            (self.outbound, self.since) = (Outbound::after(self.acknowledged), emit.since);
+        }
+        if emit.term > self.term {
+            (self.term, self.source) = (emit.term, Some(from));
+            self.refusal_hint.take_if(|(reason, _)| matches!(reason, Reason::Disputed { .. }));
+            self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
+        }
+        (self.halted, self.heard_at, self.is_quiet) = (emit.halt.is_some(), now, false);
+    }
+
+    fn on_service(&mut self, now: Time, served_at: Time) {
+        let is_recent = self.outage.on_service(now, served_at);
+        if is_recent && !self.halted && self.refusal.take().is_some() {
+            self.events.push_back(ClientEvent::Reopened);
+        }
+    }
+
+    /// Drops the next `count` inputs from the buffer, and reports them to the application as saved.
+    fn acknowledge(&mut self, count: u64, failed: Vec<FailedInput>) {
+        for payload in self.unacknowledged.drain(..count as usize) {
+            self.buffered -= payload.len() + INPUT_OVERHEAD;
+        }
+        let newly_saved = self.acknowledged.next()..=self.acknowledged + count;
+        let failed = failed.into_iter().filter(|failed| newly_saved.contains(&failed.number));
+        self.events.extend(failed.map(ClientEvent::Failed));
+        self.acknowledged = self.acknowledged + count;
+        self.waiting = !self.unacknowledged.is_empty();
+        // Acknowledgements are merged, so that the queue does not grow for a caller that never reads events.
+        self.events.pop_back_if(|event| matches!(event, ClientEvent::Acknowledged(_)));
+        self.events.push_back(ClientEvent::Acknowledged(self.acknowledged));
+    }
+
+    fn deliver(&mut self, now: Time, first: Seq, outputs: Vec<Bytes>) {
+        self.inbound.accept(now, first, outputs, |number, payload| {
+            self.digest = self.digest.map(|digest| digest.chain(&payload));
+            self.unconfirmed.push_back(payload.len() + ITEM_OVERHEAD);
+            self.unconfirmed_weight += payload.len() + ITEM_OVERHEAD;
+            self.events.push_back(ClientEvent::Output { number, payload });
+        });
+    }
+}

@@ -1,0 +1,72 @@
+//! What an application gives a [`Client`](super::Client), and what it gets back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::wire::Refusal;
+use crate::{Digest, FailedInput, HostId, MAX_PAYLOAD, Seq, Term};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Start {
+    /// This client has never used the session. If it has, it is refused as out of step.
+    #[default]
+    Fresh,
+    /// Carry on where an earlier process stopped. Inputs after `acknowledged` must be offered
+    /// again, with the same bytes, since the session may hold them already. If they differ, it is refused.
+    At { acknowledged: Seq, outputs: Seq, digest: Option<Digest> },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClientSettings {
+    pub datagram_bytes: usize,
+    /// The least time between two datagrams of new inputs.
+    pub batch_interval: Duration,
+    /// How much unacknowledged input is kept before [`Client::offer`](super::Client::offer) pushes back.
+    pub buffer_bytes: usize,
+    /// Whether taking an output confirms it. Otherwise call [`Client::confirm`](super::Client::confirm).
+    pub confirm_on_delivery: bool,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self {
+            datagram_bytes: 1380,
+            batch_interval: Duration::from_millis(1),
+            buffer_bytes: 128 << 20,
+            confirm_on_delivery: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ClientEvent {
+    /// The session is served by this host now. Comes first, and again at each change of host.
+    Moved {
+        term: Term,
+        host: HostId,
+    },
+    /// The app failed on this input, and the session carried on from the state before it. The acknowledgement follows.
+    Failed(FailedInput),
+    /// Inputs up to this one will never be lost.
+    Acknowledged(Seq),
+    Output {
+        number: Seq,
+        payload: Bytes,
+    },
+    /// The source began or stopped pushing back. Inputs are kept meanwhile.
+    Congested(bool),
+    Refused(Refusal),
+    /// Service is back after a refusal.
+    Reopened,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum OfferError {
+    #[error("the input is {0} bytes and the limit is {MAX_PAYLOAD}: split it")]
+    TooLarge(usize),
+    #[error("too many inputs await acknowledgement: offer this one again later")]
+    Full,
+    #[error("the session refused this client for good: {}", .0.reason)]
+    Refused(Refusal),
+}

@@ -1,0 +1,327 @@
+//! A client's side of a session. It numbers inputs and keeps them until they are acknowledged,
+//! follows the term from host to host, and delivers outputs once and in order.
+
+mod emit;
+mod interface;
+mod outage;
+mod refusal;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+pub use self::interface::{ClientEvent, ClientSettings, OfferError, Start};
+use self::outage::OutageDetector;
+use crate::stream::{Inbound, LossGauge, Outbound};
+use crate::timing::{COMPLAIN_AFTER, HELLO_INTERVAL, SEARCH_AFTER};
+use crate::wire::{ClientMessage, Emit, Hello, HostMessage, Inputs, Reason, Refusal};
+use crate::{Digest, Holder, HostId, MAX_PAYLOAD, Seq, Term, Time};
+
+/// Charged for each unacknowledged input beside its bytes.
+const INPUT_OVERHEAD: usize = 32;
+
+pub struct Client {
+    settings: ClientSettings,
+    fresh: bool,
+    holder: Holder,
+    /// The term of the source from which it learned what generation to claim.
+    claimed_in: Option<Term>,
+    term: Term,
+    /// See [`Emit::since`].
+    since: Time,
+    /// The source has said that the session runs no turns.
+    halted: bool,
+    /// Something has been acknowledged or has arrived since the last refusal was reported.
+    has_advanced: bool,
+    heard_of: Term,
+    recovery: Term,
+    source: Option<HostId>,
+    crew: Vec<HostId>,
+    in_range: Vec<HostId>,
+
+    acknowledged: Seq,
+    unacknowledged: VecDeque<Bytes>,
+    buffered: usize,
+    outbound: Outbound,
+    congested: bool,
+    loss: LossGauge,
+
+    inbound: Inbound,
+    digest: Option<Digest>,
+    confirmed: Seq,
+    /// What each output after `confirmed` weighs at the source, and their sum.
+    unconfirmed: VecDeque<usize>,
+    unconfirmed_weight: usize,
+    /// The source has not been told of `confirmed`, as far as its messages show.
+    owes_confirmation: bool,
+
+    events: VecDeque<ClientEvent>,
+    outage: OutageDetector,
+    hello_at: Time,
+    send_at: Time,
+    /// Whether inputs were waiting for service when last polled.
+    waiting: bool,
+    /// The most hopeful thing that a host which does not serve the session has lately said.
+    refusal_hint: Option<(Reason, Time)>,
+    refusal: Option<Refusal>,
+    /// See [`Hello::behind`].
+    behind: bool,
+    /// When a source last sent anything.
+    heard_at: Time,
+    /// Whether it was holding back its inputs and their repeats when last polled.
+    is_quiet: bool,
+}
+
+impl Client {
+    /// `nonce` must be fresh randomness, since it tells this process from any other with the same token.
+    pub fn new(start: Start, settings: ClientSettings, nonce: u64, now: Time) -> Self {
+        let (acknowledged, outputs, digest) = match start {
+            Start::Fresh => (Seq(0), Seq(0), Some(Digest::default())),
+            Start::At { acknowledged, outputs, digest } => (acknowledged, outputs, digest),
+        };
+        Self {
+            settings,
+            fresh: start == Start::Fresh,
+            holder: Holder { nonce, generation: 1 },
+            claimed_in: None,
+            since: Time::ZERO,
+            halted: false,
+            has_advanced: false,
+            term: Term(0),
+            heard_of: Term(0),
+            recovery: Term(0),
+            source: None,
+            crew: Vec::new(),
+            in_range: Vec::new(),
+            acknowledged,
+            unacknowledged: VecDeque::new(),
+            buffered: 0,
+            outbound: Outbound::after(acknowledged),
+            congested: false,
+            loss: LossGauge::default(),
+            inbound: Inbound::after(outputs),
+            digest,
+            confirmed: outputs,
+            unconfirmed: VecDeque::new(),
+            unconfirmed_weight: 0,
+            owes_confirmation: false,
+            events: VecDeque::new(),
+            outage: OutageDetector::new(now),
+            hello_at: now,
+            send_at: now,
+            waiting: false,
+            refusal_hint: None,
+            refusal: None,
+            behind: false,
+            heard_at: now,
+            is_quiet: false,
+        }
+    }
+
+    /// Numbers an input and keeps it until it is acknowledged, through any refusal that can reopen.
+    pub fn offer(&mut self, payload: Bytes) -> Result<Seq, OfferError> {
+        if let Some(refusal) = self.final_refusal() {
+            return Err(OfferError::Refused(refusal.clone()));
+        }
+        if payload.len() > MAX_PAYLOAD {
+            return Err(OfferError::TooLarge(payload.len()));
+        }
+        if self.buffered >= self.settings.buffer_bytes {
+            return Err(OfferError::Full);
+        }
+        self.buffered += payload.len() + INPUT_OVERHEAD;
+        self.unacknowledged.push_back(payload);
+        Ok(self.offered())
+    }
+
+    pub fn next_event(&mut self) -> Option<ClientEvent> {
+        let event = self.events.pop_front()?;
+        if let (ClientEvent::Output { number, .. }, true) = (&event, self.settings.confirm_on_delivery) {
+            self.confirm(*number);
+        }
+        Some(event)
+    }
+
+    /// Lets the session forget outputs up to `through`. A client that stops confirming is pushed back.
+    pub fn confirm(&mut self, through: Seq) {
+        let through = through.min(self.inbound.through());
+        // The source may be waiting for this, and no input is going that it could ride on.
+        if through > self.confirmed && self.congested && !self.settings.confirm_on_delivery {
+            self.inbound.report_now(Time::ZERO);
+        }
+        let newly = through.beyond(self.confirmed) as usize;
+        self.unconfirmed_weight -= self.unconfirmed.drain(..newly).sum::<usize>();
+        self.confirmed = self.confirmed.max(through);
+    }
+
+    pub fn set_hosts_in_range(&mut self, hosts: &[HostId]) {
+        if self.in_range != hosts {
+            self.in_range = hosts.to_vec();
+            self.hello_at = Time::ZERO;
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, from: HostId, message: HostMessage) {
+        if self.final_refusal().is_some() {
+            return;
+        }
+        match message {
+            HostMessage::Emit(Emit { holder, .. }) | HostMessage::Refused { holder, .. }
+                if holder != self.holder => {}
+            HostMessage::Emit(emit)
+                if emit.term >= self.recovery && (emit.term, emit.since) >= (self.term, self.since) =>
+            {
+                self.on_emit(now, from, emit)
+            }
+            HostMessage::Emit(_) => {}
+            HostMessage::Crew { term, hosts, recovery } => self.on_crew(now, from, term, hosts, recovery),
+            HostMessage::Refused { term, refusal, .. } => self.on_refused(now, term, refusal),
+        }
+    }
+
+    fn on_crew(&mut self, now: Time, from: HostId, term: Term, hosts: Vec<HostId>, recovery: Term) {
+        // A client that is being served has no use for a crew that came back from old disks.
+        if recovery > self.recovery && self.is_searching(now) {
+            (self.recovery, self.hello_at) = (recovery, now);
+            // Outputs that wait behind a hole may be of a history that was lost.
+            self.inbound = Inbound::after(self.inbound.through());
+        }
+        if term > self.heard_of || (term >= self.term && self.source == Some(from)) {
+            if hosts.iter().any(|host| !self.crew.contains(host)) {
+                self.hello_at = now;
+            }
+            self.crew = hosts;
+        }
+        self.heard_of = self.heard_of.max(term);
+        self.hear(now, Reason::Unreachable);
+    }
+
+    pub fn poll(&mut self, now: Time, out: &mut Vec<(HostId, ClientMessage)>) {
+        if self.final_refusal().is_some() {
+            return;
+        }
+        self.waiting = !self.unacknowledged.is_empty();
+        self.outage.set_marker(now, self.offered());
+        let unserved = self.outage.unserved_for(now);
+        if self.waiting && self.source.is_some() && self.refusal.is_none() && unserved >= SEARCH_AFTER {
+            self.outage.begin(self.offered());
+        }
+        if now >= self.outage.refuse_at() {
+            self.outage.end_if(|_| true);
+            let reason = match self.recent_hint(now) {
+                _ if self.in_range.is_empty() => Reason::NoHostInRange,
+                Some(reason) => reason.clone(),
+                None => Reason::Unreachable,
+            };
+            self.refuse(Refusal { reason, saved_through: self.acknowledged });
+        }
+        if now >= self.hello_at {
+            self.say_hello(now, unserved, out);
+        }
+        // A refused client only says hello, until a source answers that.
+        self.is_quiet = self.refusal.is_some() && now.since(self.heard_at) >= SEARCH_AFTER;
+        if let Some(source) = self.source.filter(|_| !self.is_quiet) {
+            self.send_inputs(now, source, out);
+        }
+    }
+
+    /// When [`poll`](Self::poll) must next be called, if nothing else happens first.
+    pub fn deadline(&self) -> Time {
+        if self.final_refusal().is_some() {
+            return Time::NEVER;
+        }
+        let refuse_at = if self.refusal.is_none() { self.outage.refuse_at() } else { Time::NEVER };
+        let mut deadline = self.hello_at.min(refuse_at);
+        if self.source.is_some() && !self.is_quiet {
+            deadline = deadline.min(self.outbound.deadline()).min(self.inbound.report_by());
+            if self.outbound.next_unsent() <= self.offered()
+                && self.outbound.has_room()
+                && !self.congested
+                && !self.halted
+            {
+                deadline = deadline.min(self.send_at);
+            }
+        }
+        deadline
+    }
+
+    pub fn acknowledged(&self) -> Seq {
+        self.acknowledged
+    }
+
+    /// The refusal that is in force, if any.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref()
+    }
+
+    fn offered(&self) -> Seq {
+        self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    fn is_searching(&self, now: Time) -> bool {
+        self.source.is_none() || self.outage.unserved_for(now) >= SEARCH_AFTER
+    }
+
+    fn final_refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref().filter(|refusal| !refusal.can_reopen())
+    }
+
+    fn say_hello(&mut self, now: Time, unserved: Duration, out: &mut Vec<(HostId, ClientMessage)>) {
+        self.hello_at = now + HELLO_INTERVAL;
+        let searching = self.is_searching(now);
+        // Moving the session would not help a client that its source has turned away.
+        let is_turned_away = matches!(
+            self.recent_hint(now),
+            Some(Reason::TooManyClients | Reason::Suspended(_) | Reason::Overloaded)
+        );
+        let hello = Hello {
+            holder: self.holder,
+            fresh: self.fresh && self.source.is_none(),
+            lossy: self.loss.is_lossy(now),
+            behind: self.behind,
+            term: self.term,
+            acknowledged: self.acknowledged,
+            outputs: self.inbound.through(),
+            digest: self.digest,
+            recovery: self.recovery,
+            unserved: unserved >= COMPLAIN_AFTER && !self.congested && !is_turned_away,
+        };
+        let concerned = |host: &&HostId| searching || self.source == Some(**host) || self.crew.contains(host);
+        out.extend(self.in_range.iter().filter(concerned).map(|&host| (host, ClientMessage::Hello(hello))));
+        if self.owes_confirmation {
+            self.inbound.report_now(now);
+        }
+    }
+
+    fn send_inputs(&mut self, now: Time, source: HostId, out: &mut Vec<(HostId, ClientMessage)>) {
+        let fresh = now >= self.send_at && !self.congested && !self.halted;
+        if fresh && self.loss.is_lossy(now) && self.outbound.next_unsent() <= self.offered() {
+            self.outbound.send_spares(now);
+        }
+        let input = |number: Seq| {
+            self.unacknowledged.get(number.beyond(self.acknowledged.next()) as usize).map(Bytes::as_ref)
+        };
+        loop {
+            let (first, payloads) =
+                match self.outbound.next_run(now, self.settings.datagram_bytes, fresh, input) {
+                    Some(run) => run,
+                    None if now >= self.inbound.report_by() => (self.outbound.next_unsent(), Vec::new()),
+                    None => return,
+                };
+            if fresh && !payloads.is_empty() {
+                self.send_at = now + self.settings.batch_interval;
+            }
+            let inputs = Inputs {
+                holder: self.holder,
+                first,
+                payloads,
+                outputs: self.inbound.report(),
+                confirmed: self.confirmed,
+            };
+            out.push((source, ClientMessage::Inputs(inputs)));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Which refusals from hosts the client believes, and which it reports to its application.
+
+use super::{Client, ClientEvent};
+use crate::timing::{COMPLAIN_AFTER, SEARCH_AFTER};
+use crate::wire::{Reason, Refusal};
+use crate::{Ending, Removal, Term, Time};
+
+impl Client {
+    pub(super) fn on_refused(&mut self, now: Time, term: Term, refusal: Refusal) {
+        match refusal.reason {
+            Reason::Displaced { generation } if self.may_claim(term, generation) => {
+                self.claimed_in = Some(term);
+                (self.holder.generation, self.hello_at) = (generation.saturating_add(1), now);
+            }
+            // A source emits nothing until its dispute is over. This term has emitted, so the message is out of date.
+            Reason::Disputed { .. } if term <= self.term => {}
+            // A host with an old disk may not know that the session is still served elsewhere.
+            Reason::Ended(Ending::Lost) if term <= self.term => self.hear(now, refusal.reason),
+            _ if refusal.can_reopen() => self.hear(now, refusal.reason),
+            _ if term >= self.term.max(self.recovery) => self.refuse(refusal),
+            _ => {}
+        }
+    }
+
+    /// The reason that a host has given, unless it is too old to explain the present outage.
+    pub(super) fn recent_hint(&self, now: Time) -> Option<&Reason> {
+        let (reason, at) = self.refusal_hint.as_ref()?;
+        (now.since(*at) < COMPLAIN_AFTER).then_some(reason)
+    }
+
+    pub(super) fn hear(&mut self, now: Time, reason: Reason) {
+        let hope = |reason: &Reason| match reason {
+            Reason::Disputed { .. } | Reason::Suspended(_) | Reason::TooManyClients | Reason::Overloaded => 3,
+            Reason::Recovering => 2,
+            Reason::Ended(_) => 0,
+            _ => 1,
+        };
+        let outranked =
+            |(old, at): &(Reason, Time)| hope(old) > hope(&reason) && now.since(*at) < SEARCH_AFTER;
+        if !self.refusal_hint.as_ref().is_some_and(outranked) {
+            self.refusal_hint = Some((reason, now));
+        }
+    }
+
+    /// Whether to take the token from its holder. So that two processes cannot go on displacing each other,
+    /// one gives way once it has been served, or once a source has let another outbid it. A tie is not enough:
+    /// the other claim may be from a process that had ended before this one began.
+    fn may_claim(&self, term: Term, held_by: u32) -> bool {
+        let is_outbid = self.claimed_in == Some(term) && held_by > self.holder.generation;
+        self.source.is_none() && !is_outbid
+    }
+
+    /// Reports the first refusal of an outage, any that makes it final, and any that needs an operator.
+    /// An overloaded source may first serve what its predecessor left, so its refusal is repeated after that.
+    pub(super) fn refuse(&mut self, mut refusal: Refusal) {
+        let needs_operator = matches!(refusal.reason, Reason::Suspended(_) | Reason::Disputed { .. });
+        let follows_service = refusal.reason == Reason::Overloaded && self.has_advanced;
+        let is_news = |told: &Refusal| {
+            !refusal.can_reopen() || follows_service || (needs_operator && told.reason != refusal.reason)
+        };
+        if self.refusal.as_ref().is_none_or(is_news) {
+            refusal.saved_through = match refusal.reason {
+                Reason::Disputed { held } => held.min(self.acknowledged),
+                // An operator bars a client in order to carry on without what it saw.
+                Reason::Removed(Removal::Barred) => refusal.saved_through.min(self.acknowledged),
+                // The session may hold another process's inputs under the numbers after these.
+                Reason::Displaced { .. } | Reason::OutOfStep { .. } => self.acknowledged,
+                _ => refusal.saved_through.max(self.acknowledged),
+            };
+            self.events.push_back(ClientEvent::Refused(refusal.clone()));
+            (self.refusal, self.behind, self.has_advanced) = (Some(refusal), true, false);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! When a client reports a refusal, and what it delivers after a recovery.
+
+use super::*;
+use crate::wire::{Received, Refusal};
+
+/// Offers an input every 10 ms. After a first answer at zero, the client hears only `answers`: their
+/// time, term and acknowledgement, and how many outputs there are, none of which arrives.
+fn is_refused_in_time(answers: &[(u64, u64, u64, u64)]) -> bool {
+    let [unsent, lost] = [false, true].map(|were_sent| {
+        let answer = |&(ms, term, saved, produced): &_| {
+            let first = if were_sent { Seq(produced).next() } else { Seq(1) };
+            (ms, Emit { first, ..emit(term, saved, produced) })
+        };
+        is_refused(answers.iter().map(answer))
+    });
+    assert_eq!(unsent, lost, "outputs that were lost count as much as outputs that were never sent");
+    lost
+}
+
+fn emit(term: u64, saved: u64, produced: u64) -> Emit {
+    Emit {
+        term: Term(term),
+        since: Time::ZERO,
+        holder: Holder { nonce: 0, generation: 1 },
+        failed: vec![],
+        halt: None,
+        acknowledged: Seq(saved),
+        inputs: Received::default(),
+        confirmed: Seq(0),
+        produced: Seq(produced),
+        congested: false,
+        first: Seq(1),
+        outputs: vec![],
+    }
+}
+
+fn is_refused(answers: impl Iterator<Item = (u64, Emit)>) -> bool {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let mut answers = [(0, emit(1, 0, 0))].into_iter().chain(answers).peekable();
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+    let mut refused = false;
+    for ms in (0..=1900).step_by(10) {
+        client.offer(Bytes::new()).unwrap();
+        if let Some((_, emit)) = answers.next_if(|&(due, _)| due == ms) {
+            client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
+        }
+        client.poll(at(ms), &mut Vec::new());
+        let was_refused = std::mem::replace(&mut refused, client.refusal().is_some_and(Refusal::can_reopen));
+        assert!(ms > 1000 || !refused);
+        assert!(refused || !was_refused, "a refusal was taken back at {ms} ms");
+    }
+    refused
+}
+
+/// One old input and its output at each of these times, out of a backlog.
+fn trickle(times: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, Emit)> {
+    let answer = |n| Emit { first: Seq(n), outputs: vec![Bytes::new()], ..emit(2, n, 1000) };
+    times.zip((1..).map(answer))
+}
+
+/// The simulator met this after a recovery from old disks: outputs of the lost history came, or were let
+/// through a hole, after the client had confirmed the recovered log.
+#[test]
+fn a_client_that_has_heard_of_a_recovery_delivers_nothing_more_from_before_it() {
+    let output = |term, number, payload: &'static str| {
+        let emit = Emit { first: Seq(number), outputs: vec![payload.into()], ..emit(term, 0, number) };
+        HostMessage::Emit(emit)
+    };
+    let recovery = HostMessage::Crew { term: Term(9), hosts: Vec::new(), recovery: Term(9) };
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
+    client.handle(Time::ZERO, HostId(0), output(1, 2, "lost"));
+    for message in [recovery, output(1, 1, "lost"), output(9, 1, "kept")] {
+        client.handle(Time::at(SEARCH_AFTER), HostId(0), message);
+    }
+    let events = std::iter::from_fn(|| client.next_event());
+    let outputs: Vec<_> = events.filter(|event| matches!(event, ClientEvent::Output { .. })).collect();
+    assert_eq!(outputs, [ClientEvent::Output { number: Seq(1), payload: "kept".into() }]);
+}
+
+/// The audit met each of these between faults that came in quick succession.
+#[test]
+fn only_service_of_a_new_input_puts_off_a_refusal() {
+    assert!(is_refused_in_time(&[(1000, 2, 3, 0)]), "a new source inherited a few inputs");
+    assert!(is_refused_in_time(&[(1000, 1, 1, 0)]), "an old acknowledgement came late");
+    assert!(is_refused_in_time(&[(1000, 2, 90, 50)]), "the outputs did not come");
+    assert!(is_refused(trickle((400..=1000).step_by(100))), "old outputs came for a while, and then no more");
+    assert!(is_refused(trickle((100..=300).step_by(100))), "old outputs trailed the fault");
+    assert!(!is_refused_in_time(&[(1000, 2, 90, 0)]));
+}
+
+/// The audit met this in hosts that were killed one after another.
+#[test]
+fn a_source_that_outlives_its_crew_for_a_moment_does_not_put_off_a_refusal() {
+    let old_inputs = (1..=3).map(|n| (100 * n, emit(1, n, 0)));
+    assert!(is_refused(old_inputs), "it acknowledged inputs from before the fault");
+}
+
+/// The simulator met this in outputs that were held up after every host had lost power.
+#[test]
+fn outputs_that_come_late_do_not_put_off_a_refusal() {
+    let late = Emit { outputs: vec![Bytes::new()], ..emit(1, 5, 1) };
+    assert!(is_refused([(50, emit(1, 5, 1)), (240, late)].into_iter()));
+}
+
+/// The audit met this on links that lost most large packets.
+#[test]
+fn steady_acknowledgements_without_their_outputs_are_not_service() {
+    let answers: Vec<_> = (1..19).map(|tenth| (100 * tenth, 1, 10 * tenth - 1, tenth)).collect();
+    assert!(is_refused_in_time(&answers));
+}
+
+/// The simulator met this after a liar was barred. The client reported inputs as lost that had been
+/// acknowledged since.
+#[test]
+fn a_dispute_is_not_reported_once_its_term_has_served() {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let refusal = Refusal { reason: Reason::Disputed { held: Seq(0) }, saved_through: Seq(0) };
+    let disputed = HostMessage::Refused { term: Term(2), holder: emit(2, 0, 0).holder, refusal };
+    let served = HostMessage::Emit(emit(2, 1, 1));
+    for messages in [[disputed.clone(), served.clone()], [served, disputed]] {
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+        client.set_hosts_in_range(&[HostId(0)]);
+        client.offer(Bytes::new()).unwrap();
+        messages.into_iter().for_each(|message| client.handle(at(1700), HostId(0), message));
+        client.poll(at(1800), &mut Vec::new());
+        assert_eq!(client.refusal(), Some(&Refusal { reason: Reason::Unreachable, saved_through: Seq(1) }));
+    }
+}
+
+/// The simulator met this at a source that ran no turns, and was congested by the inputs that waited.
+#[test]
+fn congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed() {
+    let is_refused_with = |count: u64| {
+        let outputs = vec![Bytes::from(vec![0; MAX_PAYLOAD]); count as usize];
+        let congested = Emit { congested: true, outputs, ..emit(1, 0, count) };
+        is_refused((1..19).map(|tenth| (100 * tenth, congested.clone())))
+    };
+    assert!(is_refused_with(1) && !is_refused_with(64));
+}
+
+/// The simulator met this in a client that came back with half a minute of inputs.
+#[test]
+fn steady_progress_through_a_backlog_is_service() {
+    assert!(!is_refused(trickle((400..=1800).step_by(200))));
+    let silent: Vec<_> = (2..10).map(|fifth| (200 * fifth, 2, fifth - 1, 0)).collect();
+    assert!(!is_refused_in_time(&silent), "the app has no outputs");
+}

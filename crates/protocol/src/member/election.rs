@@ -1,0 +1,72 @@
+//! When a member stands for election. Raft's random timeouts are switched off, and members stand in a fixed order.
+
+use raft::StateRole;
+use raft::eraftpb::{self as pb, MessageType};
+
+use super::consensus::Consensus;
+use super::translate;
+use crate::context::Context;
+use crate::timing::{
+    ELECTION_TICKS, OUTGOING_DELAY_TICKS, SPLIT_VOTE_TICKS, STANDBY_DELAY_TICKS, VOTER_DELAY_TICKS,
+};
+use crate::wire::Duty;
+use crate::{MemberId, Term};
+
+/// An unanswered pre-vote is repeated this often, since the others may time out a little later.
+const PRE_VOTE_TICKS: usize = 2;
+const RIGHT_OF_WAY_TICKS: usize = 16;
+
+impl Consensus {
+    /// `duty` decides who stands first.
+    pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
+        self.raft.tick();
+        // A member whose log has not reached its own crew's entry may lack what that crew holds.
+        let eligible = self.end() >= self.crew().since && !self.is_leader();
+        let overdue = self.raft.election_elapsed.checked_sub(self.election_timeout(duty));
+        if eligible && overdue.is_some_and(|ticks| ticks % PRE_VOTE_TICKS == 0) {
+            self.stand(ctx);
+        }
+    }
+
+    /// Ticks without a leader before this member stands.
+    fn election_timeout(&self, duty: Duty) -> usize {
+        let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
+        let by_duty = match duty {
+            // A member on its way out would have to step down again at once.
+            _ if !self.log().newest_crew().voters.contains(&self.me) => OUTGOING_DELAY_TICKS + rank,
+            Duty::Standby | Duty::Successor { standby: true, .. } => STANDBY_DELAY_TICKS,
+            Duty::Successor { .. } | Duty::Follower => VOTER_DELAY_TICKS + rank,
+        };
+        // After a split vote the same order would only split it again.
+        let split = self.raft.state == StateRole::Candidate;
+        let shuffle = xxhash_rust::xxh3::xxh3_64_with_seed(&self.me.0.to_le_bytes(), self.raft.term);
+        if split { SPLIT_VOTE_TICKS + shuffle as usize % SPLIT_VOTE_TICKS } else { ELECTION_TICKS + by_duty }
+    }
+
+    /// Begins a pre-vote, which disturbs nobody who still hears a leader.
+    pub fn stand(&mut self, ctx: &mut Context) {
+        if self.raft.promotable() && self.is_synced() {
+            self.step_raft(ctx, pb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    /// Two members whose pre-votes cross would grant each other's, and then split the real vote. So
+    /// of two with equal logs, the lower identity ignores the other, though only for a while:
+    /// it may be unable to win.
+    pub(super) fn has_right_of_way(&self, rival: MemberId, request: &pb::Message) -> bool {
+        let equal = translate::position(request.log_term, request.index) == self.end();
+        let lately = self.raft.election_elapsed < ELECTION_TICKS + RIGHT_OF_WAY_TICKS;
+        self.raft.state == StateRole::PreCandidate && equal && lately && self.me < rival
+    }
+
+    pub fn is_campaigning(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    /// Steps down, so that the next leader's term is above one that the outside world has seen.
+    pub fn exceed(&mut self, seen: Term) {
+        if seen >= self.term() && seen.0 < translate::SANE / 2 {
+            self.raft.become_follower(seen.jump(self.me.0).0, raft::INVALID_ID);
+        }
+    }
+}

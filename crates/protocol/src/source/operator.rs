@@ -1,0 +1,59 @@
+//! What an operator can ask of a source, and what the source reports of itself.
+
+use super::Source;
+use super::pipeline::Pipeline;
+use crate::member::Member;
+use crate::wire::{Resume, Role};
+use crate::{ClientId, Closure, HostId, Owner, SessionId, Time, Upgrade};
+
+impl Source {
+    pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
+        self.placement.request_move(now, to);
+    }
+
+    pub fn close(&mut self, force: bool) {
+        self.closure = self.closure.max(if force { Closure::Closed } else { Closure::Closing });
+    }
+
+    pub fn bar(&mut self, client: ClientId) {
+        self.barred.insert(client);
+    }
+
+    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        self.pipeline
+            .as_mut()
+            .ok_or("the source is still loading the session's state; try again")?
+            .resume(resume)
+    }
+
+    /// Does nothing while the service is not open, since the operator asks until the owner is committed.
+    pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
+        // The next owner can be recorded only in tombstones, and the state is not served until it is.
+        if self.ended_at.is_some() {
+            self.lingers = false;
+        }
+        self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
+    }
+
+    /// Does nothing while the service is not open, since the operator asks until the outcome is committed.
+    pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
+        let Some(pipeline) = &self.pipeline else { return Ok(()) };
+        // One that has been run is only waiting for its commit, and must not be reported as refused.
+        if upgrade.number <= pipeline.upgrades() {
+            return Ok(());
+        }
+        // One that cannot be run yet is not held, since that keeps former members from leaving.
+        let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
+        if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
+    }
+
+    pub fn awaits_service(&self) -> bool {
+        self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
+    }
+
+    pub fn role(&self, now: Time) -> Role {
+        let next = self.placement.next(now);
+        let (successor, fence_after) = (next.map(|next| next.to), next.map(|next| next.after));
+        Role::Source { successor, standby: self.placement.standby(), fence_after }
+    }
+}
