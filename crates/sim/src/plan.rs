@@ -11,19 +11,7 @@ use statite_sky::{SkyConfig, Topology, Train, WrittenPass};
 use crate::dice::{Dice, ms, us};
 use crate::forwarder::with_far_hops;
 use crate::incidents::Incidents;
-
-/// How hard a run is, and so what may be demanded of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Intensity {
-    /// Handovers and operator's moves only.
-    Calm,
-    /// One fault at a time. Service must resume within two seconds, and the crew must be repaired.
-    Single,
-    /// Overlapping faults, of which at most one damages a disk. Nothing may be lost.
-    Storm,
-    /// Any number of disks are damaged. The session may be lost, but only if its clients are told.
-    Disaster,
-}
+use crate::intensity::Intensity;
 
 /// How the operator or the app ends a session, once the faults are half over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,9 +67,15 @@ impl Plan {
     /// The same seed's plan, with every two hosts one short hop apart.
     pub fn with_near_hosts(seed: u64) -> Self {
         let plan = Self::without_incidents(seed);
+        // Unless the sink reports its position, a client that has seen little could confirm the old crew.
+        let may_restart_old_crew =
+            plan.sink_keeps_position && plan.intensity >= Intensity::Storm && plan.sessions == 1;
         match plan.planned_end {
             Some(_) => plan,
-            None => Self { incidents: Incidents::draw(&plan), ..plan },
+            None => Self {
+                incidents: Incidents::draw(seed, plan.sessions, plan.span, may_restart_old_crew),
+                ..plan
+            },
         }
     }
 

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use crate::intensity::Intensity;
 use statite_protocol::Digest;
-
-use crate::plan::Intensity;
 
 /// What a check stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,7 +5,7 @@ use statite_protocol::wire::{Request, Response};
 use statite_protocol::{BundleHash, Entry, HostId, Input, SessionId, Upgrade};
 
 use crate::app;
-use crate::host::HostEvent;
+use crate::event::HostEvent;
 use crate::report::{Checked, ensure};
 use crate::world::World;
 

@@ -8,28 +8,21 @@ use statite_protocol::wire::{Request, Role};
 use statite_protocol::{HostId, Notice, SessionId};
 
 use self::draw::{Aim, Harm, Reach, Way};
-pub use self::draw::{Fault, Phase, draw};
+pub use self::draw::{Fault, draw};
 use crate::dice::ms;
-use crate::host::{Damage, HostEvent};
+use crate::event::{Event, FaultEvent, HostEvent};
+use crate::host::Damage;
+use crate::intensity::Intensity;
 use crate::network::{End, Ends, Meddling, Rule};
-use crate::plan::Intensity;
+use crate::phase::Phase;
 use crate::report::Checked;
 use crate::trace::tell;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// A fault whose phase has not come by then strikes anyway.
 const TRAP_TIMEOUT: Duration = ms(3_000);
 /// How long a crew has to replace a host that died. It covers a base that trickles in.
 pub const REPAIR: Duration = ms(15_000);
-
-#[derive(Debug)]
-pub enum FaultEvent {
-    Arm(Fault),
-    Expire { trap: u64 },
-    Strike { fault: Fault, reporter: Option<HostId> },
-    Restart(HostId),
-    Undrain(HostId),
-}
 
 #[derive(Debug, Default)]
 pub struct Faults {

@@ -8,34 +8,20 @@ use statite_protocol::{
     Write,
 };
 
-use super::HostEvent;
 use crate::app::GLITCH;
 use crate::dice::{ms, us};
 use statite_sky::{LogPath, Situation};
 
 use crate::dice::Dice;
+use crate::event::{Event, HostEvent, SinkRequest, TerminalEvent};
+use crate::intensity::Intensity;
 use crate::network::{End, Topic};
-use crate::plan::Intensity;
 use crate::report::{Checked, ensure};
-use crate::terminal::{Terminal, TerminalEvent};
+use crate::terminal::Terminal;
 use crate::trace::tell;
-use crate::world::{Event, World};
+use crate::world::World;
 
 const CALL_TIMEOUT: Duration = ms(1_000);
-
-/// A call on its way to the sink.
-#[derive(Clone, Debug)]
-pub struct Request {
-    host: HostId,
-    life: u32,
-    session: SessionId,
-    term: Term,
-    call: Call,
-    /// When the host gives up. A request that is held up may still arrive after that.
-    expires: Duration,
-    /// False of a double, and of one that has been given up.
-    awaited: bool,
-}
 
 impl World {
     pub(super) fn act(&mut self, id: HostId, action: Action) -> Checked {
@@ -212,7 +198,7 @@ impl World {
         self.session(session)?.oracle.called(host, log_end, term, &call)?;
 
         let mut request =
-            Request { host, life, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
+            SinkRequest { host, life, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
         let (arrival, double) = self.network.carry(End::Host(host), End::Sink, Topic::Other, now).unzip();
         if let Some(arrival) = double.flatten() {
             self.agenda.at(arrival, Event::Sink(request.clone()));
@@ -225,7 +211,7 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn on_request(&mut self, request: Request) -> Checked {
+    pub(crate) fn on_request(&mut self, request: SinkRequest) -> Checked {
         let keeps_position = self.plan.sink_keeps_position;
         let session = self.session(request.session)?;
         let answer = session.sink.serve(request.term, request.call.clone(), keeps_position)?;
@@ -239,8 +225,8 @@ impl World {
         Ok(())
     }
 
-    fn answer(&mut self, request: &Request, at: Duration, answer: ServiceAnswer) {
-        let &Request { host, life, session, term, .. } = request;
+    fn answer(&mut self, request: &SinkRequest, at: Duration, answer: ServiceAnswer) {
+        let &SinkRequest { host, life, session, term, .. } = request;
         let event = HostEvent::Input(Input::Service { session, term, answer });
         self.agenda.at(at, Event::Host { host, life: Some(life), event });
     }

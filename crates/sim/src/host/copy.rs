@@ -8,11 +8,10 @@ use statite_protocol::{
     Runner, SessionId, Time, Usage, wire,
 };
 
-use super::HostEvent;
 use super::disk::Base;
-use super::transfers::PendingOperation;
 use crate::app::{Mixer, State, Surroundings};
 use crate::dice::{ms, us};
+use crate::event::{HostEvent, PendingOperation};
 use crate::world::World;
 
 /// How long a second host is given to try a turn that ran out of time.

@@ -8,20 +8,23 @@ mod transfers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{BundleHash, Driver, HostId, Index, Input, SessionId, Ticket, Time, Write};
+use statite_protocol::{BundleHash, Driver, HostId, Input, SessionId, Ticket, Time, Write};
 
-pub use self::actions::Request;
 use self::copy::LiveCopy;
-pub use self::disk::{Damage, Disk};
-use self::transfers::{Incoming, PendingOperation};
+pub use self::disk::{Base, Damage, Disk};
+use self::transfers::Incoming;
 use crate::agenda::Alarm;
 use crate::dice::{Dice, us};
+use crate::event::{Event, HostEvent};
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// A node whose deadline is past this many times in a row would keep a real core busy.
 const SPIN_LIMIT: u32 = 1_000;
+
+/// The least speed at which a host can run every plan's load.
+pub const CAPABLE_SPEED: f64 = 0.5;
 
 pub struct Host {
     pub process: Option<Process>,
@@ -73,18 +76,6 @@ impl Clock {
         let elapsed = reading.since(Time::at(self.origin)).as_micros() as u64;
         elapsed.checked_mul(1000).map(|scaled| us(scaled.div_ceil(self.per_mille)))
     }
-}
-
-#[derive(Debug)]
-pub enum HostEvent {
-    Wake,
-    Thaw,
-    DiskFailing,
-    Input(Input),
-    Flush(Ticket),
-    Sync(Ticket),
-    Read { session: SessionId, from: Index, max_bytes: usize },
-    PendingOperation(SessionId, PendingOperation),
 }
 
 impl Host {

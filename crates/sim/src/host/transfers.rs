@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId, TransferId};
 
-use super::HostEvent;
 use super::copy::Await;
 use super::disk::Base;
 use crate::dice::ms;
+use crate::event::{HostEvent, PendingOperation};
 use crate::report::Checked;
 use crate::world::World;
 
@@ -21,16 +21,6 @@ pub struct Incoming {
     donor: HostId,
     /// What the donor cut, and in which of its lives.
     cut: Option<(Base, u32)>,
-}
-
-#[derive(Debug)]
-pub enum PendingOperation {
-    Cut(TransferId),
-    Arrive(TransferId),
-    Store(TransferId, Option<Base>),
-    Restore { copy: CopyId, base: Option<Base> },
-    CutForDeltaSync { copy: CopyId, donor: HostId },
-    Land { copy: CopyId, donor: HostId, base: Option<Base> },
 }
 
 impl World {

@@ -6,8 +6,7 @@ use statite_protocol::{Digest, Policy};
 
 use crate::app::{Hazard, Target};
 use crate::dice::{Dice, ms};
-use crate::faults::Phase;
-use crate::plan::{Intensity, Plan};
+use crate::phase::Phase;
 
 #[derive(Clone, Debug, Default)]
 pub struct Incidents {
@@ -138,8 +137,7 @@ impl What {
 
 impl Incidents {
     /// Half of all seeds have some. They have dice of their own, so the rest of a plan does not depend on them.
-    pub(crate) fn draw(plan: &Plan) -> Self {
-        let Plan { seed, sessions, span, .. } = *plan;
+    pub(crate) fn draw(seed: u64, sessions: usize, span: Duration, may_restart_old_crew: bool) -> Self {
         use Phase::{Fence, Reforming, Sealing, TakingOver};
         let dice = &mut Dice::new(Digest(seed).chain(b"incidents").0);
         if dice.percent(50) {
@@ -155,9 +153,7 @@ impl Incidents {
         if dice.percent(20) {
             whats.push(What::Close { force: dice.percent(15), sink_is_down: dice.percent(70) });
         }
-        // Without the sink's word, a client that has seen little could confirm the old crew.
-        if plan.sink_keeps_position && plan.intensity >= Intensity::Storm && sessions == 1 && dice.percent(10)
-        {
+        if may_restart_old_crew && dice.percent(10) {
             whats.push(What::OldCrewRestart);
         }
         let incident = |what, dice: &mut Dice| {

@@ -12,15 +12,16 @@ pub use self::draw::{Incident, Incidents, Lie, Operator};
 use self::draw::{What, When};
 use crate::app::{self, Hazard, Target};
 use crate::dice::ms;
-use crate::faults::Phase;
+use crate::event::{Event, IncidentEvent, TerminalEvent};
 use crate::host::{Clock, Damage};
 use crate::network::{End, Ends, Meddling, Rule};
+use crate::phase::Phase;
 use crate::plan::PlannedEnd;
 use crate::report::Checked;
-use crate::terminal::{Conduct, Terminal, TerminalEvent};
+use crate::terminal::{Conduct, Terminal};
 use crate::trace::tell;
 use crate::upgrades::Wish;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// The network tells no more than 31 apart, and each session needs one for its last check.
 const MOST_TERMINALS: usize = 28;
@@ -30,13 +31,6 @@ const OLD_CREW_TRIES: u32 = 30;
 const BETWEEN_TRIES: Duration = ms(500);
 /// Enough for a stale crew to try all that it can on the real one.
 const OLD_CREW_LASTS: Duration = ms(10_000);
-
-#[derive(Debug)]
-pub enum IncidentEvent {
-    Begin(Incident),
-    Leave { terminal: usize },
-    RestartOldCrew { session: usize, tries: u32 },
-}
 
 #[derive(Debug, Default)]
 pub struct Pending {

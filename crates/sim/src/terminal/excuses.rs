@@ -2,7 +2,7 @@
 //! concerns, and only while its cause lasts. docs/promises.md lists the same ones.
 
 use super::{Conduct, MOST_CONNECTED, RESUMPTION, Terminal};
-use crate::plan::Intensity;
+use crate::intensity::Intensity;
 use crate::world::World;
 
 impl World {

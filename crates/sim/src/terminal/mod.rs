@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{ClientMessage, HostMessage, Refusal};
+use statite_protocol::wire::{ClientMessage, Refusal};
 use statite_protocol::{
     Client, ClientEvent, ClientId, ClientSettings, Digest, Holder, HostId, Input, Seq, Start, Term,
 };
@@ -18,12 +18,13 @@ use statite_protocol::{
 use crate::agenda::Alarm;
 use crate::app;
 use crate::dice::{ms, us};
-use crate::host::{Clock, HostEvent};
+use crate::event::{Event, HostEvent, TerminalEvent};
+use crate::host::Clock;
 use crate::network::{End, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, ensure};
 use crate::trace::tell;
-use crate::world::{Event, World};
+use crate::world::World;
 
 const MOST_CONNECTED: usize = 16;
 pub const RESUMPTION: Duration = ms(2_000);
@@ -44,13 +45,6 @@ pub enum Conduct {
     Twin,
     /// It has made up its record, and must never be served.
     Liar,
-}
-
-#[derive(Debug)]
-pub enum TerminalEvent {
-    Wake,
-    Offer,
-    Message { from: HostId, message: HostMessage },
 }
 
 /// What an application would start again from.

@@ -5,7 +5,7 @@ use statite_protocol::{Ending, Removal};
 
 use super::{Conduct, MOST_CONNECTED, Terminal};
 use crate::dice::ms;
-use crate::plan::Intensity;
+use crate::intensity::Intensity;
 use crate::report::{Checked, ensure};
 use crate::world::World;
 

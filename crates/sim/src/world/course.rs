@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use statite_protocol::Seq;
 
-use super::{CAPABLE_SPEED, Event, Session, World};
+use super::{Session, World};
 use crate::dice::ms;
+use crate::event::Event;
 use crate::faults::REPAIR;
-use crate::plan::Intensity;
+use crate::host::CAPABLE_SPEED;
+use crate::intensity::Intensity;
 use crate::report::{Checked, ensure};
 use crate::terminal::{Conduct, Terminal};
 use crate::trace::tell;

@@ -8,48 +8,28 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use statite_protocol::wire::Request as Operation;
-use statite_protocol::{Action, ClientId, Digest, HostId, SessionId};
+use statite_protocol::wire::Request;
+use statite_protocol::{Action, ClientId, Digest, SessionId};
 use statite_sky::Sky;
 
 use self::course::Stage;
 use self::session::Session;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms};
-use crate::faults::{self, FaultEvent, Faults};
-use crate::forger::Forger;
-use crate::host::{Clock, Host, HostEvent, Request};
-use crate::incidents::{IncidentEvent, Pending};
+use crate::event::Event;
+use crate::faults::{self, Faults};
+use crate::forger::{Channel, Forger};
+use crate::host::{CAPABLE_SPEED, Clock, Host};
+use crate::incidents::Pending;
+use crate::intensity::Intensity;
 use crate::network::{End, Network, Topic};
-use crate::plan::{Intensity, Plan};
+use crate::plan::Plan;
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
-use crate::terminal::{Conduct, Terminal, TerminalEvent};
+use crate::terminal::{Conduct, Terminal};
 use crate::trace::{Trace, tell};
 
 /// More events than this within one inspection mean that messages are breeding.
 const FLOOD: u64 = 500_000;
-/// The least speed at which a host can run every plan's load.
-const CAPABLE_SPEED: f64 = 0.5;
-
-pub(crate) enum Event {
-    /// With a `life`, the event is for that process only.
-    Host {
-        host: HostId,
-        life: Option<u32>,
-        event: HostEvent,
-    },
-    Terminal {
-        terminal: usize,
-        event: TerminalEvent,
-    },
-    Sink(Request),
-    Fault(FaultEvent),
-    Incident(IncidentEvent),
-    Begin,
-    SkyMoves,
-    OperatorMoves,
-    Inspect,
-}
 
 pub struct World {
     pub(crate) plan: Plan,
@@ -152,6 +132,12 @@ impl World {
         })
     }
 
+    /// Runs for `span`, or until a promise breaks, while `forge` rewrites the messages on `channel`.
+    pub fn run_forged(mut self, span: Duration, channel: Channel, forge: impl FnMut(&mut Vec<u8>) + 'static) {
+        self.forger = Some(Forger::new(channel, forge));
+        self.run_while(|world| world.agenda.now() < span).ok();
+    }
+
     pub(crate) fn run_while(&mut self, unfinished: impl Fn(&Self) -> bool) -> Checked {
         while unfinished(self)
             && let Some(event) = self.agenda.advance()
@@ -181,7 +167,7 @@ impl World {
             let spec = self.draw_spec(number)?;
             self.sessions.push(Session::new(&spec, self.terminals.len(), &self.plan));
             for founder in spec.founders {
-                self.operate(founder.host(), Operation::Found(spec.clone()))?;
+                self.operate(founder.host(), Request::Found(spec.clone()))?;
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
@@ -214,23 +200,7 @@ impl World {
         found.map_or_else(|| Promise::Contract.broken(format!("nobody created session {id}")), Ok)
     }
 
-    /// Puts a packet on the network, which may lose it or double it.
-    pub(crate) fn transmit<M: Clone>(
-        &mut self,
-        from: End,
-        to: End,
-        topic: Topic,
-        message: M,
-        arrive: impl Fn(M) -> Event,
-    ) {
-        let Some((arrival, double)) = self.network.carry(from, to, topic, self.agenda.now()) else { return };
-        if let Some(again) = double {
-            self.agenda.at(again, arrive(message.clone()));
-        }
-        self.agenda.at(arrival, arrive(message));
-    }
-
-    /// Transmits a message of the wire protocol, by way of the forger if there is one.
+    /// Puts a message on the network, which may lose or duplicate it. A fuzzer may corrupt it first.
     pub(crate) fn post<M: Clone + Serialize + DeserializeOwned>(
         &mut self,
         from: End,
@@ -243,8 +213,11 @@ impl World {
             Some(forger) => forger.pass(from, to, message),
             None => Some(message),
         };
-        if let Some(message) = message {
-            self.transmit(from, to, topic, message, arrive);
+        let Some(message) = message else { return };
+        let Some((arrival, double)) = self.network.carry(from, to, topic, self.agenda.now()) else { return };
+        if let Some(again) = double {
+            self.agenda.at(again, arrive(message.clone()));
         }
+        self.agenda.at(arrival, arrive(message));
     }
 }

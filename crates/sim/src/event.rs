@@ -1,0 +1,89 @@
+//! Everything that can be scheduled to happen in a run.
+
+use std::time::Duration;
+
+use statite_protocol::wire::HostMessage;
+use statite_protocol::{Call, CopyId, HostId, Index, Input, SessionId, Term, Ticket, TransferId};
+
+use crate::faults::Fault;
+use crate::host::Base;
+use crate::incidents::Incident;
+
+pub(crate) enum Event {
+    /// With a `life`, the event is for that process only.
+    Host {
+        host: HostId,
+        life: Option<u32>,
+        event: HostEvent,
+    },
+    Terminal {
+        terminal: usize,
+        event: TerminalEvent,
+    },
+    Sink(SinkRequest),
+    Fault(FaultEvent),
+    Incident(IncidentEvent),
+    Begin,
+    SkyMoves,
+    OperatorMoves,
+    Inspect,
+}
+
+#[derive(Debug)]
+pub enum HostEvent {
+    Wake,
+    Thaw,
+    DiskFailing,
+    Input(Input),
+    Flush(Ticket),
+    Sync(Ticket),
+    Read { session: SessionId, from: Index, max_bytes: usize },
+    PendingOperation(SessionId, PendingOperation),
+}
+
+#[derive(Debug)]
+pub enum PendingOperation {
+    Cut(TransferId),
+    Arrive(TransferId),
+    Store(TransferId, Option<Base>),
+    Restore { copy: CopyId, base: Option<Base> },
+    CutForDeltaSync { copy: CopyId, donor: HostId },
+    Land { copy: CopyId, donor: HostId, base: Option<Base> },
+}
+
+#[derive(Debug)]
+pub enum TerminalEvent {
+    Wake,
+    Offer,
+    Message { from: HostId, message: HostMessage },
+}
+
+/// A call on its way to the sink.
+#[derive(Clone, Debug)]
+pub struct SinkRequest {
+    pub host: HostId,
+    pub life: u32,
+    pub session: SessionId,
+    pub term: Term,
+    pub call: Call,
+    /// When the host gives up. A request that is held up may still arrive after that.
+    pub expires: Duration,
+    /// False of a double, and of one that has been given up.
+    pub awaited: bool,
+}
+
+#[derive(Debug)]
+pub enum FaultEvent {
+    Arm(Fault),
+    Expire { trap: u64 },
+    Strike { fault: Fault, reporter: Option<HostId> },
+    Restart(HostId),
+    Undrain(HostId),
+}
+
+#[derive(Debug)]
+pub enum IncidentEvent {
+    Begin(Incident),
+    Leave { terminal: usize },
+    RestartOldCrew { session: usize, tries: u32 },
+}

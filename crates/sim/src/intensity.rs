@@ -1,0 +1,14 @@
+//! How severe the faults of a run are.
+
+/// How hard a run is, and so what may be demanded of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Intensity {
+    /// Handovers and operator's moves only.
+    Calm,
+    /// One fault at a time. Service must resume within two seconds, and the crew must be repaired.
+    Single,
+    /// Overlapping faults, of which at most one damages a disk. Nothing may be lost.
+    Storm,
+    /// Any number of disks are damaged. The session may be lost, but only if its clients are told.
+    Disaster,
+}
