@@ -230,18 +230,34 @@ fn reformings(stage: &Stage) -> usize {
     stage.notices.iter().filter(|(_, notice)| matches!(notice, Notice::Reformed { .. })).count()
 }
 
+/// Moves the session to hosts 3, 4 and 5, and waits until hosts 0, 1 and 2 have deleted it.
+fn leave_the_founders(stage: &mut Stage) {
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+}
+
+fn partition_the_founders(stage: &mut Stage) {
+    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+}
+
+/// Reconnects a client that was cut off. The session must still hold all that it saw.
+fn expect_service_on_return(stage: &mut Stage, pid: Pid) {
+    stage.processes[pid].cut_off = false;
+    stage.send(pid, "after");
+    stage.expect_exact_service(pid);
+}
+
 /// The session lives on hosts 3, 4 and 5. The founders have come back `restarts` times from disks that
 /// were copied before it left, and have lost their tombstones with that.
 fn with_an_old_crew_restarted(restarts: usize) -> (Stage, Pid) {
     let (mut stage, [pid]) = used_by();
     let mut disks: [Disk; 3] = stage.disks();
-    stage.wanted = vec![3, 4, 5];
-    stage.move_to(3);
-    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    leave_the_founders(&mut stage);
     stage.send_many(pid, "input", 5);
     stage.expect_exact_service(pid);
     stage.processes[pid].cut_off = true;
-    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    partition_the_founders(&mut stage);
     for _ in 0..restarts {
         let before = reformings(&stage);
         stage.restart_with_disks(disks);
@@ -268,9 +284,7 @@ fn a_crew_restarted_from_old_disks_neither_overwrites_nor_releases_the_real_memb
         if are_restarted {
             stage.start(5);
         }
-        stage.processes[pid].cut_off = false;
-        stage.send(pid, "after");
-        stage.expect_exact_service(pid);
+        expect_service_on_return(&mut stage, pid);
     }
 }
 
@@ -291,9 +305,7 @@ fn a_stale_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alone(
     stage.run(600);
     let old = stage.disks();
     let pid = stage.join(1);
-    stage.wanted = vec![3, 4, 5];
-    stage.move_to(3);
-    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    leave_the_founders(&mut stage);
     stage.send_many(pid, "input", 5);
     stage.expect_exact_service(pid);
     stage.processes[pid].cut_off = true;
@@ -310,9 +322,7 @@ fn a_stale_crew_that_a_client_has_confirmed_still_leaves_the_real_members_alone(
 
     (0..3).for_each(|host| stage.kill(host));
     stage.start(5);
-    stage.processes[pid].cut_off = false;
-    stage.send(pid, "after");
-    stage.expect_exact_service(pid);
+    expect_service_on_return(&mut stage, pid);
 }
 
 /// One real member's host is among those with old disks, so the others hear of the stale crew from it.
@@ -347,16 +357,14 @@ fn a_crew_restarted_from_old_disks_does_not_release_a_real_member_that_asks_it()
 fn a_stale_crew_that_has_passed_the_real_crews_term_still_leaves_its_members_alone() {
     let (mut stage, [pid]) = used_by();
     let old = stage.disks();
-    stage.wanted = vec![3, 4, 5];
-    stage.move_to(3);
-    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+    leave_the_founders(&mut stage);
     for _ in 0..2 {
         (3..6).for_each(|host| stage.restart_with(host, stage.hosts[host].disk.clone()));
         stage.send_many(pid, "input", 5);
         stage.expect_exact_service(pid);
     }
     stage.processes[pid].cut_off = true;
-    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    partition_the_founders(&mut stage);
     stage.restart_with_disks(old);
     stage.run(1000);
     assert!(stage.source() >= Some(3));
