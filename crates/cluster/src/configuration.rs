@@ -101,6 +101,15 @@ impl Configuration {
         if versions.iter().all(is_related) { Ok(self.with(versions)) } else { Err(Unusable::Untrusted) }
     }
 
+    /// What a cluster file has to offer. That is nothing if it is an older version of this cluster's and revokes nothing
+    /// new. Such a file need not be kept current, so it is no error that its authority has since been retired.
+    pub fn offer_from(&self, file: &Self) -> Vec<Signed> {
+        let is_superseded = file.stamp.version < self.stamp.version
+            && !file.file.every_authority().is_disjoint(&self.file.every_authority())
+            && !self.file.revoked.clone().extend(&file.file.revoked);
+        if is_superseded { Vec::new() } else { file.offer() }
+    }
+
     /// The same without local edits, if the version that they were made to is known.
     pub fn as_signed(&self) -> Option<Self> {
         let is_known = self.signed.first().is_some_and(|newest| newest.file.version >= self.stamp.version);

@@ -113,3 +113,20 @@ fn only_a_trusted_authority_changes_anything_and_a_retired_one_stays_retired() {
         [new.authority()]
     );
 }
+
+#[test]
+fn reloading_a_file_from_before_an_authority_was_retired_is_no_error_unless_something_is_lost() {
+    let (old, new, foreign) = (ClusterKey::generate(), ClusterKey::generate(), ClusterKey::generate());
+    let both = ClusterFile { next_authority: Some(new.authority()), ..version(&old, 2) };
+    let mut retired = version(&new, 3);
+    retired.revoked.authorities.insert(old.authority().fingerprint());
+    let current = loaded(&retired, &new, |text| text);
+    let reload =
+        |file: &ClusterFile, key| current.merge(&current.offer_from(&loaded(file, key, |text| text)));
+
+    assert_eq!(reload(&both, &old).unwrap().stamp, current.stamp);
+    assert!(reload(&revoking(7, both.clone()), &old).is_err());
+    assert!(reload(&ClusterFile { version: 4, ..both }, &old).is_err());
+    assert!(reload(&version(&foreign, 2), &foreign).is_err());
+    assert!(reload(&revoking(7, version(&new, 2)), &new).unwrap().file.revoked.hosts.contains(&HostId(7)));
+}

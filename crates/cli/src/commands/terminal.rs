@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
     let mut signals = Signals::new([SIGHUP]).into_diagnostic()?;
     let reload = move || -> Result<u64> {
-        cluster.learn(&Configuration::load(&path).into_diagnostic()?.offer()).into_diagnostic()?;
+        let file = Configuration::load(&path).into_diagnostic()?;
+        cluster.learn(&cluster.newest().configuration.offer_from(&file)).into_diagnostic()?;
         Ok(cluster.newest().file.version)
     };
     thread::spawn(move || {

@@ -75,7 +75,7 @@ impl Configurator {
                 "the cluster file is not signed, so it is not reloaded; use `statite cluster apply`"
             );
         }
-        self.learn(&file.offer())
+        self.learn(&self.cluster().configuration.offer_from(&file))
     }
 
     fn reload_credential(&self) -> Result<(), HostError> {
