@@ -6,10 +6,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use statite_net::Credential;
 use statite_protocol::wire::HostMessage;
-use statite_protocol::{Client, ClientEvent, HostId, OfferError, Seq};
+use statite_protocol::{Client, ClientEvent, OfferError, Seq};
 
 use crate::Cluster;
-use crate::ground::{Ground, OpenError, Options, OtherGrant};
+use crate::ground::{Arrival, Ground, OpenError, Options, OtherGrant};
 
 /// One client of one session, with a socket of its own. No method but the waits blocks.
 pub struct Driver {
@@ -92,15 +92,6 @@ impl Driver {
     pub fn rejection(&self) -> Option<&str> {
         self.ground.rejection.as_deref()
     }
-}
-
-/// Where a message came from, and when.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    pub host: HostId,
-    pub read_at: Instant,
-    /// When the kernel received its last packet, if the kernel said.
-    pub stamp: Option<std::time::SystemTime>,
 }
 
 /// [`Driver::wait`] for a thread that drives several. Afterwards `receive` costs a system call only

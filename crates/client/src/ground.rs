@@ -10,7 +10,6 @@ use statite_net::{
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
 use statite_protocol::{Client, ClientSettings, HostId, SiteName, Start, Time};
 
-use crate::Arrival;
 use crate::Cluster;
 use crate::updates::{self, Updates};
 
@@ -206,4 +205,13 @@ impl Ground {
         }
         self.greetings.retain(|(host, _)| self.in_range.contains(host));
     }
+}
+
+/// Where a message came from, and when.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub host: HostId,
+    pub read_at: Instant,
+    /// When the kernel received its last packet, if the kernel said.
+    pub stamp: Option<std::time::SystemTime>,
 }

@@ -27,8 +27,8 @@ mod ground;
 mod session;
 mod updates;
 
-pub use driver::{Arrival, Driver, wait_any};
-pub use ground::{OpenError, Options, OtherGrant};
+pub use driver::{Driver, wait_any};
+pub use ground::{Arrival, OpenError, Options, OtherGrant};
 
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};

@@ -66,7 +66,7 @@ impl Configuration {
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let (file, signed) = file::read(path)?;
-        let version = signed.and_then(|signed| Version::open(signed).ok());
+        let version = signed.and_then(|signed| Version::open(Signed::from_file(signed)).ok());
         Ok(match version.filter(|version| version.file.with_local_settings_of(&file) == file) {
             Some(version) => Self::assemble(&file, None, vec![version.into()]),
             None => Self::unsigned(file),

@@ -14,7 +14,7 @@ use statite_net::{AddressBook, Authority, Config, Credential, Fingerprint, Plane
 use statite_sky::{SiteName, SkyConfig};
 
 use crate::revoked::Revoked;
-use crate::signed::Signed;
+use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -148,8 +148,8 @@ impl ClusterFile {
 }
 
 /// Also returns the part of it that claims to be signed.
-pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<Signed>), FileError> {
-    let (text, signed) = Signed::split(&read_text(path)?);
+pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<SignedPart>), FileError> {
+    let (text, signed) = signature_line::split(&read_text(path)?);
     let mut file: ClusterFile = toml::from_str(&text).map_err(|error| wrong(path, error))?;
     file.sky.embed_files(path.parent().unwrap_or(path)).map_err(|error| wrong(path, error))?;
     Ok((file, signed))
@@ -159,15 +159,20 @@ pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<Signed>), FileErr
 pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), FileError> {
     let draft = path.with_added_extension("new");
     let replace = || {
-        // An existing file would keep its permissions. If it cannot be removed, creating it says why.
-        let _ = fs::remove_file(&draft);
-        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        let mut file = create_anew(&draft, mode)?;
         file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         fs::File::open(path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
     };
     replace().map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+}
+
+/// Removes any file at `path` first, because it would keep its old permissions.
+pub(crate) fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
+    // If it cannot be removed, creating it fails and reports why.
+    let _ = fs::remove_file(path);
+    fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {

@@ -9,6 +9,7 @@ mod file;
 pub mod gossip;
 mod revoked;
 mod secret;
+mod signature_line;
 mod signed;
 mod wall_clock;
 

@@ -3,11 +3,11 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
-use crate::file::{FileError, read_text, wrong};
+use crate::file::{FileError, create_anew, read_text, wrong};
 
 /// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`](statite_net::ClusterKey) from its one-line file, and makes
 /// that private if a copy or an editor has left it open to others.
@@ -26,9 +26,7 @@ pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError
 
 /// Writes one to a file that only its owner can read, replacing any that was there.
 pub fn write_secret(path: &Path, secret: &impl Display) -> Result<(), FileError> {
-    // An existing file would keep its permissions. If it cannot be removed, creating it says why.
-    let _ = fs::remove_file(path);
-    let file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))
+    create_anew(path, 0o600)
+        .and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))
         .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
 }

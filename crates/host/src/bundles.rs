@@ -8,7 +8,7 @@ use statite_membrane::{Bundle, Program};
 use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
 
-use crate::copy::Dependencies;
+use crate::dependencies::Dependencies;
 use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];

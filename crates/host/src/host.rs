@@ -1,20 +1,19 @@
 //! Starting and stopping a host.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use rustix::thread::{Pid, gettid};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use statite_cluster::{Cluster, Configuration, FileError, Unusable};
-use statite_net::{BindError, Config, Endpoint, Identity, Invalid, Plane, Shared};
+use statite_cluster::{Cluster, Configuration};
+use statite_net::{Config, Endpoint, Plane, Shared};
 use statite_protocol::{Driver, HostId, Input};
-use statite_sky::{CellId, ProcessId};
-use statite_store::{LogEvent, Store, StoreError};
+use statite_sky::ProcessId;
+use statite_store::{LogEvent, Store};
 use statite_sys::{Slices, prefer};
 use statite_transfer::TransferManager;
 
@@ -22,7 +21,8 @@ use crate::admin_handler::AdminHandler;
 use crate::bundles::BundleKeeper;
 use crate::clock::Clock;
 use crate::configuration::{Configurator, Gossip, Stored, read_credential};
-use crate::copy::{Copies, Dependencies, Donors};
+use crate::copy::{Copies, Donors};
+use crate::dependencies::Dependencies;
 use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
 use crate::monitor::{Monitor, Sources};
@@ -32,44 +32,7 @@ use crate::siblings::Siblings;
 use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
 use crate::transfers::Transfers;
-use crate::{Environment, HostConfig, core_affinity, directories, machine};
-
-#[derive(Debug, thiserror::Error)]
-pub enum HostError {
-    #[error(transparent)]
-    File(#[from] FileError),
-    #[error("the cluster file is wrong: {0}")]
-    Sky(#[from] statite_sky::ConfigError),
-    #[error(transparent)]
-    Configuration(#[from] Unusable),
-    #[error("the new credential {0}")]
-    Credential(Invalid),
-    #[error("this is host {}, but its credential is that of {holder}; correct `id`, `cell` or `credentials`", id.number())]
-    NotThisHost { id: ProcessId, holder: Identity },
-    #[error("the cluster file has {count} cells, numbered from 0, so there is no cell {cell}")]
-    NoSuchCell { cell: CellId, count: u16 },
-    #[error("{} holds files of cell {found}, and this is cell {cell}; give each cell directories of its own", path.display())]
-    OtherCell { path: PathBuf, found: CellId, cell: CellId },
-    #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
-    NotInSky { id: u32, count: u32 },
-    #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
-    Lock { path: PathBuf, cause: io::Error },
-    #[error("{} holds sessions in format {found}, which this build cannot read; drain this host with the build that wrote them, and then empty the directory", path.display())]
-    Version { path: PathBuf, found: u8 },
-    #[error(transparent)]
-    Bind(#[from] BindError),
-    #[error("cannot serve metrics at {address}: {cause}")]
-    Metrics { address: SocketAddr, cause: io::Error },
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    TransferManager(#[from] statite_transfer::StartError),
-    /// Going on would leave a gap in the log. Stopping is a fault like any other.
-    #[error("the host had to stop: {0}")]
-    Log(#[from] statite_store::Refused),
-    #[error("the system refused a thread or a signal handler: {0}")]
-    System(#[from] io::Error),
-}
+use crate::{Environment, HostConfig, HostError, core_affinity, directories, machine};
 
 /// A running host. Dropping it stops it as a crash would, without handing anything on.
 pub struct Host {

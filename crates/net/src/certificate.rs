@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use data_encoding::HEXLOWER;
 use rustls::pki_types::{CertificateDer, UnixTime};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::identity::Identity;
+use crate::serde_text::serde_as_text;
 
 /// The year 3000. A certificate that lasts beyond it never expires.
 const NEVER: Duration = Duration::from_secs(32_503_680_000);
@@ -95,4 +95,4 @@ impl fmt::Debug for Certificate {
     }
 }
 
-crate::keys::serde_as_text!(Fingerprint);
+serde_as_text!(Fingerprint);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt};
 use ring::hmac;
 
@@ -13,6 +14,7 @@ use crate::identity::Identity;
 use crate::keys::Credential;
 use crate::lanes::Lane;
 use crate::shared::Shared;
+use crate::tls;
 use crate::trust::Trust;
 use crate::version::Versions;
 
@@ -69,6 +71,14 @@ impl Config {
             max_handshakes: 256,
             max_connections: 4096,
         }
+    }
+
+    pub(crate) fn dialling_tls(&self) -> Result<Arc<QuicClientConfig>, tls::Error> {
+        tls::dialling(&self.credential, &self.trust.authorities, self.versions)
+    }
+
+    pub(crate) fn accepting_tls(&self) -> Result<Arc<QuicServerConfig>, tls::Error> {
+        tls::accepting(&self.credential, &self.trust.authorities, self.versions)
     }
 
     /// The largest UDP payload.

@@ -15,11 +15,11 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, SigningKey,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use statite_sky::{CellId, ProcessId, SiteName};
 
 use crate::certificate::{self, Certificate, Fingerprint};
 use crate::identity::{Grant, Identity};
+use crate::serde_text::serde_as_text;
 
 const KEY_PREFIX: &str = "statite-key.";
 const AUTHORITY_PREFIX: &str = "statite-ca.";
@@ -254,24 +254,6 @@ impl fmt::Debug for Credential {
         write!(f, "Credential({})", self.identity())
     }
 }
-
-macro_rules! serde_as_text {
-    ($($name:ty),*) => {$(
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-            }
-        }
-    )*};
-}
-
-pub(crate) use serde_as_text;
 
 serde_as_text!(ClusterKey, Authority, Credential);
 

@@ -10,8 +10,9 @@ use statite_sky::ProcessId;
 
 use crate::certificate::Certificate;
 use crate::congestion::Gauge;
-use crate::endpoint::{Event, Flows, Peer};
 use crate::envelope::{Header, Keys};
+use crate::event::{Event, Peer};
+use crate::flows::Flows;
 use crate::fragments::{self, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
 use crate::merge::Merge;

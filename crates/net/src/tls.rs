@@ -15,9 +15,8 @@ use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 
 use crate::certificate::Certificate;
-use crate::config::Config;
 use crate::keys::{Authority, Credential};
-use crate::version;
+use crate::version::{self, Versions};
 
 pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
 
@@ -34,24 +33,32 @@ impl TimeProvider for FixedTime {
     }
 }
 
-pub(crate) fn dialling(own: &Config) -> Result<Arc<QuicClientConfig>, Error> {
-    let Credential { seed, certificate } = &own.credential;
+pub(crate) fn dialling(
+    own: &Credential,
+    authorities: &[Authority],
+    versions: Versions,
+) -> Result<Arc<QuicClientConfig>, Error> {
+    let Credential { seed, certificate } = own;
     let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots(&own.trust.authorities)?)
+        .with_root_certificates(roots(authorities)?)
         .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
-    config.alpn_protocols = own.versions.alpn();
+    config.alpn_protocols = versions.alpn();
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
 }
 
-pub(crate) fn accepting(own: &Config) -> Result<Arc<QuicServerConfig>, Error> {
-    let (Credential { seed, certificate }, roots) = (&own.credential, roots(&own.trust.authorities)?);
+pub(crate) fn accepting(
+    own: &Credential,
+    authorities: &[Authority],
+    versions: Versions,
+) -> Result<Arc<QuicServerConfig>, Error> {
+    let (Credential { seed, certificate }, roots) = (own, roots(authorities)?);
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)
         .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
-    config.alpn_protocols = own.versions.alpn();
+    config.alpn_protocols = versions.alpn();
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
 }

@@ -6,7 +6,9 @@
 mod base;
 mod bundles;
 mod disk;
+mod error;
 mod log;
+mod settings;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,30 +20,10 @@ pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Ve
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::WritePacer;
 pub use disk::{Disk, File, FilePool, FileReader, Haste, MemoryDisk, RealDisk};
+use error::At;
+pub use error::StoreError;
 pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Settings {
-    /// The size of the log's files, and so the unit in which its space is reclaimed.
-    pub segment_bytes: u64,
-    /// The most that bases are written at, all together.
-    pub base_bytes_per_second: u64,
-    /// Whether unwanted files are pooled with those of stores in neighbouring directories.
-    pub shares_file_pool: bool,
-    /// How much of them is kept to be overwritten, in each pool.
-    pub file_pool_bytes: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            segment_bytes: 4 << 20,
-            base_bytes_per_second: 400 << 20,
-            shares_file_pool: false,
-            file_pool_bytes: 2 << 30,
-        }
-    }
-}
+pub use settings::Settings;
 
 pub struct Store {
     pub log: Log,
@@ -96,26 +78,4 @@ fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     // Pooled files may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
     disk.list(directory)?.into_iter().filter(is_ours).for_each(|path| drop(disk.open(&path)));
     Ok(())
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("cannot use {}: {source}; check the disk and its permissions", path.display())]
-    Disk { path: PathBuf, source: io::Error },
-    #[error(
-        "{} is in version {version} of the log format, which this build cannot read; run the build that wrote it",
-        path.display()
-    )]
-    Version { path: PathBuf, version: u64 },
-}
-
-/// Names the file that an error is about.
-trait At<T> {
-    fn at(self, path: &Path) -> Result<T, StoreError>;
-}
-
-impl<T> At<T> for io::Result<T> {
-    fn at(self, path: &Path) -> Result<T, StoreError> {
-        self.map_err(|source| StoreError::Disk { path: path.to_owned(), source })
-    }
 }

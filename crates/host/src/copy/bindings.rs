@@ -7,8 +7,9 @@ use std::time::SystemTime;
 use statite_membrane::{Bindings, Bundle, LogLevel};
 use statite_protocol::{BundleHash, HostId, SessionId};
 
-use super::{Dependencies, SharedStatus};
+use super::work::SharedStatus;
 use crate::bundles;
+use crate::dependencies::Dependencies;
 
 pub(super) struct HostBindings {
     pub dependencies: Arc<Dependencies>,

@@ -2,20 +2,13 @@
 
 use std::sync::Arc;
 
-use crossbeam_channel::Receiver;
 use statite_membrane::{Bindings, Program, Wasm};
 use statite_protocol::{BaseMetadata, BundleHash, CopySpec, HostId, Machine, Position, wire};
 use statite_transfer::{Base, Fetched};
 
 use super::bindings::HostBindings;
 use super::instance::Instance;
-
-pub(crate) enum Seed {
-    Genesis,
-    Base(Position),
-    /// Closed without a message if the fetch fails.
-    Fetch(Receiver<Fetched>),
-}
+use super::work::Seed;
 
 impl Instance {
     pub fn build(&self, copy_spec: &CopySpec, seed: Seed) -> Result<Machine<Wasm>, String> {

@@ -1,27 +1,17 @@
 //! Cutting a base from a copy that keeps running. The caller's thread does the copying, and the
 //! copy only looks in between two orders.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
-use statite_membrane::{Cut, Image};
-use statite_protocol::{BaseMetadata, wire};
+use statite_membrane::Image;
+use statite_protocol::wire;
 use statite_transfer::Base;
 
-use super::{Shared, Work};
+use super::work::{Progress, Work};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-
-pub(crate) enum Progress {
-    Done(Box<BaseMetadata>, Image),
-    Again(Cut),
-    /// A delta sync has replaced the state that was being copied.
-    Overtaken,
-    /// A turn has failed, so the state is not that of any position in the log.
-    Failed,
-}
 
 /// What a cut needs of a copy.
 pub(super) trait Subject: Send + Sync {
@@ -30,21 +20,6 @@ pub(super) trait Subject: Send + Sync {
     fn is_fetching(&self) -> bool;
 
     fn state_bytes(&self) -> u64;
-}
-
-impl Subject for Shared {
-    fn take_on(self: Arc<Self>, job: Work) {
-        self.give(job);
-        self.pools.wake();
-    }
-
-    fn is_fetching(&self) -> bool {
-        self.status.fetching.load(Ordering::Relaxed)
-    }
-
-    fn state_bytes(&self) -> u64 {
-        self.status.state_bytes.load(Ordering::Relaxed)
-    }
 }
 
 #[derive(Clone)]
@@ -96,7 +71,7 @@ impl Cutter {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::{AtomicBool, Ordering};
     use std::thread;
 
     use super::*;

@@ -10,9 +10,9 @@ use statite_protocol::{
 };
 use statite_sys::give_way;
 
-use super::cut::Progress;
 use super::speed::{Governor, Stopwatch};
-use super::{Dependencies, SharedStatus, Work};
+use super::work::{Progress, SharedStatus, Work};
+use crate::dependencies::Dependencies;
 
 pub(super) struct Instance {
     pub dependencies: Arc<Dependencies>,

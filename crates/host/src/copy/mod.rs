@@ -9,46 +9,32 @@ mod instance;
 mod pool;
 mod speed;
 mod trials;
+mod work;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_membrane::{Cut, Engine};
-use statite_protocol::{Batch, CopySpec, HostId, Input, Job, Order, SessionId};
-use statite_store::{Bases, Bundles};
+use statite_protocol::{Batch, CopySpec, Input, Job, Order, SessionId};
 use statite_sys::Slices;
-use statite_transfer::TransferManager;
 
-pub(crate) use self::build::{Seed, bundle_of, restore};
+pub(crate) use self::build::{bundle_of, restore};
 pub(crate) use self::cut::Cutter;
-use self::cut::Progress;
+use self::cut::Subject;
 pub(crate) use self::donors::Donors;
 use self::instance::Instance;
 use self::pool::{Pool, PoolSettings, Task};
 use self::trials::Trials;
-use crate::environment::Environment;
+pub(crate) use self::work::Seed;
+use self::work::{SharedStatus, Work};
+use crate::dependencies::Dependencies;
 use crate::mail::Mailbox;
-use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
 
 /// What is expected of a job that waits for a disk or another host.
 const LONG: Duration = Duration::from_secs(1);
-
-/// What copies are built from, and whom they tell.
-pub(crate) struct Dependencies {
-    pub host: HostId,
-    pub engine: Engine,
-    pub environment: Arc<dyn Environment>,
-    pub bases: Bases,
-    pub bundles: Bundles,
-    pub transfer_manager: TransferManager,
-    pub telemetry: Arc<Telemetry>,
-    pub mailbox: Mailbox,
-}
 
 pub(crate) struct Copies {
     live: HashMap<SessionId, Arc<Shared>>,
@@ -133,31 +119,6 @@ impl Pools {
     }
 }
 
-/// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
-pub(crate) enum Work {
-    Build(CopySpec, Seed),
-    Job(Job),
-    BeginCut(Sender<Cut>),
-    FinishCut(Cut, Sender<Progress>),
-    /// Freeing an instance takes milliseconds, so the live thread must not do it.
-    Free,
-}
-
-impl Work {
-    fn order(&self) -> Option<&Order> {
-        if let Self::Job(job) = self { Some(&job.order) } else { None }
-    }
-
-    /// For turns: which of [`Agenda::pace`] applies, and how many times.
-    fn size(&self) -> Option<(usize, u32)> {
-        match self.order()? {
-            Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
-            Order::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
-            Order::DeltaSync { .. } => None,
-        }
-    }
-}
-
 #[derive(Default)]
 struct Agenda {
     /// Bounded by the protocol, which waits for reports, and by one job for each cut.
@@ -174,15 +135,6 @@ struct Shared {
     agenda: Mutex<Agenda>,
     instance: Mutex<Instance>,
     status: Arc<SharedStatus>,
-}
-
-/// What can be known of a copy without waiting for the job that it is doing.
-#[derive(Default)]
-struct SharedStatus {
-    /// The copy is waiting for another host's state.
-    fetching: AtomicBool,
-    discarded: AtomicBool,
-    state_bytes: AtomicU64,
 }
 
 impl Shared {
@@ -236,5 +188,20 @@ impl Task for Shared {
         if more {
             self.pools.wake();
         }
+    }
+}
+
+impl Subject for Shared {
+    fn take_on(self: Arc<Self>, job: Work) {
+        self.give(job);
+        self.pools.wake();
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.status.fetching.load(Ordering::Relaxed)
+    }
+
+    fn state_bytes(&self) -> u64 {
+        self.status.state_bytes.load(Ordering::Relaxed)
     }
 }

@@ -7,8 +7,8 @@ use crossbeam_channel::{Receiver, Sender};
 use statite_membrane::{Engine, Trial};
 use statite_protocol::{Cores, Input, Speed};
 
-use super::Dependencies;
 use super::speed::{Governor, Stopwatch};
+use crate::dependencies::Dependencies;
 use crate::environment::Environment;
 use crate::machine::CoreCounter;
 use crate::threads::Spawner;

@@ -6,16 +6,19 @@
 //! scheduler, and whatever fails is left undone.
 
 mod claims;
+mod cpu_set;
 mod stall_watchdog;
 
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::Pid;
 use statite_sys::{Slices, prefer, time_run_by};
 
 use self::claims::Claims;
+use self::cpu_set::{confine, given_cores};
 use self::stall_watchdog::StallWatchdog;
+use crate::machine::idle_ticks;
 
 /// With fewer, none can be spared.
 const LEAST_CORES: usize = 8;
@@ -92,17 +95,6 @@ fn divide(cores: &[usize]) -> (&[usize], &[usize]) {
     cores.split_at(if cores.len() < LEAST_CORES { 0 } else { cores.len() / 3 })
 }
 
-fn given_cores() -> Vec<usize> {
-    let given = sched_getaffinity(None).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&core| given.is_set(core)).collect()
-}
-
-fn confine(thread: Option<Pid>, cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    sched_setaffinity(thread, &set).ok();
-}
-
 fn threads() -> impl Iterator<Item = Pid> {
     let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
@@ -111,13 +103,7 @@ fn threads() -> impl Iterator<Item = Pid> {
 /// The mean over `cores`, from the text of `/proc/stat`.
 fn idle_time(table: &str, cores: &[usize]) -> Duration {
     const TICK: Duration = Duration::from_millis(10);
-    let idle = |row: &str| {
-        let mut words = row.strip_prefix("cpu")?.split(' ');
-        words.next()?.parse().ok().filter(|core| cores.contains(core))?;
-        // Waiting for a disk is idle too. Work at a low priority is not: it gets a share of the fullest machine.
-        words.skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
-    };
-    TICK.mul_f64(table.lines().filter_map(idle).sum::<u64>() as f64 / cores.len() as f64)
+    TICK.mul_f64(idle_ticks(table, |core| cores.contains(&core)) as f64 / cores.len() as f64)
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::thread::{Pid, sched_getcpu};
 use statite_sys::time_run_by;
 
-use super::confine;
+use super::cpu_set::confine;
 
 const POLL_EVERY: Duration = Duration::from_micros(800);
 /// A thread that has only just been woken is running after this long.
@@ -79,7 +79,7 @@ mod tests {
     use rustix::thread::gettid;
 
     use super::*;
-    use crate::core_affinity::given_cores;
+    use crate::core_affinity::cpu_set::given_cores;
 
     fn soon(mut holds: impl FnMut() -> bool) -> bool {
         (0..10_000).inspect(|_| sleep(POLL_EVERY)).any(|_| holds())

@@ -5,19 +5,16 @@
 //! a forwarder can only make a message arrive sooner. Each of the connections keeps to one path, and so to one
 //! round trip and one congestion window.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use statite_sky::{HostId, SiteName};
 
-use super::{Endpoint, Event, Peer, SendError};
+use super::{Endpoint, SendError};
 use crate::envelope::Header;
+use crate::event::{Event, Peer};
 use crate::identity::Identity;
 use crate::lanes::Lane;
-
-/// A flow is forgotten after this long without a message.
-const FLOW_LIFE: Duration = Duration::from_secs(1);
 
 /// How a message's copy travels.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,22 +25,6 @@ pub struct Forwarding {
     /// Messages of one flow stay in order, and may overtake others in their lane. A flow keeps to one lane, and
     /// must have no messages that were sent by [`Endpoint::send`].
     pub flow: u128,
-}
-
-/// The number of each flow's last message on one connection, and when it was sent.
-#[derive(Default)]
-pub(crate) struct Flows(FxHashMap<(Lane, u128), (u64, Instant)>);
-
-impl Flows {
-    /// Returns the flow's previous message, if it is known.
-    fn advance(&mut self, lane: Lane, flow: u128, number: u64, now: Instant) -> Option<u64> {
-        let is_fresh = |&(_, sent): &(u64, Instant)| now < sent + FLOW_LIFE;
-        let previous = self.0.insert((lane, flow), (number, now)).filter(is_fresh);
-        if previous.is_none() {
-            self.0.retain(|_, last| is_fresh(last));
-        }
-        previous.map(|(number, _)| number)
-    }
 }
 
 impl Endpoint {

@@ -12,12 +12,14 @@ use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, VarInt};
 use statite_sky::ProcessId;
 
 use super::route::Route;
-use super::{Endpoint, Event, Peer, Rejection, SendError};
+use super::{Endpoint, SendError};
 use crate::address::Plane;
 use crate::congestion::Gauge;
+use crate::event::{Event, Peer};
 use crate::identity::Identity;
 use crate::lanes::Malformed;
 use crate::link::{Link, Stage};
+use crate::rejection::Rejection;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// The longest round trip over which a connection can be made.

@@ -6,7 +6,6 @@ mod flush;
 mod forwarding;
 mod lifecycle;
 mod receive;
-mod rejection;
 mod review;
 mod route;
 mod table;
@@ -21,71 +20,23 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
-use statite_sky::{CellId, HostId, ProcessId, SiteName};
+use statite_sky::{CellId, HostId, ProcessId};
 
 use self::acceptor::Acceptor;
-pub(crate) use self::forwarding::Flows;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::Calling;
-pub use self::rejection::Rejection;
 use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
 use crate::certificate::Certificate;
 use crate::config::Config;
+use crate::event::{Event, Peer};
 use crate::fragments::MAX_DATAGRAM;
-use crate::identity::{Grant, Identity};
+use crate::identity::Identity;
 use crate::lanes::{Lane, MAX_MESSAGE};
 use crate::link::{Link, PathStats};
 use crate::socket::{Batch, Socket};
-use crate::tls;
 use crate::waker::Waker;
-
-/// Somebody who has proved who they are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Peer {
-    /// A host's process in this endpoint's own cell. An operator's is cell 0.
-    Host(HostId),
-    /// A process of another cell. It admits only operators, and the other processes of its own host.
-    OtherCell(ProcessId),
-    /// If several connections hold the same token, answers go to the one that spoke last.
-    Client(Grant),
-    /// Operators share a credential, so each connection gets a number that is never reused.
-    Operator(u64),
-    /// It carries copies of hosts' messages, which arrive as their senders'. Its latest connection replaces any other.
-    Forwarder(SiteName),
-}
-
-impl From<HostId> for Peer {
-    fn from(host: HostId) -> Self {
-        Self::Host(host)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    Message {
-        from: Peer,
-        lane: Lane,
-        bytes: Bytes,
-    },
-    Datagram {
-        from: Peer,
-        bytes: Bytes,
-        /// When the kernel received its last packet, if the kernel said.
-        stamp: Option<SystemTime>,
-    },
-    /// Datagrams to this peer now leave.
-    Connected(Peer),
-    /// A connection ended or could not be made, and messages in either direction may have been lost.
-    /// Between two of these a lane has no gaps. The next message to a host dials it again.
-    Disconnected(Peer),
-    /// The host did not accept our credential, or we did not accept its own, or it speaks another version.
-    Rejected {
-        host: ProcessId,
-        reason: Rejection,
-    },
-}
 
 /// Why a message was dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -148,7 +99,7 @@ impl Endpoint {
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
         let acceptor = match identity {
             Identity::Host(_) => {
-                let tls = tls::accepting(&config).map_err(unusable)?;
+                let tls = config.accepting_tls().map_err(unusable)?;
                 Some(Acceptor::new(ServerConfig::with_crypto(tls)))
             }
             _ => None,
@@ -166,7 +117,7 @@ impl Endpoint {
                 false,
                 None,
             ),
-            dialling: tls::dialling(&config).map_err(unusable)?,
+            dialling: config.dialling_tls().map_err(unusable)?,
             acceptor,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),

@@ -6,9 +6,11 @@ use bytes::BytesMut;
 use quinn_proto::{ConnectionHandle, DatagramEvent, Event as QuicEvent, StreamEvent};
 use quinn_udp::RecvMeta;
 
+use super::Endpoint;
 use super::lifecycle::Ending;
-use super::{Endpoint, Event, Peer, Rejection};
+use crate::event::{Event, Peer};
 use crate::link::Stage;
+use crate::rejection::Rejection;
 
 /// A flood must not keep the owner from its other work.
 const MAX_READS: usize = 8;

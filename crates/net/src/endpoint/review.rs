@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::ConnectionHandle;
 
+use super::Endpoint;
 use super::lifecycle::Ending;
-use super::{Endpoint, Rejection};
 use crate::address::Plane;
 use crate::config::Config;
 use crate::link::{Link, Proof, Stage};
+use crate::rejection::Rejection;
 use crate::tls;
 use crate::trust::Invalid;
 
@@ -139,9 +140,9 @@ impl Endpoint {
     }
 
     fn configure_tls(&mut self, config: &Config) -> Result<(), tls::Error> {
-        let dialling = tls::dialling(config)?;
+        let dialling = config.dialling_tls()?;
         if let Some(acceptor) = &mut self.acceptor {
-            acceptor.set_tls(tls::accepting(config)?);
+            acceptor.set_tls(config.accepting_tls()?);
         }
         self.dialling = dialling;
         Ok(())

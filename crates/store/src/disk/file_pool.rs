@@ -11,10 +11,11 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 
+use super::stream::{reserve, shorten};
 use super::{Disk, Draft, File};
 use crate::Settings;
 
@@ -31,8 +32,6 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const PLENTY: u64 = 12 << 30;
 /// With less than this, freeing no longer waits for a quiet disk.
 const ENOUGH: u64 = 8 << 30;
-/// How much is freed at a time.
-const SLICE: u64 = 512 << 10;
 const LONGEST_REST: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
 
@@ -171,24 +170,6 @@ impl Pool {
         let removed = self.disk.remove(claimed.as_ref().map_or(&pooled.path, |(draft, _)| draft));
         removed.err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
     }
-}
-
-/// Makes a draft safe to change. A thread can outlive its store, and the next store recycles every draft
-/// that it finds, so the name alone does not do that.
-pub(super) fn reserve(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
-    file.reserve()?;
-    // It may have changed hands since it was opened. Drafts' names are never used twice.
-    disk.open(draft).map(|_| file)
-}
-
-/// Cuts a file down to `size`, if it is longer, a slice at a time. `rest` is told how long each took.
-pub(super) fn shorten(file: &dyn File, size: u64, mut rest: impl FnMut(Duration)) -> io::Result<()> {
-    for slices in (0..file.size()?.saturating_sub(size).div_ceil(SLICE)).rev() {
-        let began = Instant::now();
-        file.truncate(size + slices * SLICE)?;
-        rest(began.elapsed());
-    }
-    Ok(())
 }
 
 fn has_extension(path: &Path, extension: &str) -> bool {

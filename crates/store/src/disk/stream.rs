@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::file_pool::{reserve, shorten};
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
@@ -19,6 +18,8 @@ pub(crate) const PIECE: usize = 256 << 10;
 /// synced, unless syncs are slow: then one more may wait for each such span that a sync takes, up to a limit.
 const SYNC_PER_PIECE: Duration = Duration::from_micros(400);
 const MOST_UNSYNCED: u32 = 8;
+/// How much is freed at a time.
+const SLICE: u64 = 512 << 10;
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
 /// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
@@ -217,6 +218,24 @@ impl Read for FileReader {
         self.consumed += read;
         Ok(read)
     }
+}
+
+/// Makes a draft safe to change. A thread can outlive its store, and the next store recycles every draft
+/// that it finds, so the name alone does not do that.
+pub(super) fn reserve(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
+    file.reserve()?;
+    // It may have changed hands since it was opened. Drafts' names are never used twice.
+    disk.open(draft).map(|_| file)
+}
+
+/// Cuts a file down to `size`, if it is longer, a slice at a time. `rest` is told how long each took.
+pub(super) fn shorten(file: &dyn File, size: u64, mut rest: impl FnMut(Duration)) -> io::Result<()> {
+    for slices in (0..file.size()?.saturating_sub(size).div_ceil(SLICE)).rev() {
+        let began = Instant::now();
+        file.truncate(size + slices * SLICE)?;
+        rest(began.elapsed());
+    }
+    Ok(())
 }
 
 #[cfg(test)]

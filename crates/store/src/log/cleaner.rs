@@ -9,10 +9,11 @@ use statite_protocol::{Entry, SessionId};
 
 use super::catalog::Holdings;
 use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
+use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
 use super::segment::{self, Segment, SegmentNumber};
-use super::{Shared, damage, reader, reserve, room, spares};
+use super::{Shared, damage, reserve, room, spares};
 use crate::disk::{Aligned, gently};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -161,7 +162,7 @@ fn carry_entries(
     }
     let contents = read()?;
     for (session, extent) in extents() {
-        let found = reader::extract(segment.header, session, &extent, extent.bytes_in(&contents));
+        let found = extract(segment.header, session, &extent, extent.bytes_in(&contents));
         let Some(entries) = found.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
         for part in split(entries, frame_bytes) {
             carry(shared, from, Payload::Entries(session, part))?;

@@ -11,8 +11,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use statite_protocol::SessionId;
 
 use super::extents::Extent;
+use super::extract::{extract, gaps};
 use super::segment::{self, Segment, SegmentNumber};
-use super::{LogEvent, Shared, reader};
+use super::{LogEvent, Shared};
 use crate::disk::{ALIGNMENT, Aligned, File};
 
 /// What is known to be wrong with a log.
@@ -81,8 +82,8 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
 
     let mut affected = Vec::new();
     for (session, extent) in extents {
-        let found = reader::extract(header, session, &extent, extent.bytes_in(&contents));
-        let missing = reader::gaps(&extent, &found);
+        let found = extract(header, session, &extent, extent.bytes_in(&contents));
+        let missing = gaps(&extent, &found);
         let mut catalog = shared.catalog.lock();
         // Only what still lives there: the segment may have been reclaimed under the read.
         if let Some(held) = catalog.sessions.get_mut(&session)

@@ -8,12 +8,14 @@
 //!
 //! On a full disk the [`releases`] go first, into the [`reserve`]. Frames that rot are dealt with in [`damage`].
 
+mod batch;
 mod cache;
 mod catalog;
 mod cleaner;
 mod compaction;
 mod damage;
 mod extents;
+mod extract;
 mod head;
 mod queue;
 mod reader;
@@ -38,7 +40,8 @@ use parking_lot::Mutex;
 use statite_protocol::{Entry, Index, Position, SessionId, Stored, Ticket, Write};
 
 use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
-use crate::{At, Settings, StoreError};
+use crate::error::At;
+use crate::{Settings, StoreError};
 use catalog::Catalog;
 pub use damage::Damage;
 use queue::Queue;

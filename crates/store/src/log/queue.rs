@@ -7,30 +7,11 @@ use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use statite_protocol::{Entry, SessionId, Ticket, Write};
 
+use super::batch::Batch;
 use super::head::Head;
 use super::segment::SegmentNumber;
-use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, record, releases};
+use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, releases};
 use crate::disk::Aligned;
-
-pub(super) struct Batch {
-    /// None for writes that were taken out of later batches.
-    pub ticket: Option<Ticket>,
-    pub writes: Vec<(SessionId, Write)>,
-    /// Somebody is waiting for it.
-    pub is_urgent: bool,
-    bytes: usize,
-}
-
-impl Batch {
-    fn new(ticket: Option<Ticket>, writes: Vec<(SessionId, Write)>) -> Self {
-        let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
-        Self { ticket, writes, is_urgent: false, bytes: size_of::<Self>() + payload }
-    }
-
-    fn frees_space(&self) -> bool {
-        self.writes.iter().any(|(_, write)| releases::frees_space(write))
-    }
-}
 
 /// Asks for things that pin a segment to be written again.
 pub(super) struct Carry {

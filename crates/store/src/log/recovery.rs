@@ -9,8 +9,9 @@ use crossbeam_channel::bounded;
 use super::catalog::Catalog;
 use super::reserve;
 use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
+use crate::StoreError;
 use crate::disk::{Aligned, Disk, File};
-use crate::{At, StoreError};
+use crate::error::At;
 
 /// One read at a time leaves most of a disk's speed unused, and a host serves nobody until it is done.
 const READERS: usize = 4;

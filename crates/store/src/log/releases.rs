@@ -7,11 +7,7 @@ use std::collections::{HashMap, VecDeque};
 
 use statite_protocol::{Index, SessionId, Write};
 
-use super::queue::Batch;
-
-pub(super) fn frees_space(write: &Write) -> bool {
-    matches!(write, Write::Trim(_) | Write::Restart(_) | Write::Retire(_))
-}
+use super::batch::Batch;
 
 /// Takes out the writes that free space and depend on no waiting entry, to be written as one frame.
 ///

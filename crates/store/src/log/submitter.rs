@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use statite_protocol::Ticket;
 use statite_sys::Ring;
 
+use super::batch::{Batch, last_ticket};
 use super::head::Head;
-use super::queue::{Batch, Returned};
-use super::{LogEvent, Shared, record, releases, segment};
+use super::queue::Returned;
+use super::{LogEvent, Shared, record, segment};
 use crate::disk::Aligned;
 
 /// A write that nobody is waiting for wakes the thread only after this long. It is usually up by then anyway.
@@ -97,7 +98,7 @@ impl Submitter {
         catalog.enter(&head.advance(self.idle_frame.len()), &self.idle_frame);
         drop(catalog);
 
-        if batches.iter().flat_map(|batch| &batch.writes).any(|(_, write)| releases::frees_space(write)) {
+        if batches.iter().any(Batch::frees_space) {
             self.shared.call_cleaner();
         }
         self.shared.queue.return_head(Returned::Idle(head));
@@ -127,8 +128,4 @@ impl Drop for Submitter {
             self.shared.queue.return_head(Returned::Failed { head, frame, batches });
         }
     }
-}
-
-pub(super) fn last_ticket(batches: &[Batch]) -> Option<Ticket> {
-    batches.iter().rev().find_map(|batch| batch.ticket)
 }

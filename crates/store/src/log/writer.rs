@@ -5,15 +5,15 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use statite_protocol::{SessionId, Write};
+use statite_protocol::SessionId;
 
+use super::batch::{Batch, last_ticket};
 use super::catalog::Catalog;
 use super::head::{Appender, RETRY, Unwritten};
-use super::queue::{Batch, Carry, Payload, Returned, Work};
+use super::queue::{Carry, Payload, Returned, Work};
 use super::record::{self, Record, Run};
 use super::reserve::Priority;
-use super::submitter::last_ticket;
-use super::{LogEvent, Shared, releases, segment};
+use super::{LogEvent, Shared, segment};
 use crate::disk::{Aligned, PIECE};
 
 /// A sync that takes this long is more than a whole handover may cost, and worth a line in the log.
@@ -111,16 +111,15 @@ impl<'a> Writer<'a> {
         if let Some(carry) = carry {
             encode_carry(carry, &self.shared.catalog.lock(), &mut self.frame);
         }
-        let writes = || batches.iter().flat_map(|batch| &batch.writes);
-        writes()
-            .for_each(|(session, write): &(_, Write)| record::encode_write(*session, write, &mut self.frame));
+        let writes = batches.iter().flat_map(|batch| &batch.writes);
+        writes.for_each(|(session, write)| record::encode_write(*session, write, &mut self.frame));
         if !self.commit(priority)? {
             return Some(false);
         }
         if let Some(carry) = carry {
             carry.written.send(()).ok();
         }
-        if writes().any(|(_, write)| releases::frees_space(write)) || self.shared.reserve.len() == 0 {
+        if batches.iter().any(Batch::frees_space) || self.shared.reserve.len() == 0 {
             self.shared.call_cleaner();
         }
         Some(true)

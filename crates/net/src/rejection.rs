@@ -27,7 +27,7 @@ pub enum Rejection {
 
 impl Rejection {
     /// The rejection that ended a connection, if one did.
-    pub(super) fn behind(error: &ConnectionError, ours: Versions) -> Option<Self> {
+    pub(crate) fn behind(error: &ConnectionError, ours: Versions) -> Option<Self> {
         let code = match error {
             ConnectionError::TransportError(error) => error.code,
             ConnectionError::ConnectionClosed(close) => close.error_code,
@@ -49,7 +49,7 @@ impl Rejection {
     }
 
     /// What the other end is told, if this end made the decision.
-    pub(super) fn close_frame(&self) -> Option<(VarInt, String)> {
+    pub(crate) fn close_frame(&self) -> Option<(VarInt, String)> {
         match self {
             Self::PeerCredential(invalid) => Some((BAD_CREDENTIAL, invalid.to_string())),
             Self::Version { ours, .. } => Some((NO_COMMON_VERSION, ours.to_string())),

@@ -1,0 +1,31 @@
+//! The signature's line in a cluster file. It covers all that follows it. Settings of one machine go above it.
+
+use data_encoding::BASE64URL_NOPAD as BASE64;
+
+const KEY: &str = "signature";
+const EXPLANATION: &str =
+    "# Change what follows with `statite cluster apply`. `bind` and `site_binds` go above.";
+
+/// The text below the line, and the signature on it. The signature has not been verified.
+pub(crate) struct SignedPart {
+    pub text: String,
+    pub signature: Vec<u8>,
+}
+
+/// Returns the file without its signature line, and the part that claims to be signed.
+pub(crate) fn split(text: &str) -> (String, Option<SignedPart>) {
+    let is_signature = |line: &str| line.strip_prefix(KEY).is_some_and(|it| it.trim_start().starts_with('='));
+    let start = text.split_inclusive('\n').take_while(|line| !is_signature(line)).map(str::len).sum();
+    let Some((line, below)) = text[start..].split_once('\n') else { return (text.into(), None) };
+    let signature = line.split('"').nth(1).and_then(|it| BASE64.decode(it.as_bytes()).ok());
+    // The empty line keeps the line numbers in errors right.
+    (
+        format!("{}\n{below}", &text[..start]),
+        signature.map(|signature| SignedPart { text: below.into(), signature }),
+    )
+}
+
+/// The line, with a comment above it.
+pub(crate) fn format(signature: &[u8]) -> String {
+    format!("{EXPLANATION}\n{KEY} = \"{}\"\n", BASE64.encode(signature))
+}

@@ -1,0 +1,58 @@
+//! The work that is queued for a copy.
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crossbeam_channel::{Receiver, Sender};
+use statite_membrane::{Cut, Image};
+use statite_protocol::{BaseMetadata, CopySpec, Job, Order, Position};
+use statite_transfer::Fetched;
+
+/// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
+pub(crate) enum Work {
+    Build(CopySpec, Seed),
+    Job(Job),
+    BeginCut(Sender<Cut>),
+    FinishCut(Cut, Sender<Progress>),
+    /// Freeing an instance takes milliseconds, so the live thread must not do it.
+    Free,
+}
+
+impl Work {
+    pub fn order(&self) -> Option<&Order> {
+        if let Self::Job(job) = self { Some(&job.order) } else { None }
+    }
+
+    /// For turns: which of [`Agenda::pace`] applies, and how many times.
+    pub fn size(&self) -> Option<(usize, u32)> {
+        match self.order()? {
+            Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
+            Order::Replay { entries, .. } => Some((1, entries.len().max(1) as u32)),
+            Order::DeltaSync { .. } => None,
+        }
+    }
+}
+
+pub(crate) enum Seed {
+    Genesis,
+    Base(Position),
+    /// Closed without a message if the fetch fails.
+    Fetch(Receiver<Fetched>),
+}
+
+pub(crate) enum Progress {
+    Done(Box<BaseMetadata>, Image),
+    Again(Cut),
+    /// A delta sync has replaced the state that was being copied.
+    Overtaken,
+    /// A turn has failed, so the state is not that of any position in the log.
+    Failed,
+}
+
+/// What can be known of a copy without waiting for the job that it is doing.
+#[derive(Default)]
+pub(super) struct SharedStatus {
+    /// The copy is waiting for another host's state.
+    pub fetching: AtomicBool,
+    pub discarded: AtomicBool,
+    pub state_bytes: AtomicU64,
+}

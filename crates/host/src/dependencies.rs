@@ -1,0 +1,23 @@
+//! The parts of a host that its copies and its worker threads share.
+
+use std::sync::Arc;
+
+use statite_membrane::Engine;
+use statite_protocol::HostId;
+use statite_store::{Bases, Bundles};
+use statite_transfer::TransferManager;
+
+use crate::environment::Environment;
+use crate::mail::Mailbox;
+use crate::telemetry::Telemetry;
+
+pub(crate) struct Dependencies {
+    pub host: HostId,
+    pub engine: Engine,
+    pub environment: Arc<dyn Environment>,
+    pub bases: Bases,
+    pub bundles: Bundles,
+    pub transfer_manager: TransferManager,
+    pub telemetry: Arc<Telemetry>,
+    pub mailbox: Mailbox,
+}

@@ -1,0 +1,47 @@
+//! Why a host could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use statite_cluster::{FileError, Unusable};
+use statite_net::{BindError, Identity, Invalid};
+use statite_sky::{CellId, ProcessId};
+use statite_store::StoreError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("the cluster file is wrong: {0}")]
+    Sky(#[from] statite_sky::ConfigError),
+    #[error(transparent)]
+    Configuration(#[from] Unusable),
+    #[error("the new credential {0}")]
+    Credential(Invalid),
+    #[error("this is host {}, but its credential is that of {holder}; correct `id`, `cell` or `credentials`", id.number())]
+    NotThisHost { id: ProcessId, holder: Identity },
+    #[error("the cluster file has {count} cells, numbered from 0, so there is no cell {cell}")]
+    NoSuchCell { cell: CellId, count: u16 },
+    #[error("{} holds files of cell {found}, and this is cell {cell}; give each cell directories of its own", path.display())]
+    OtherCell { path: PathBuf, found: CellId, cell: CellId },
+    #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
+    NotInSky { id: u32, count: u32 },
+    #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
+    Lock { path: PathBuf, cause: io::Error },
+    #[error("{} holds sessions in format {found}, which this build cannot read; drain this host with the build that wrote them, and then empty the directory", path.display())]
+    Version { path: PathBuf, found: u8 },
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("cannot serve metrics at {address}: {cause}")]
+    Metrics { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    TransferManager(#[from] statite_transfer::StartError),
+    /// Going on would leave a gap in the log. Stopping is a fault like any other.
+    #[error("the host had to stop: {0}")]
+    Log(#[from] statite_store::Refused),
+    #[error("the system refused a thread or a signal handler: {0}")]
+    System(#[from] io::Error),
+}
