@@ -18,7 +18,7 @@ const SALTS: u64 = 8;
 const TRIAL_WITHIN: Duration = Duration::from_secs(2);
 const TRIAL_POLL: Duration = Duration::from_millis(10);
 /// With this little to do on each of its hosts, a session would gain nothing on others.
-const LIGHT: f32 = 0.2;
+const LOW_BUSY_SHARE: f32 = 0.2;
 
 #[derive(Clone, Debug)]
 pub struct NewSession {
@@ -128,7 +128,7 @@ impl Operator {
             let share = |speed: Option<SpeedReport>| speed.map_or(0.0, |it| it.busy_share(&new.needs));
             busy.by_host
                 .extend(unmeasured.iter().copied().zip(self.speeds_of(&unmeasured).into_iter().map(share)));
-            if unmeasured.iter().all(|&host| busy.of(host) < LIGHT) {
+            if unmeasured.iter().all(|&host| busy.of(host) < LOW_BUSY_SHARE) {
                 return Some(crew);
             }
         }
@@ -168,9 +168,11 @@ impl Operator {
             return Some(only);
         }
         let sources: Vec<_> = crews.iter().map(|crew| crew[0]).collect();
-        let burdens =
-            self.status_of(&sources).into_iter().map(|status| status.map_or(u64::MAX, |it| burden(&it)));
-        burdens.zip(crews).min_by_key(|&(burden, _)| burden).map(|(_, crew)| crew)
+        let loads = self
+            .status_of(&sources)
+            .into_iter()
+            .map(|status| status.map_or(u64::MAX, |it| led_state_bytes(&it)));
+        loads.zip(crews).min_by_key(|&(load, _)| load).map(|(_, crew)| crew)
     }
 
     fn reserve(
@@ -207,7 +209,7 @@ impl Operator {
 }
 
 /// The state of the sessions that a host leads, or has just founded and is about to lead.
-fn burden(status: &HostStatus) -> u64 {
+fn led_state_bytes(status: &HostStatus) -> u64 {
     let leads = |held: &&SessionStatus| match held.role {
         Role::Source { .. } => true,
         Role::Follower(_) => {

@@ -120,9 +120,9 @@ impl Operator {
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
         let mut processes = self.cluster.file.book.processes();
         let current = self.cell;
-        let unlikeliness = |process: &ProcessId| (!overhead.contains(&process.host), process.cell != current);
-        processes.sort_by_cached_key(unlikeliness);
-        for group in processes.chunk_by(|a, b| unlikeliness(a) == unlikeliness(b)) {
+        let search_order = |process: &ProcessId| (!overhead.contains(&process.host), process.cell != current);
+        processes.sort_by_cached_key(search_order);
+        for group in processes.chunk_by(|a, b| search_order(a) == search_order(b)) {
             let statuses = group.iter().zip(self.status_of(group));
             let sources: Vec<_> = statuses
                 .flat_map(|(&process, status)| {

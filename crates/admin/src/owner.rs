@@ -39,7 +39,7 @@ pub enum OwnerError {
 }
 
 /// What the hosts that answer have of one session.
-struct Record {
+struct Ownership {
     session: SessionId,
     owner: Option<Owner>,
     /// A log has committed `owner`, or a majority of the last voters have it.
@@ -88,7 +88,7 @@ impl Operator {
 
     fn tell_owner(&mut self, survey: &Survey, owner: Owner, give_up: Instant) -> Result<(), OwnerError> {
         loop {
-            let record = self.read_record(survey, owner.session);
+            let record = self.read_ownership(survey, owner.session);
             if self.record_owner(&record, owner)? {
                 return Ok(());
             }
@@ -101,10 +101,10 @@ impl Operator {
         &mut self,
         search: &Search,
         new_owner: Option<SessionId>,
-    ) -> Result<(Owner, Record), OwnerError> {
+    ) -> Result<(Owner, Ownership), OwnerError> {
         let (mut owner, give_up) = (self.first_owner(search, new_owner), Instant::now() + DECISION_TIME);
         loop {
-            let record = self.read_record(search.survey, owner.session);
+            let record = self.read_ownership(search.survey, owner.session);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();
             match later {
@@ -135,32 +135,32 @@ impl Operator {
             let call = Call::Node(Request::Inspect(copy.id()));
             copy.processes().into_iter().map(move |process| (process, call.clone()))
         });
-        let in_sight = self.call_all(inspections).into_iter().filter_map(|reply| match reply {
+        let visible = self.call_all(inspections).into_iter().filter_map(|reply| match reply {
             Ok(Reply::Node(Response::Trace(Trace::Held { owner, .. }))) => owner,
             _ => None,
         });
-        let newest_in_sight = in_sight.max_by_key(|owner| owner.epoch);
+        let newest_visible = visible.max_by_key(|owner| owner.epoch);
         // A restored session that never became the owner knows of none, so its ancestors are asked.
-        let mut newest_first = lineage.iter().rev().map(|&session| self.read_record(survey, session));
+        let mut newest_first = lineage.iter().rev().map(|&session| self.read_ownership(survey, session));
         let of_lineage = newest_first.find(|record| {
             record.owner.is_some() || (record.is_in_doubt() && new_owner != Some(record.session))
         });
         let start = match of_lineage {
-            Some(Record { owner: Some(owner), is_settled: true, .. }) => owner,
-            Some(Record { session, owner, .. }) => {
+            Some(Ownership { owner: Some(owner), is_settled: true, .. }) => owner,
+            Some(Ownership { session, owner, .. }) => {
                 Owner { epoch: owner.map_or(0, |unsettled| unsettled.epoch.saturating_sub(1)), session }
             }
             None => Owner { epoch: 0, session: lineage[0] },
         };
-        newest_in_sight.filter(|owner| owner.epoch > start.epoch).unwrap_or(start)
+        newest_visible.filter(|owner| owner.epoch > start.epoch).unwrap_or(start)
     }
 
-    fn read_record(&mut self, survey: &Survey, session: SessionId) -> Record {
-        Record::of(session, &self.traces(survey, session), &self.cluster.file.book.processes())
+    fn read_ownership(&mut self, survey: &Survey, session: SessionId) -> Ownership {
+        Ownership::of(session, &self.traces(survey, session), &self.cluster.file.book.processes())
     }
 
     /// Returns whether it is durable. If not, the record must be read again, since the session may have moved.
-    fn record_owner(&mut self, record: &Record, owner: Owner) -> Result<bool, OwnerError> {
+    fn record_owner(&mut self, record: &Ownership, owner: Owner) -> Result<bool, OwnerError> {
         let session = record.session;
         let is_done = |reply| match reply {
             Err(cause @ OperatorError::Refused { .. }) => Err(OwnerError::Kept { session, cause }),
@@ -186,7 +186,7 @@ fn wait_until(give_up: Instant, session: SessionId) -> Result<(), OwnerError> {
     if Instant::now() < give_up { Ok(()) } else { Err(OwnerError::Undecided(session)) }
 }
 
-impl Record {
+impl Ownership {
     fn of(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
         let tombstones = || traces.iter().filter_map(|(process, trace)| Some((*process, ending(trace)?)));
         let Some((process, _)) = tombstones().next() else { return Self::open(session, traces, everyone) };

@@ -9,7 +9,7 @@ use statite_sky::{SiteName, SkyTime};
 use super::{Sighting, Survey};
 
 /// A site counts as covered if a host is over it within this time.
-const SOON: Duration = Duration::from_secs(600);
+const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
 const CREW: usize = 3;
 
 /// The reasons, each with its remedy. Revocations are never among them.
@@ -34,10 +34,12 @@ fn reason(session: &Sighting, old: &Cluster, new: &Cluster, now: SkyTime) -> Opt
             "{host} is in its crew, and would be removed; run `statite host drain {}` first",
             host.0
         ))
-    } else if is_covered(old, site, cell, now, SOON) && !is_covered(new, site, cell, now, 2 * SOON) {
+    } else if is_covered(old, site, cell, now, COVERAGE_HORIZON)
+        && !is_covered(new, site, cell, now, 2 * COVERAGE_HORIZON)
+    {
         Some(format!(
             "no host would be in range of its site {site:?} in the next {} minutes",
-            2 * SOON.as_secs() / 60
+            2 * COVERAGE_HORIZON.as_secs() / 60
         ))
     } else {
         None

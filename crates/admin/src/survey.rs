@@ -61,8 +61,8 @@ impl Operator {
         }
         // Any other error says more than silence does.
         let mut errors = hosts.into_iter().filter_map(|(_, status)| status.err());
-        let telling = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
-        Err(telling.unwrap_or(OperatorError::NoHostAnswers))
+        let informative = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
+        Err(informative.unwrap_or(OperatorError::NoHostAnswers))
     }
 
     pub fn survey_of(&mut self, hosts: &[impl Callee]) -> Survey {

@@ -9,18 +9,18 @@ use statite_protocol::wire::HostMessage;
 use statite_protocol::{Client, ClientEvent, OfferError, Seq};
 
 use crate::Cluster;
-use crate::ground::{Arrival, Ground, OpenError, Options, OtherGrant};
+use crate::transport::{Arrival, OpenError, Options, OtherGrant, Transport};
 
 /// One client of one session, with a socket of its own. No method but the waits blocks.
 pub struct Driver {
-    ground: Ground,
+    transport: Transport,
     client: Client,
 }
 
 impl Driver {
     /// Opening never creates a session. One that does not exist shows as a refusal.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
-        Ground::open(cluster, token, options).map(|(ground, client)| Self { ground, client })
+        Transport::open(cluster, token, options).map(|(transport, client)| Self { transport, client })
     }
 
     /// Sleeps until there is something to receive or flush, or `until`. It may return early.
@@ -35,13 +35,13 @@ impl Driver {
         writable: Option<BorrowedFd<'_>>,
         until: Option<Instant>,
     ) {
-        let until = until.into_iter().chain([self.ground.deadline(&self.client)]).min();
-        self.ground.endpoint.wait_beside(readable, writable, until);
+        let until = until.into_iter().chain([self.transport.deadline(&self.client)]).min();
+        self.transport.endpoint.wait_beside(readable, writable, until);
     }
 
     /// False if the last wait found nothing to receive.
     pub fn may_have_arrivals(&self) -> bool {
-        self.ground.endpoint.may_have_arrivals()
+        self.transport.endpoint.may_have_arrivals()
     }
 
     pub fn receive(&mut self) {
@@ -50,7 +50,7 @@ impl Driver {
 
     /// Shows `tap` each message as it arrives, before duplicates and stale terms are filtered out.
     pub fn receive_tapped(&mut self, tap: impl FnMut(Arrival, &HostMessage)) {
-        self.ground.receive(&mut self.client, tap);
+        self.transport.receive(&mut self.client, tap);
     }
 
     pub fn next_event(&mut self) -> Option<ClientEvent> {
@@ -69,35 +69,35 @@ impl Driver {
 
     /// Runs the timers and sends what is due.
     pub fn flush(&mut self) {
-        self.ground.flush(&mut self.client);
+        self.transport.flush(&mut self.client);
     }
 
     /// When `receive` and `flush` must next be called even if nothing arrives.
     pub fn deadline(&self) -> Instant {
-        let own = self.ground.deadline(&self.client);
-        self.ground.endpoint.next_deadline().map_or(own, |transport| transport.min(own))
+        let own = self.transport.deadline(&self.client);
+        self.transport.endpoint.next_deadline().map_or(own, |endpoint| endpoint.min(own))
     }
 
     /// Goes on with another token for the same client, on the connections that are open.
     pub fn renew(&mut self, token: Credential) -> Result<(), OtherGrant> {
-        self.ground.renewer.renew(token)
+        self.transport.renewer.renew(token)
     }
 
     /// Whether the client is refused because its token has expired or been revoked.
     pub fn needs_new_token(&self) -> bool {
-        self.ground.token_is_refused && self.client.refusal().is_some()
+        self.transport.token_is_refused && self.client.refusal().is_some()
     }
 
     /// Why hosts turn the token down, if they do. The events then say only that none is reachable.
     pub fn rejection(&self) -> Option<&str> {
-        self.ground.rejection.as_deref()
+        self.transport.rejection.as_deref()
     }
 }
 
 /// [`Driver::wait`] for a thread that drives several. Afterwards `receive` costs a system call only
 /// for those that have something.
 pub fn wait_any(drivers: &mut [&mut Driver], until: Option<Instant>) {
-    let until = drivers.iter().map(|driver| driver.ground.deadline(&driver.client)).chain(until).min();
-    let mut endpoints: Vec<_> = drivers.iter_mut().map(|driver| &mut driver.ground.endpoint).collect();
+    let until = drivers.iter().map(|driver| driver.transport.deadline(&driver.client)).chain(until).min();
+    let mut endpoints: Vec<_> = drivers.iter_mut().map(|driver| &mut driver.transport.endpoint).collect();
     statite_net::wait_any(&mut endpoints, until);
 }

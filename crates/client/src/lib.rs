@@ -23,12 +23,12 @@
 //! A [`Driver`] is the same client without the thread, for a caller that has a loop already.
 
 mod driver;
-mod ground;
 mod session;
+mod transport;
 mod updates;
 
 pub use driver::{Driver, wait_any};
-pub use ground::{Arrival, OpenError, Options, OtherGrant};
+pub use transport::{Arrival, OpenError, Options, OtherGrant};
 
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};

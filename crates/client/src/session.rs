@@ -11,7 +11,7 @@ use statite_protocol::wire::Refusal;
 use statite_protocol::{Client, ClientEvent, OfferError, Seq};
 
 use crate::Cluster;
-use crate::ground::{Ground, OpenError, Options, OtherGrant, Renewer};
+use crate::transport::{OpenError, Options, OtherGrant, Renewer, Transport};
 
 /// One client of one session. It follows the session from host to host by itself.
 ///
@@ -46,11 +46,13 @@ impl Session {
     ///
     /// Only if `cluster` lacks the token's site does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
-        let (ground, client) = Ground::open(cluster, token, options)?;
+        let (transport, client) = Transport::open(cluster, token, options)?;
         let state = Mutex::new(State { client, rejection: None, closing: false });
-        let (shared, waker) = (Arc::new(Shared { state, changed: Condvar::new() }), ground.endpoint.waker());
-        let (theirs, renewer) = (shared.clone(), ground.renewer.clone());
-        let thread = thread::Builder::new().name("statite-client".into()).spawn(move || run(ground, &theirs));
+        let (shared, waker) =
+            (Arc::new(Shared { state, changed: Condvar::new() }), transport.endpoint.waker());
+        let (theirs, renewer) = (shared.clone(), transport.renewer.clone());
+        let thread =
+            thread::Builder::new().name("statite-client".into()).spawn(move || run(transport, &theirs));
         Ok(Self { shared, waker, renewer, thread: Some(thread.map_err(OpenError::Thread)?) })
     }
 
@@ -140,18 +142,18 @@ impl Drop for Session {
     }
 }
 
-fn run(mut ground: Ground, shared: &Shared) {
+fn run(mut transport: Transport, shared: &Shared) {
     loop {
         let mut state = shared.state.lock();
-        ground.receive(&mut state.client, |_, _| ());
-        ground.flush(&mut state.client);
-        state.rejection.clone_from(&ground.rejection);
+        transport.receive(&mut state.client, |_, _| ());
+        transport.flush(&mut state.client);
+        state.rejection.clone_from(&transport.rejection);
         if state.closing {
             return;
         }
-        let deadline = ground.deadline(&state.client);
+        let deadline = transport.deadline(&state.client);
         drop(state);
         shared.changed.notify_all();
-        ground.endpoint.wait(Some(deadline));
+        transport.endpoint.wait(Some(deadline));
     }
 }

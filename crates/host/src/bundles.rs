@@ -38,7 +38,7 @@ pub(crate) fn find(
     Err(format!("the app's bundle cannot be had, so deploy it again{failures}"))
 }
 
-pub(crate) struct BundleKeeper {
+pub(crate) struct BundleManager {
     dependencies: Arc<Dependencies>,
     /// A member asks for one bundle at a time, and for another only when an operator does.
     worker: Worker,
@@ -46,16 +46,16 @@ pub(crate) struct BundleKeeper {
     pub sweep_at: Instant,
 }
 
-impl BundleKeeper {
+impl BundleManager {
     pub fn new(dependencies: Arc<Dependencies>, kept_for: Duration, spawner: &Spawner) -> Self {
-        let mut keeper = Self {
+        let mut manager = Self {
             dependencies,
             worker: Worker::new("bundles", spawner),
             kept_for,
             sweep_at: Instant::now(),
         };
-        keeper.sweep_at += keeper.interval();
-        keeper
+        manager.sweep_at += manager.interval();
+        manager
     }
 
     pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {

@@ -18,7 +18,7 @@ use statite_sys::{Slices, prefer};
 use statite_transfer::TransferManager;
 
 use crate::admin_handler::AdminHandler;
-use crate::bundles::BundleKeeper;
+use crate::bundles::BundleManager;
 use crate::clock::Clock;
 use crate::configuration::{Configurator, Gossip, Stored, read_credential};
 use crate::copy::{Copies, Donors};
@@ -27,7 +27,7 @@ use crate::live::Live;
 use crate::mail::{Mail, Mailbox};
 use crate::monitor::{Monitor, Sources};
 use crate::planner::Planner;
-use crate::service::Callers;
+use crate::service::ServiceCallers;
 use crate::siblings::Siblings;
 use crate::telemetry::Telemetry;
 use crate::threads::Spawner;
@@ -68,13 +68,14 @@ impl Host {
         let (file, credential) = (Configuration::load(&config.cluster)?, read_credential(config)?);
         config.release_mib_s.map(statite_membrane::pace_release).transpose()?;
         let ([log_directory, base_directory], locks) = directories::claim(config)?;
-        let remembered = Stored::new(&base_directory);
-        let cluster = Cluster::build(remembered.recall(file))?.with_wall_clock(environment.wall_clock());
-        check_place(&cluster, process)?;
+        let stored_configuration = Stored::new(&base_directory);
+        let cluster =
+            Cluster::build(stored_configuration.recall(file))?.with_wall_clock(environment.wall_clock());
+        check_against_sky(&cluster, process)?;
 
         let machine = environment.clone();
         let net = Shared::with_wall_clock(move || machine.wall_clock());
-        remembered.time().inspect(|&time| net.recall_time(time));
+        stored_configuration.time().inspect(|&time| net.recall_time(time));
         let port = |bind, plane| Config {
             shared: net.clone(),
             ..cluster.file.endpoint(bind, plane, credential.clone())
@@ -102,7 +103,8 @@ impl Host {
 
         let clock = Clock::start(environment.wall_clock());
         let cells = cluster.file.book.cells();
-        let configurator = Configurator::new(cluster, net, credential, config, remembered, mailbox.clone());
+        let configurator =
+            Configurator::new(cluster, net, credential, config, stored_configuration, mailbox.clone());
         let donors = Arc::new(Donors::new(id, configurator.cluster()));
         let pacing =
             statite_transfer::Settings { scheduled: config.protocol.paced_seeding, ..<_>::default() };
@@ -128,7 +130,7 @@ impl Host {
         });
         let live = Live {
             driver: Driver::new(id, settings, rand::random(), stored, clock.now()),
-            bundles: BundleKeeper::new(dependencies.clone(), config.keep_unused_bundles, &spawner),
+            bundles: BundleManager::new(dependencies.clone(), config.keep_unused_bundles, &spawner),
             copies: Copies::new(dependencies, donors, &spawner),
             transfers: Transfers::new(
                 transfer_manager,
@@ -137,7 +139,12 @@ impl Host {
                 mailbox.clone(),
                 &spawner,
             ),
-            callers: Callers::new(bundles.clone(), telemetry.clone(), mailbox.clone(), &spawner),
+            service_callers: ServiceCallers::new(
+                bundles.clone(),
+                telemetry.clone(),
+                mailbox.clone(),
+                &spawner,
+            ),
             planner: Planner::new(
                 &configurator.cluster(),
                 process.cell,
@@ -167,9 +174,9 @@ impl Host {
         };
 
         let (stopper, tuning) = (Stopper { mailbox, drain_time: config.drain_time }, config.protocol.clone());
-        let (introduce, live_id) = crossbeam_channel::bounded(1);
+        let (send_id, live_id) = crossbeam_channel::bounded(1);
         let live = thread::Builder::new().name("live".into()).spawn(move || {
-            introduce.send(gettid()).ok();
+            send_id.send(gettid()).ok();
             Ok(live.run(&tuning)?)
         })?;
         let live_id = live_id.recv().expect("the thread's first act");
@@ -226,7 +233,7 @@ impl Drop for Host {
     }
 }
 
-fn check_place(cluster: &Cluster, process: ProcessId) -> Result<(), HostError> {
+fn check_against_sky(cluster: &Cluster, process: ProcessId) -> Result<(), HostError> {
     let (hosts, cells) = (cluster.sky.host_count(), cluster.file.book.cells());
     if cluster
         .file
@@ -252,8 +259,8 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
         LogEvent::Synced(ticket) => {
             mailbox.input(Input::Synced(ticket));
             // This is the thread that writes the log.
-            thread_local!(static HURRIED: () = prefer(Slices::Short));
-            HURRIED.with(|()| ());
+            thread_local!(static SHORT_SLICES: () = prefer(Slices::Short));
+            SHORT_SLICES.with(|()| ());
         }
         LogEvent::Read { session, from, entries } => mailbox.input(Input::LogRead { session, from, entries }),
         LogEvent::Damaged { session, through } => {
@@ -268,13 +275,13 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
             tracing::info!("the log can be written again");
             mailbox.post(Mail::DiskFailing(false));
         }
-        LogEvent::Cramped(cramped) => {
-            if cramped {
+        LogEvent::NearlyFull(nearly_full) => {
+            if nearly_full {
                 tracing::error!("the log's disk is nearly full; sessions will leave this host");
             } else {
                 tracing::info!("the log's disk has room again");
             }
-            mailbox.post(Mail::DiskCramped(cramped));
+            mailbox.post(Mail::DiskNearlyFull(nearly_full));
         }
     }
 }

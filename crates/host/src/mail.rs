@@ -15,7 +15,7 @@ pub(crate) enum Mail {
     /// The log's disk has begun to refuse writes, or has stopped doing so.
     DiskFailing(bool),
     /// The same for being nearly full.
-    DiskCramped(bool),
+    DiskNearlyFull(bool),
     /// The answer to an operator's call that needed the disk.
     Answer {
         to: Peer,
@@ -35,7 +35,7 @@ pub(crate) enum Mail {
         to: Peer,
         offer: Vec<u8>,
     },
-    Examine(Sender<LiveStats>),
+    GetStats(Sender<LiveStats>),
     /// Hand every session on, and stop when that is done or the time is up.
     LeaveWithin(Duration),
 }

@@ -11,7 +11,7 @@ use statite_sky::ProcessId;
 use statite_store::Log;
 
 use crate::mail::{Mail, Mailbox};
-use crate::telemetry::{LiveStats, Telemetry, complaint};
+use crate::telemetry::{LiveStats, Telemetry, health_problem};
 use crate::threads::Spawner;
 
 /// How long a request waits for its turn, and then for the live thread.
@@ -65,23 +65,25 @@ fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
 fn page(request: &Request, sources: &Sources) -> Response {
     match [request.method(), request.path()] {
         ["GET", "/metrics"] => {
-            let (live_stats, log_bytes) = (examine(sources), sources.log.disk_bytes());
+            let (live_stats, log_bytes) = (live_stats(sources), sources.log.disk_bytes());
             Response::new(
                 StatusCode::OK,
                 METRICS,
                 sources.telemetry.metrics.render(sources.process, live_stats.as_ref(), log_bytes),
             )
         }
-        ["GET", "/health"] => match complaint(examine(sources).as_ref()) {
+        ["GET", "/health"] => match health_problem(live_stats(sources).as_ref()) {
             None => Response::text(StatusCode::OK, "ok\n"),
-            Some(complaint) => Response::text(StatusCode::SERVICE_UNAVAILABLE, format!("{complaint}\n")),
+            Some(health_problem) => {
+                Response::text(StatusCode::SERVICE_UNAVAILABLE, format!("{health_problem}\n"))
+            }
         },
         _ => Response::text(StatusCode::NOT_FOUND, "try GET /metrics or GET /health\n"),
     }
 }
 
-fn examine(sources: &Sources) -> Option<LiveStats> {
+fn live_stats(sources: &Sources) -> Option<LiveStats> {
     let (reply, live_stats) = crossbeam_channel::bounded(1);
-    sources.mailbox.post(Mail::Examine(reply));
+    sources.mailbox.post(Mail::GetStats(reply));
     live_stats.recv_timeout(TIMEOUT).ok()
 }

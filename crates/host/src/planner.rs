@@ -22,7 +22,7 @@ pub(crate) struct Planner {
     mailbox: Mailbox,
     worker: Worker,
     /// The hosts that each session last avoided or insisted on.
-    wishes: HashMap<SessionId, (Vec<HostId>, Option<HostId>)>,
+    constraints: HashMap<SessionId, (Vec<HostId>, Option<HostId>)>,
 }
 
 impl Planner {
@@ -39,7 +39,7 @@ impl Planner {
             absent: absent(cluster, cell),
             telemetry,
             mailbox,
-            wishes: HashMap::new(),
+            constraints: HashMap::new(),
             worker: Worker::new("planner", spawner),
         }
     }
@@ -49,19 +49,19 @@ impl Planner {
     }
 
     pub fn plan(&mut self, session: SessionId, mut situation: Situation) {
-        if !self.wishes.contains_key(&session) && !self.knows(situation.site) {
+        if !self.constraints.contains_key(&session) && !self.knows(situation.site) {
             tracing::error!(%session, "{}", unknown_site(situation.site));
         }
         situation.avoid.extend(&self.absent);
-        let wishes = (situation.avoid.clone(), situation.pinned);
-        let wishes_changed = self.wishes.insert(session, wishes.clone()) != Some(wishes);
+        let constraints = (situation.avoid.clone(), situation.pinned);
+        let constraints_changed = self.constraints.insert(session, constraints.clone()) != Some(constraints);
         let cluster = self.cluster.clone();
         let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         self.worker.run(move || {
             let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
             let advice = sky.advise(&situation, now);
             if let Some(next) =
-                advice.next.filter(|next| wishes_changed || Some(next.to) != situation.successor)
+                advice.next.filter(|next| constraints_changed || Some(next.to) != situation.successor)
             {
                 let candidates = candidates(sky, &situation, now + next.after);
                 telemetry.explain(session, FeedEvent::Weighed { chosen: next.to, candidates });
@@ -75,7 +75,7 @@ impl Planner {
     }
 
     pub fn forget(&mut self, session: SessionId) {
-        self.wishes.remove(&session);
+        self.constraints.remove(&session);
     }
 }
 

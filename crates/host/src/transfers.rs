@@ -26,7 +26,7 @@ pub(crate) struct Transfers {
     fetches: HashMap<SessionId, Fetching>,
     report_at: Instant,
     /// Deletes bases and starts transfers, in order, so that no deletion hits a later base of the same name.
-    keeper: Worker,
+    sequencer: Worker,
     saver: Worker,
 }
 
@@ -44,7 +44,7 @@ impl Transfers {
         mailbox: Mailbox,
         spawner: &Spawner,
     ) -> Self {
-        let (keeper, saver) = (Worker::new("keeper", spawner), Worker::new("saver", spawner));
+        let (sequencer, saver) = (Worker::new("keeper", spawner), Worker::new("saver", spawner));
         Self {
             transfer_manager,
             bases,
@@ -52,7 +52,7 @@ impl Transfers {
             mailbox,
             fetches: HashMap::new(),
             report_at: Instant::now(),
-            keeper,
+            sequencer,
             saver,
         }
     }
@@ -73,7 +73,7 @@ impl Transfers {
             }
         };
         let (report, transfer_manager) = (self.reporter(session, id), self.transfer_manager.clone());
-        self.keeper.run(move || match transfer_manager.fetch_base(session, donor, within, done) {
+        self.sequencer.run(move || match transfer_manager.fetch_base(session, donor, within, done) {
             Ok(started) => _ = transfer.set(started),
             Err(error) => {
                 tracing::warn!(%session, %error, "cannot start fetching a base");
@@ -121,11 +121,11 @@ impl Transfers {
     pub fn save(&mut self, session: SessionId, id: TransferId, cutter: Option<Cutter>) {
         let (report, bases) = (self.reporter(session, id), self.bases.clone());
         let Some(cutter) = cutter else { return report(None) };
-        let (swept, sweeping) = bounded::<()>(0);
-        self.keeper.run(|| drop(swept));
+        let (deletions_done, deletions_pending) = bounded::<()>(0);
+        self.sequencer.run(|| drop(deletions_done));
         self.saver.run(move || {
             prefer(Slices::Long);
-            let _ = sweeping.recv();
+            let _ = deletions_pending.recv();
             let saved = cutter.cut(None).and_then(|base| {
                 base.save(session, &bases).map(|()| base.position).map_err(|error| error.to_string())
             });
@@ -135,7 +135,7 @@ impl Transfers {
 
     pub fn delete(&mut self, session: SessionId, base: Position) {
         let bases = self.bases.clone();
-        self.keeper.run(move || {
+        self.sequencer.run(move || {
             let removed = bases.remove(session, base);
             removed.unwrap_or_else(|error| tracing::warn!(%session, %base, %error, "cannot delete a base"));
         });
@@ -144,7 +144,7 @@ impl Transfers {
     /// Changes the session's fetch, once it has started.
     fn adjust(&mut self, session: SessionId, change: impl FnOnce(&Transfer) + Send + 'static) {
         if let Some(transfer) = self.fetches.get(&session).map(|fetching| fetching.transfer.clone()) {
-            self.keeper.run(move || _ = transfer.get().map(change));
+            self.sequencer.run(move || _ = transfer.get().map(change));
         }
     }
 

@@ -15,11 +15,11 @@ pub(crate) struct Slots {
 #[derive(Default)]
 struct Table {
     /// In order of arrival.
-    open: BTreeMap<u64, Connection>,
+    open: BTreeMap<u64, Entry>,
     arrivals: u64,
 }
 
-struct Connection {
+struct Entry {
     stream: Arc<TcpStream>,
     peer: IpAddr,
     protected: bool,
@@ -40,7 +40,7 @@ impl Slots {
     }
 
     pub fn admit(self: &Arc<Self>, stream: Arc<TcpStream>, peer: IpAddr) -> Slot {
-        let connection = Connection { stream, peer, protected: false };
+        let connection = Entry { stream, peer, protected: false };
         let mut table = self.table.lock();
         table.shed_to(self.limit.saturating_sub(1));
         table.arrivals += 1;

@@ -63,7 +63,7 @@ impl Clocks {
     }
 
     /// `own` is this machine's clock, read just now.
-    pub fn hear(&mut self, own: Reading, report: Report) {
+    pub fn on_report(&mut self, own: Reading, report: Report) {
         self.reports.retain(|earlier| earlier.host != report.host);
         self.reports.truncate(MOST_READINGS - 1);
         self.reports.push_front(report);
@@ -113,7 +113,7 @@ mod tests {
         for &(host, end, clock, agreed) in reports {
             let credential = key.issue(Identity::Host(HostId(host).into()), Some(time(end)));
             let (certificate, agreed) = (credential.certificate().clone(), agreed.map(reading));
-            clocks.hear(
+            clocks.on_report(
                 reading(own),
                 Report { host: HostId(host), certificate, clock: reading(clock), agreed },
             );

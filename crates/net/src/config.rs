@@ -9,7 +9,7 @@ use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerato
 use ring::hmac;
 
 use crate::address::{AddressBook, Plane};
-use crate::congestion::{Factory, Gauge};
+use crate::congestion::{AckState, Factory};
 use crate::identity::Identity;
 use crate::keys::Credential;
 use crate::lanes::Lane;
@@ -87,7 +87,7 @@ impl Config {
     }
 
     /// A key that the same endpoint derives again after a restart, and nobody else can.
-    fn lasting_key(&self) -> hmac::Key {
+    fn reset_key(&self) -> hmac::Key {
         let context = format!("statite stateless reset {:?}", self.plane);
         hmac::Key::new(hmac::HMAC_SHA256, &blake3::derive_key(&context, &self.credential.seed.0))
     }
@@ -95,7 +95,7 @@ impl Config {
     /// A restarted host answers packets of its former life with a reset that their senders believe.
     /// That takes a lasting key, and identifiers that do not carry a per-process signature.
     pub(crate) fn quic_endpoint(&self) -> Result<EndpointConfig, quinn_proto::ConfigError> {
-        let mut config = EndpointConfig::new(Arc::new(self.lasting_key()));
+        let mut config = EndpointConfig::new(Arc::new(self.reset_key()));
         config
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
             .min_reset_interval(Duration::ZERO)
@@ -103,7 +103,7 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn quic_transport(&self, gauge: Arc<Gauge>) -> Arc<TransportConfig> {
+    pub(crate) fn quic_transport(&self, ack_state: Arc<AckState>) -> Arc<TransportConfig> {
         let is_client = matches!(self.credential.identity(), Identity::Client(_));
         let (window, loss_after_packets): (u32, _) = match self.plane {
             Plane::Live => (8 << 20, 3),
@@ -136,7 +136,7 @@ impl Config {
             .min_mtu(self.packet_size())
             .mtu_discovery_config(None)
             .ack_frequency_config(Some(acks))
-            .congestion_controller_factory(Arc::new(Factory { ceiling: window.into(), gauge }));
+            .congestion_controller_factory(Arc::new(Factory { ceiling: window.into(), ack_state }));
         Arc::new(config)
     }
 }

@@ -18,17 +18,17 @@ const HEAVY_LOSS: u64 = 8;
 /// Fewer bytes than this say nothing about a loss rate. It is also the least window.
 const SAMPLE_BYTES: u64 = 128 << 10;
 /// Nothing this large is a bare acknowledgement, which the peer would not answer.
-const SURELY_ANSWERED_BYTES: u64 = 512;
+const ACK_ELICITING_BYTES: u64 = 512;
 
 /// Shared between a connection's controller, which `quinn` owns, and its link. Both are on one thread.
 #[derive(Debug, Default)]
-pub(crate) struct Gauge {
+pub(crate) struct AckState {
     acks: AtomicU64,
     unanswered: AtomicBool,
-    lifted: AtomicBool,
+    unlimited: AtomicBool,
 }
 
-impl Gauge {
+impl AckState {
     /// Grows whenever the peer acknowledges something new.
     pub fn acks(&self) -> u64 {
         self.acks.load(Relaxed)
@@ -43,20 +43,20 @@ impl Gauge {
     }
 
     /// While lifted, neither window nor pacing holds a packet back.
-    pub fn lift(&self, lifted: bool) {
-        self.lifted.store(lifted, Relaxed);
+    pub fn set_unlimited(&self, unlimited: bool) {
+        self.unlimited.store(unlimited, Relaxed);
     }
 }
 
 pub(crate) struct Factory {
     pub ceiling: u64,
-    pub gauge: Arc<Gauge>,
+    pub ack_state: Arc<AckState>,
 }
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let window = Window::new(self.ceiling, mtu);
-        Box::new(LossTolerant { window, round_began: now, gauge: self.gauge.clone() })
+        Box::new(LossTolerant { window, round_began: now, ack_state: self.ack_state.clone() })
     }
 }
 
@@ -91,13 +91,13 @@ impl Window {
 struct LossTolerant {
     window: Window,
     round_began: Instant,
-    gauge: Arc<Gauge>,
+    ack_state: Arc<AckState>,
 }
 
 impl Controller for LossTolerant {
     fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
-        if bytes >= SURELY_ANSWERED_BYTES {
-            self.gauge.expect_answer();
+        if bytes >= ACK_ELICITING_BYTES {
+            self.ack_state.expect_answer();
         }
     }
 
@@ -110,8 +110,8 @@ impl Controller for LossTolerant {
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        self.gauge.acks.store(self.gauge.acks() + 1, Relaxed);
-        self.gauge.unanswered.store(in_flight > 0, Relaxed);
+        self.ack_state.acks.store(self.ack_state.acks() + 1, Relaxed);
+        self.ack_state.unanswered.store(in_flight > 0, Relaxed);
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
@@ -122,7 +122,7 @@ impl Controller for LossTolerant {
 
     fn window(&self) -> u64 {
         // `quinn` does not pace a window that exceeds 32 bits.
-        if self.gauge.lifted.load(Relaxed) { 1 << 40 } else { self.window.bytes }
+        if self.ack_state.unlimited.load(Relaxed) { 1 << 40 } else { self.window.bytes }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -48,12 +48,12 @@ impl Header {
 }
 
 /// One connection's keys, a different one for each direction.
-pub(crate) struct Keys {
+pub(crate) struct EnvelopeKeys {
     sealing: LessSafeKey,
     opening: LessSafeKey,
 }
 
-impl Keys {
+impl EnvelopeKeys {
     /// `None` until the handshake is over.
     pub fn of(connection: &Connection) -> Option<Self> {
         let key = |sender: quinn_proto::Side| {

@@ -9,8 +9,8 @@ use quinn_proto::{Connection, Dir, StreamId};
 use statite_sky::ProcessId;
 
 use crate::certificate::Certificate;
-use crate::congestion::Gauge;
-use crate::envelope::{Header, Keys};
+use crate::congestion::AckState;
+use crate::envelope::{EnvelopeKeys, Header};
 use crate::event::{Event, Peer};
 use crate::flows::Flows;
 use crate::fragments::{self, Reassembly};
@@ -55,7 +55,7 @@ pub(crate) enum Stage {
 }
 
 /// What is known of the peer once the handshake is over.
-pub(crate) struct Proof {
+pub(crate) struct PeerInfo {
     /// The newest that it has shown.
     pub certificate: Certificate,
     pub version: u16,
@@ -66,9 +66,9 @@ pub(crate) struct Proof {
 pub(crate) struct Link {
     pub quic: Connection,
     pub stage: Stage,
-    pub proof: Option<Proof>,
+    pub peer_info: Option<PeerInfo>,
     /// Whether our credential has been renewed since the peer last saw it.
-    pub owes_renewal: bool,
+    pub renewal_pending: bool,
     /// Datagrams for the endpoint itself, which it has yet to handle.
     pub control: Vec<Bytes>,
     /// When the stage began.
@@ -78,13 +78,13 @@ pub(crate) struct Link {
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
     pub flows: Flows,
-    envelope_keys: Option<Box<Keys>>,
+    envelope_keys: Option<Box<EnvelopeKeys>>,
     /// By lane, as far as any has been used.
     merges: Vec<Merge>,
     /// Where the peer was at the last flush.
     address: SocketAddr,
-    gauge: Arc<Gauge>,
-    watch: Option<Watch>,
+    ack_state: Arc<AckState>,
+    ack_wait: Option<AckWait>,
     outgoing: Vec<(Lane, StreamId)>,
     incoming: Vec<(StreamId, Deframer)>,
     reassembly: Reassembly,
@@ -97,21 +97,21 @@ pub(crate) struct Link {
 }
 
 /// A wait for any acknowledgement at all.
-struct Watch {
+struct AckWait {
     until: Instant,
     acks: u64,
     probes: u32,
 }
 
 impl Link {
-    pub fn new(mut quic: Connection, gauge: Arc<Gauge>, stage: Stage, now: Instant) -> Self {
+    pub fn new(mut quic: Connection, ack_state: Arc<AckState>, stage: Stage, now: Instant) -> Self {
         Self {
             empty_datagram_space: quic.datagrams().send_buffer_space(),
             address: quic.remote_address(),
             quic,
             stage,
-            proof: None,
-            owes_renewal: false,
+            peer_info: None,
+            renewal_pending: false,
             control: Vec::new(),
             since: now,
             used: false,
@@ -119,8 +119,8 @@ impl Link {
             flows: Flows::default(),
             envelope_keys: None,
             merges: Vec::new(),
-            gauge,
-            watch: None,
+            ack_state,
+            ack_wait: None,
             outgoing: Vec::new(),
             incoming: Vec::new(),
             reassembly: Reassembly::default(),
@@ -137,7 +137,7 @@ impl Link {
         let written = queue.drain(budget, |chunk| stream.write_chunks(&mut [chunk]).map_or(0, |w| w.bytes));
         if written > 0 {
             self.used = true;
-            self.gauge.expect_answer();
+            self.ack_state.expect_answer();
         }
         written
     }
@@ -186,9 +186,9 @@ impl Link {
         Ok(())
     }
 
-    pub fn envelope_keys(&mut self) -> Option<&Keys> {
+    pub fn envelope_keys(&mut self) -> Option<&EnvelopeKeys> {
         if self.envelope_keys.is_none() {
-            self.envelope_keys = Keys::of(&self.quic).map(Box::new);
+            self.envelope_keys = EnvelopeKeys::of(&self.quic).map(Box::new);
         }
         self.envelope_keys.as_deref()
     }
@@ -214,7 +214,7 @@ impl Link {
             taken &= datagrams.send(datagram, false).is_ok();
         });
         (self.used, self.urgent) = (true, true);
-        self.gauge.expect_answer();
+        self.ack_state.expect_answer();
         taken
     }
 
@@ -244,7 +244,7 @@ impl Link {
     pub fn transmit(&mut self, socket: &mut Socket, now: Instant) {
         loop {
             let segments = if self.stale { 1 } else { socket.max_segments() };
-            self.gauge.lift(self.urgent || self.stale);
+            self.ack_state.set_unlimited(self.urgent || self.stale);
             let transmit = self.quic.poll_transmit(now, segments, &mut socket.outgoing);
             let holds_datagrams = self.quic.datagrams().send_buffer_space() < self.empty_datagram_space;
             match transmit {
@@ -252,7 +252,7 @@ impl Link {
                 Some(_) => socket.outgoing.clear(),
                 None => {
                     (self.urgent, self.stale) = (false, holds_datagrams);
-                    return self.gauge.lift(false);
+                    return self.ack_state.set_unlimited(false);
                 }
             }
             self.urgent &= holds_datagrams;
@@ -272,15 +272,15 @@ impl Link {
     }
 
     /// Probes a peer that has stopped acknowledging. Returns false once it is given up.
-    pub fn keep_watch(&mut self, now: Instant) -> bool {
-        let acks = self.gauge.acks();
-        match &mut self.watch {
-            Some(watch) if watch.acks == acks && watch.until <= now => {
-                watch.until = now + PROBE_INTERVAL;
-                watch.probes += 1;
+    pub fn probe_if_due(&mut self, now: Instant) -> bool {
+        let acks = self.ack_state.acks();
+        match &mut self.ack_wait {
+            Some(ack_wait) if ack_wait.acks == acks && ack_wait.until <= now => {
+                ack_wait.until = now + PROBE_INTERVAL;
+                ack_wait.probes += 1;
                 self.quic.ping();
                 self.urgent = true;
-                watch.probes <= MAX_PROBES
+                ack_wait.probes <= MAX_PROBES
             }
             _ => true,
         }
@@ -288,18 +288,22 @@ impl Link {
 
     /// Starts, restarts or ends the watch after a flush, and says when the link next needs attention.
     pub fn next_deadline(&mut self, now: Instant) -> Option<Instant> {
-        let acks = self.gauge.acks();
-        if !self.gauge.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {
-            self.watch = None;
-        } else if self.watch.as_ref().is_none_or(|watch| watch.acks != acks) {
+        let acks = self.ack_state.acks();
+        if !self.ack_state.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {
+            self.ack_wait = None;
+        } else if self.ack_wait.as_ref().is_none_or(|ack_wait| ack_wait.acks != acks) {
             let until = now + PROBE_INTERVAL + self.quic.min_rtt().min(4 * PROBE_INTERVAL);
-            self.watch = Some(Watch { until, acks, probes: 0 });
+            self.ack_wait = Some(AckWait { until, acks, probes: 0 });
         }
-        self.quic.poll_timeout().into_iter().chain(self.watch.as_ref().map(|watch| watch.until)).min()
+        self.quic
+            .poll_timeout()
+            .into_iter()
+            .chain(self.ack_wait.as_ref().map(|ack_wait| ack_wait.until))
+            .min()
     }
 
     pub fn is_unanswered(&self) -> bool {
-        self.gauge.is_unanswered()
+        self.ack_state.is_unanswered()
     }
 
     pub fn stats(&self) -> PathStats {

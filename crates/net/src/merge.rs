@@ -13,7 +13,7 @@ const MOST_WAITING_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct Merge {
     /// How many messages the lane has brought.
-    brought: u64,
+    received: u64,
     /// Later ones that have been delivered from copies.
     ahead: BTreeSet<u64>,
     /// Copies and their numbers, by the message that each waits for.
@@ -23,8 +23,8 @@ pub(crate) struct Merge {
 
 impl Merge {
     pub fn on_message(&mut self, message: Bytes, mut deliver: impl FnMut(Bytes)) {
-        let number = self.brought;
-        self.brought += 1;
+        let number = self.received;
+        self.received += 1;
         if !self.ahead.remove(&number) {
             deliver(message);
             self.release(number, deliver);
@@ -44,7 +44,7 @@ impl Merge {
     }
 
     fn is_delivered(&self, number: u64) -> bool {
-        number < self.brought || self.ahead.contains(&number)
+        number < self.received || self.ahead.contains(&number)
     }
 
     fn release(&mut self, mut delivered: u64, mut deliver: impl FnMut(Bytes)) {

@@ -27,7 +27,7 @@ pub enum Rejection {
 
 impl Rejection {
     /// The rejection that ended a connection, if one did.
-    pub(crate) fn behind(error: &ConnectionError, ours: Versions) -> Option<Self> {
+    pub(crate) fn from_error(error: &ConnectionError, ours: Versions) -> Option<Self> {
         let code = match error {
             ConnectionError::TransportError(error) => error.code,
             ConnectionError::ConnectionClosed(close) => close.error_code,

@@ -82,11 +82,11 @@ impl Shared {
         Reading { time: (self.0.wall_clock)(), at: Instant::now() }
     }
 
-    pub(crate) fn hear_time(&self, report: Report) {
+    pub(crate) fn on_time_report(&self, report: Report) {
         let (own, mut state) = (self.own_clock(), self.0.state.lock());
         let view = |clocks: &Clocks| (clocks.agreed(own.at).is_some(), clocks.estimate(own));
         let before = view(&state.clocks);
-        state.clocks.hear(own, report);
+        state.clocks.on_report(own, report);
         let after = view(&state.clocks);
         drop(state);
         if before.0 != after.0 || !clocks::agree(before.1, after.1) {

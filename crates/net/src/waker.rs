@@ -16,40 +16,40 @@ const WOKEN: u8 = 2;
 ///
 /// Put the work in a queue first and wake second; look at the queue after every `wait`.
 #[derive(Clone, Debug)]
-pub struct Waker(Arc<Shared>);
+pub struct Waker(Arc<Inner>);
 
 #[derive(Debug)]
-struct Shared {
+struct Inner {
     state: AtomicU8,
-    bell: EventFd,
+    event_fd: EventFd,
 }
 
 impl Waker {
     pub(crate) fn new() -> io::Result<Self> {
-        let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
-        Ok(Self(Arc::new(Shared { state: AtomicU8::new(AWAKE), bell })))
+        let event_fd = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+        Ok(Self(Arc::new(Inner { state: AtomicU8::new(AWAKE), event_fd })))
     }
 
     pub fn wake(&self) {
         if self.0.state.swap(WOKEN, AcqRel) == ASLEEP {
             // Fails only if the counter is full, and then the bell is ringing already.
-            let _ = self.0.bell.write(1);
+            let _ = self.0.event_fd.write(1);
         }
     }
 
     /// Announces sleep. False if a wake came first, and the thread must stay up.
-    pub(crate) fn lie_down(&self) -> bool {
+    pub(crate) fn begin_wait(&self) -> bool {
         self.0.state.swap(ASLEEP, AcqRel) != WOKEN
     }
 
-    pub(crate) fn get_up(&self, bell_rang: bool) {
+    pub(crate) fn end_wait(&self, is_signalled: bool) {
         self.0.state.swap(AWAKE, AcqRel);
-        if bell_rang {
-            let _ = self.0.bell.read();
+        if is_signalled {
+            let _ = self.0.event_fd.read();
         }
     }
 
-    pub(crate) fn bell(&self) -> BorrowedFd<'_> {
-        self.0.bell.as_fd()
+    pub(crate) fn event_fd(&self) -> BorrowedFd<'_> {
+        self.0.event_fd.as_fd()
     }
 }

@@ -15,13 +15,13 @@ fn rejected(party: &Party) -> bool {
 }
 
 /// Calls `B` with everything it has, and shows that the host heard none of it.
-fn assert_gets_nothing(mut stranger: Party, host: &mut Party) {
-    run([&mut stranger, host], |[stranger, _]| {
-        let _ = stranger.endpoint.send(B, Lane(0), numbered(0, 10));
-        let _ = stranger.endpoint.send_datagram(B, b"let me in");
-        rejected(stranger)
+fn assert_gets_nothing(mut intruder: Party, host: &mut Party) {
+    run([&mut intruder, host], |[intruder, _]| {
+        let _ = intruder.endpoint.send(B, Lane(0), numbered(0, 10));
+        let _ = intruder.endpoint.send_datagram(B, b"let me in");
+        rejected(intruder)
     });
-    drop(stranger);
+    drop(intruder);
     run([host], |[host]| host.endpoint.connections() == 0);
     assert_eq!(host.events, []);
 }

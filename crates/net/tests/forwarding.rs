@@ -63,7 +63,7 @@ impl Site {
     }
 
     /// Mends the mesh, and returns all that has been received once its messages have arrived too.
-    fn mend(&mut self, to: HostId, party: usize) -> Vec<Bytes> {
+    fn heal(&mut self, to: HostId, party: usize) -> Vec<Bytes> {
         self.mesh.iter().for_each(|path| path.lose(0));
         run(self.parties.each_mut(), |[a, ..]| a.endpoint.is_settled(to));
         self.parties[party].messages(LANE)
@@ -82,7 +82,7 @@ fn copies_arrive_before_the_mesh_brings_the_messages_and_each_is_delivered_once(
             assert!(site.parties[3].endpoint.forward(A, envelope));
         }
         assert_eq!(site.run_until_received(party, sent.len()), sent);
-        assert_eq!(site.mend(to, party), sent);
+        assert_eq!(site.heal(to, party), sent);
         let from_others = |event: &Event| matches!(event, Event::Message { from, .. } if *from != A.into());
         assert!(!site.parties[party].events.iter().any(from_others));
     }
@@ -100,7 +100,7 @@ fn a_copy_does_not_overtake_a_message_that_was_sent_while_there_was_no_forwarder
     let envelope = site.parties[3].messages(LANE).remove(0);
     assert!(site.parties[3].endpoint.forward(A, envelope));
     run(site.parties.each_mut(), |[.., forwarder]| forwarder.endpoint.is_settled(B));
-    assert_eq!(site.mend(B, 1), sent[..3]);
+    assert_eq!(site.heal(B, 1), sent[..3]);
 }
 
 #[test]
@@ -122,5 +122,5 @@ fn a_forwarder_can_neither_read_nor_change_nor_repeat_nor_reorder_nor_withhold_a
     }
     run(site.parties.each_mut(), |[.., forwarder]| forwarder.endpoint.is_settled(B));
     assert_eq!(site.run_until_received(1, 10), sent[..10]);
-    assert_eq!(site.mend(B, 1), sent);
+    assert_eq!(site.heal(B, 1), sent);
 }

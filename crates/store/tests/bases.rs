@@ -194,12 +194,12 @@ fn a_file_that_somebody_is_still_writing_is_not_reused() {
     let directory = tempfile::tempdir().unwrap();
     let (old, new) = (state(1, 600), state(2, 600));
     let stream = encode(&old.0, &old.1);
-    let straggler = open(RealDisk, directory.path()).0.bases.receive(&stream[..], <_>::default()).unwrap();
+    let stale_writer = open(RealDisk, directory.path()).0.bases.receive(&stream[..], <_>::default()).unwrap();
 
     let (store, _) = open(RealDisk, directory.path());
     eventually(|| files(&RealDisk, directory.path(), "draft").is_empty());
     store.bases.save(&new.0, &new.1).unwrap();
-    assert!(straggler.finish(None).and_then(|verified| verified.publish()).is_err());
+    assert!(stale_writer.finish(None).and_then(|verified| verified.publish()).is_err());
     assert!(store.bases.load(SESSION, POSITION).and_then(decode).unwrap() == new);
 }
 

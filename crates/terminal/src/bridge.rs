@@ -25,9 +25,9 @@ const WINDOW: usize = 8 << 20;
 const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const OPEN_WITHIN: Duration = Duration::from_secs(5);
-const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
+const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A headset with a backlog must not keep the client from its timers.
-const MESSAGES_PER_TURN: usize = 256;
+const MESSAGES_PER_STEP: usize = 256;
 
 type Socket = WebSocket<TcpStream>;
 
@@ -58,7 +58,7 @@ pub(crate) fn serve(mut socket: Socket, slot: &Slot, shared: &Shared) {
     }
     let _ = socket.close(None);
     // Closing with unread input would reset the connection, and could take the last message with it.
-    let deadline = Instant::now() + GOODBYE_WITHIN;
+    let deadline = Instant::now() + CLOSE_WITHIN;
     while read_by(&mut socket, deadline).is_ok() {}
 }
 
@@ -128,13 +128,13 @@ impl<'a> Bridge<'a> {
 
     fn run(mut self) -> End {
         loop {
-            if let Err(end) = self.turn() {
+            if let Err(end) = self.step() {
                 return end;
             }
         }
     }
 
-    fn turn(&mut self) -> Result<(), End> {
+    fn step(&mut self) -> Result<(), End> {
         if self.registration.is_displaced() {
             return Err(Code::Displaced.because("another connection has opened with this token").into());
         }
@@ -161,7 +161,7 @@ impl<'a> Bridge<'a> {
 
     /// Returns whether more may be waiting.
     fn read_headset(&mut self) -> Result<bool, End> {
-        for _ in 0..MESSAGES_PER_TURN {
+        for _ in 0..MESSAGES_PER_STEP {
             let Some(message) = blocked(self.socket.read())? else { return Ok(false) };
             self.heard_at = Instant::now();
             match FromHeadset::parse(message)? {

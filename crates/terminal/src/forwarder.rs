@@ -14,7 +14,7 @@ use statite_net::{
 use statite_sys::{Slices, prefer};
 
 /// Also how soon a host that has risen or restarted is called.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const REFRESH_EVERY: Duration = Duration::from_millis(250);
 /// A copy that has waited behind this much would come no sooner than by the mesh.
 const QUEUE_BYTES: usize = 1 << 20;
 
@@ -66,15 +66,15 @@ impl Forwarder {
     /// Serves until the process ends.
     pub fn serve(mut self) -> ! {
         prefer(Slices::Short);
-        let (mut events, mut look_at) = (Vec::new(), Instant::now());
+        let (mut events, mut refresh_at) = (Vec::new(), Instant::now());
         loop {
-            if Instant::now() >= look_at {
+            if Instant::now() >= refresh_at {
                 self.follow_sky();
                 self.follow_configuration();
-                look_at = Instant::now() + LOOK_EVERY;
+                refresh_at = Instant::now() + REFRESH_EVERY;
             }
             self.endpoint.flush();
-            self.endpoint.wait(Some(look_at));
+            self.endpoint.wait(Some(refresh_at));
             self.endpoint.receive(&mut events);
             events.drain(..).for_each(|event| self.on_event(event));
         }

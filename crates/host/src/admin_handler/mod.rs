@@ -93,7 +93,7 @@ impl AdminHandler {
 impl AdminWorker {
     fn serve(&self, operator: Peer, call: &[u8]) {
         let call = wire::decode(call).map_err(|error| error.to_string());
-        self.mailbox.post(match (call.clone().and_then(|call| self.look_up(call)), call) {
+        self.mailbox.post(match (call.clone().and_then(|call| self.execute(call)), call) {
             (Ok(_), Ok(Call::FoundFromBase(spec))) => Mail::Uploaded { by: operator, spec: spec.into() },
             (reply, _) => {
                 Mail::Answer { to: operator, reply: wire::encode(&reply.unwrap_or_else(Reply::Refused)) }
@@ -109,7 +109,7 @@ impl AdminWorker {
         })
     }
 
-    fn look_up(&self, call: Call) -> Result<Reply, String> {
+    fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bases, bundles, .. } = self;
         Ok(match call {
             Call::Node(_) | Call::Standing | Call::Certificates => {

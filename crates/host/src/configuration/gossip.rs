@@ -41,7 +41,7 @@ pub(crate) struct Gossip {
     /// At the start, the neighbours that have not said what they have, and until when they are waited for.
     awaited: Option<(Vec<ProcessId>, Instant)>,
     /// The neighbours that have not been told of this version, and when they are next dialled.
-    untold: Vec<ProcessId>,
+    to_notify: Vec<ProcessId>,
     dial_at: Instant,
     backoff: Duration,
     store_time_at: Instant,
@@ -69,7 +69,7 @@ impl Gossip {
         let neighbours = if is_versioned { neighbours(&cluster.file, own) } else { Vec::new() };
         Self {
             awaited: is_versioned.then(|| (neighbours.clone(), now + NEIGHBOURS_TIMEOUT)),
-            untold: neighbours,
+            to_notify: neighbours,
             cluster,
             own,
             configurator,
@@ -95,7 +95,7 @@ impl Gossip {
 
     pub fn on_connected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
         self.offered.remove(&peer);
-        self.untold.retain(|&neighbour| endpoint.peer_for(neighbour) != peer);
+        self.to_notify.retain(|&neighbour| endpoint.peer_for(neighbour) != peer);
         self.tell(peer, endpoint);
         if matches!(peer, Peer::Host(_)) && self.progress == Progress::Alone {
             self.progress = Progress::Connected;
@@ -159,8 +159,8 @@ impl Gossip {
         self.cluster = self.cluster.newest();
         self.offered.clear();
         endpoint.peers().collect::<Vec<_>>().into_iter().for_each(|peer| self.tell(peer, endpoint));
-        self.untold = neighbours(&self.cluster.file, self.own);
-        self.untold.retain(|&neighbour| !endpoint.is_connected(endpoint.peer_for(neighbour)));
+        self.to_notify = neighbours(&self.cluster.file, self.own);
+        self.to_notify.retain(|&neighbour| !endpoint.is_connected(endpoint.peer_for(neighbour)));
         (self.dial_at, self.backoff) = (Instant::now(), SHORTEST_BACKOFF);
     }
 
@@ -180,9 +180,9 @@ impl Gossip {
             self.progress = Progress::CaughtUp;
         }
 
-        if !self.untold.is_empty() && self.dial_at <= now {
+        if !self.to_notify.is_empty() && self.dial_at <= now {
             // Sending a datagram, even an empty one, dials a host that is not connected.
-            self.untold.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
+            self.to_notify.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
             (self.dial_at, self.backoff) = (now + self.backoff, (2 * self.backoff).min(LONGEST_BACKOFF));
         }
         if self.stamp().is_versioned() && self.store_time_at <= now {
@@ -195,7 +195,7 @@ impl Gossip {
 
     pub fn deadline(&self) -> Option<Instant> {
         let offer = if let Some(Fetch::Asked { until, .. }) = self.fetch { Some(until) } else { None };
-        let dial = (!self.untold.is_empty()).then_some(self.dial_at);
+        let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at);
         [offer, dial, store, self.awaited.as_ref().map(|it| it.1)].into_iter().flatten().min()
     }

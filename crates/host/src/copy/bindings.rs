@@ -7,14 +7,14 @@ use std::time::SystemTime;
 use statite_membrane::{Bindings, Bundle, LogLevel};
 use statite_protocol::{BundleHash, HostId, SessionId};
 
-use super::work::SharedStatus;
+use super::work::CopyStatus;
 use crate::bundles;
 use crate::dependencies::Dependencies;
 
 pub(super) struct HostBindings {
     pub dependencies: Arc<Dependencies>,
     pub session: SessionId,
-    pub status: Arc<SharedStatus>,
+    pub status: Arc<CopyStatus>,
     /// The crew when the copy was built. If none of them has a bundle, the copy is built again.
     pub peers: Vec<HostId>,
 }

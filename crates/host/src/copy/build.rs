@@ -8,20 +8,21 @@ use statite_transfer::{Base, Fetched};
 
 use super::bindings::HostBindings;
 use super::instance::Instance;
-use super::work::Seed;
+use super::work::InitialState;
 
 impl Instance {
-    pub fn build(&self, copy_spec: &CopySpec, seed: Seed) -> Result<Machine<Wasm>, String> {
+    pub fn build(&self, copy_spec: &CopySpec, initial: InitialState) -> Result<Machine<Wasm>, String> {
         // Compiling goes on while a base is still arriving.
-        let likely = matches!(seed, Seed::Fetch(_)).then(|| self.program(copy_spec.bundle).ok()).flatten();
-        let base = match seed {
-            Seed::Genesis => {
+        let likely =
+            matches!(initial, InitialState::Fetch(_)).then(|| self.program(copy_spec.bundle).ok()).flatten();
+        let base = match initial {
+            InitialState::Genesis => {
                 let program = self.program(self.first_bundle)?;
                 let app = Wasm::new(&program, self.bindings()).map_err(|error| error.to_string())?;
                 return Ok(Machine::new(app, BaseMetadata::default()));
             }
-            Seed::Base(position) => self.load(position)?,
-            Seed::Fetch(delivery) => {
+            InitialState::Base(position) => self.load(position)?,
+            InitialState::Fetch(delivery) => {
                 match self.fetch(|| delivery.recv()).map_err(|_| "its base did not arrive")? {
                     Fetched { kept: Some(base), .. } => base,
                     Fetched { position, .. } => self.load(position)?,
@@ -54,9 +55,9 @@ impl Instance {
             .map_err(|error| error.to_string())
     }
 
-    /// `at_hand` spares reading the bundle, if the base is of that version.
-    fn restore(&self, base: Base, at_hand: Option<Arc<Program>>) -> Result<Machine<Wasm>, String> {
-        let find = |bundle| match at_hand.filter(|program| program.bundle().hash() == bundle) {
+    /// `loaded` spares reading the bundle, if the base is of that version.
+    fn restore(&self, base: Base, loaded: Option<Arc<Program>>) -> Result<Machine<Wasm>, String> {
+        let find = |bundle| match loaded.filter(|program| program.bundle().hash() == bundle) {
             Some(program) => Ok(program),
             None => self.program(bundle),
         };

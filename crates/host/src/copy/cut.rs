@@ -9,13 +9,13 @@ use statite_membrane::Image;
 use statite_protocol::wire;
 use statite_transfer::Base;
 
-use super::work::{Progress, Work};
+use super::work::{CutProgress, Work};
 
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// What a cut needs of a copy.
-pub(super) trait Subject: Send + Sync {
-    fn take_on(self: Arc<Self>, job: Work);
+pub(super) trait CutSource: Send + Sync {
+    fn submit(self: Arc<Self>, job: Work);
     /// Whether it is waiting for another host's state.
     fn is_fetching(&self) -> bool;
 
@@ -23,7 +23,7 @@ pub(super) trait Subject: Send + Sync {
 }
 
 #[derive(Clone)]
-pub(crate) struct Cutter(pub(super) Weak<dyn Subject>);
+pub(crate) struct Cutter(pub(super) Weak<dyn CutSource>);
 
 impl Cutter {
     pub fn size(&self) -> u64 {
@@ -38,10 +38,10 @@ impl Cutter {
         loop {
             cut.copy().map_err(|error| error.to_string())?;
             match self.ask(|reply| Work::FinishCut(cut, reply))? {
-                Progress::Again(unfinished) => cut = unfinished,
-                Progress::Overtaken => return Err("the copy delta-synced while it was being cut".into()),
-                Progress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
-                Progress::Done(base_metadata, image) => {
+                CutProgress::Again(unfinished) => cut = unfinished,
+                CutProgress::Replaced => return Err("the copy delta-synced while it was being cut".into()),
+                CutProgress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
+                CutProgress::Done(base_metadata, image) => {
                     return Ok(Base {
                         position: base_metadata.position,
                         ledger: wire::encode(&base_metadata),
@@ -55,11 +55,11 @@ impl Cutter {
     fn ask<T>(&self, job: impl FnOnce(Sender<T>) -> Work) -> Result<T, String> {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let copy = self.0.upgrade().ok_or("the copy was discarded")?;
-        copy.clone().take_on(job(reply));
+        copy.clone().submit(job(reply));
         // A cut must not wait for a copy that is fetching: the transfer manager takes only a few cuts at a
         // time, and the host being fetched from may be waiting for one of them.
         while !copy.is_fetching() {
-            match answer.recv_timeout(LOOK_EVERY) {
+            match answer.recv_timeout(POLL_EVERY) {
                 Ok(answer) => return Ok(answer),
                 Err(RecvTimeoutError::Disconnected) => return Err("the copy was discarded".into()),
                 Err(RecvTimeoutError::Timeout) => {}
@@ -77,13 +77,13 @@ mod tests {
     use super::*;
 
     /// A copy that never gets to its jobs.
-    struct Occupied {
+    struct Stuck {
         jobs: Sender<Work>,
         fetching: AtomicBool,
     }
 
-    impl Subject for Occupied {
-        fn take_on(self: Arc<Self>, job: Work) {
+    impl CutSource for Stuck {
+        fn submit(self: Arc<Self>, job: Work) {
             self.jobs.send(job).unwrap();
         }
 
@@ -100,8 +100,8 @@ mod tests {
     #[test]
     fn a_cut_that_is_queued_behind_a_delta_sync_gives_up() {
         let (jobs, queue) = crossbeam_channel::unbounded();
-        let copy = Arc::new(Occupied { jobs, fetching: false.into() });
-        let cutter = Cutter(Arc::<Occupied>::downgrade(&copy));
+        let copy = Arc::new(Stuck { jobs, fetching: false.into() });
+        let cutter = Cutter(Arc::<Stuck>::downgrade(&copy));
         let (report, outcome) = crossbeam_channel::bounded(1);
         thread::spawn(move || report.send(cutter.cut(None).map(drop)));
 

@@ -11,13 +11,13 @@ use statite_protocol::{
 use statite_sys::give_way;
 
 use super::speed::{Governor, Stopwatch};
-use super::work::{Progress, SharedStatus, Work};
+use super::work::{CopyStatus, CutProgress, Work};
 use crate::dependencies::Dependencies;
 
 pub(super) struct Instance {
     pub dependencies: Arc<Dependencies>,
     pub session: SessionId,
-    pub status: Arc<SharedStatus>,
+    pub status: Arc<CopyStatus>,
     /// From the copy spec: the session's first version, and the hosts that bundles can be fetched from.
     pub first_bundle: BundleHash,
     pub peers: Vec<HostId>,
@@ -45,17 +45,17 @@ impl Instance {
         match work {
             Work::Free => self.runner.take_machine().and(None),
             _ if self.is_discarded() => None,
-            Work::Build(copy_spec, seed) => Some(self.runner.install(0, self.build(&copy_spec, seed))),
+            Work::Build(copy_spec, initial) => Some(self.runner.install(0, self.build(&copy_spec, initial))),
             Work::Job(job) => self.do_job(job),
             Work::BeginCut(reply) => {
                 reply.send(self.stop_for_cut(|machine| machine.app.begin_cut())?).ok().and(None)
             }
             Work::FinishCut(cut, reply) => {
                 let progress = self.stop_for_cut(|machine| match machine.app.finish_cut(cut) {
-                    Finish::Done(image) => Progress::Done(machine.base_metadata.clone().into(), image),
-                    Finish::Again(cut) => Progress::Again(cut),
-                    Finish::Foreign => Progress::Overtaken,
-                    Finish::Failed => Progress::Failed,
+                    Finish::Done(image) => CutProgress::Done(machine.base_metadata.clone().into(), image),
+                    Finish::Again(cut) => CutProgress::Again(cut),
+                    Finish::Foreign => CutProgress::Replaced,
+                    Finish::Failed => CutProgress::Failed,
                 });
                 reply.send(progress?).ok().and(None)
             }

@@ -21,23 +21,23 @@ use statite_protocol::{Batch, CopySpec, Input, Job, Order, SessionId};
 use statite_sys::Slices;
 
 pub(crate) use self::build::{bundle_of, restore};
+use self::cut::CutSource;
 pub(crate) use self::cut::Cutter;
-use self::cut::Subject;
 pub(crate) use self::donors::Donors;
 use self::instance::Instance;
 use self::pool::{Pool, PoolSettings, Task};
 use self::trials::Trials;
-pub(crate) use self::work::Seed;
-use self::work::{SharedStatus, Work};
+pub(crate) use self::work::InitialState;
+use self::work::{CopyStatus, Work};
 use crate::dependencies::Dependencies;
 use crate::mail::Mailbox;
 use crate::threads::Spawner;
 
 /// What is expected of a job that waits for a disk or another host.
-const LONG: Duration = Duration::from_secs(1);
+const BLOCKING_JOB_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Copies {
-    live: HashMap<SessionId, Arc<Shared>>,
+    live: HashMap<SessionId, Arc<LiveCopy>>,
     dependencies: Arc<Dependencies>,
     pools: Pools,
     donors: Arc<Donors>,
@@ -54,34 +54,34 @@ impl Copies {
         self.trials.start();
     }
 
-    pub fn build(&mut self, copy_spec: CopySpec, seed: Seed) {
+    pub fn build(&mut self, copy_spec: CopySpec, initial: InitialState) {
         let session = copy_spec.session;
         let instance = Instance::new(self.dependencies.clone(), &copy_spec);
-        let copy = Arc::new(Shared {
+        let copy = Arc::new(LiveCopy {
             pools: self.pools.clone(),
             mailbox: self.dependencies.mailbox.clone(),
-            agenda: Mutex::default(),
+            queue: Mutex::default(),
             status: instance.status.clone(),
             instance: instance.into(),
         });
-        copy.give(Work::Build(copy_spec, seed));
+        copy.enqueue(Work::Build(copy_spec, initial));
         self.donors.cutters.lock().insert(session, copy.cutter());
         self.live.insert(session, copy);
     }
 
     pub fn order(&self, session: SessionId, job: Job) {
-        self.live[&session].give(Work::Job(job));
+        self.live[&session].enqueue(Work::Job(job));
     }
 
     pub fn discard(&mut self, session: SessionId) {
         let Some(copy) = self.live.remove(&session) else { return };
         self.donors.cutters.lock().remove(&session);
         copy.status.discarded.store(true, Ordering::Relaxed);
-        copy.give(Work::Free);
+        copy.enqueue(Work::Free);
     }
 
     pub fn cutter(&self, session: SessionId) -> Option<Cutter> {
-        self.live.get(&session).map(Shared::cutter)
+        self.live.get(&session).map(LiveCopy::cutter)
     }
 
     /// Nothing that was asked above begins until this is called.
@@ -120,47 +120,47 @@ impl Pools {
 }
 
 #[derive(Default)]
-struct Agenda {
+struct WorkQueue {
     /// Bounded by the protocol, which waits for reports, and by one job for each cut.
     jobs: VecDeque<Work>,
     /// The copy is in a pool's queue, or being worked on.
     scheduled: bool,
     /// How long running an event and replaying an entry have lately taken.
-    pace: [Duration; 2],
+    time_per_item: [Duration; 2],
 }
 
-struct Shared {
+struct LiveCopy {
     pools: Pools,
     mailbox: Mailbox,
-    agenda: Mutex<Agenda>,
+    queue: Mutex<WorkQueue>,
     instance: Mutex<Instance>,
-    status: Arc<SharedStatus>,
+    status: Arc<CopyStatus>,
 }
 
-impl Shared {
+impl LiveCopy {
     fn cutter(self: &Arc<Self>) -> Cutter {
         Cutter(Arc::<Self>::downgrade(self))
     }
 
-    fn give(self: &Arc<Self>, job: Work) {
-        let mut agenda = self.agenda.lock();
-        agenda.jobs.push_back(job);
-        if !agenda.scheduled {
-            self.schedule(&mut agenda);
+    fn enqueue(self: &Arc<Self>, job: Work) {
+        let mut queue = self.queue.lock();
+        queue.jobs.push_back(job);
+        if !queue.scheduled {
+            self.schedule(&mut queue);
         }
     }
 
-    fn schedule(self: &Arc<Self>, agenda: &mut Agenda) {
-        agenda.scheduled = !agenda.jobs.is_empty();
-        let Some(job) = agenda.jobs.front() else { return };
+    fn schedule(self: &Arc<Self>, queue: &mut WorkQueue) {
+        queue.scheduled = !queue.jobs.is_empty();
+        let Some(job) = queue.jobs.front() else { return };
         let Pools { urgent, background } = &self.pools;
-        let expected = job.size().map(|(kind, count)| agenda.pace[kind] * count);
+        let expected = job.size().map(|(kind, count)| queue.time_per_item[kind] * count);
         let (pool, expected) = match (job, job.order()) {
             (_, Some(Order::Replay { eager: false, .. } | Order::Run(Batch { is_backlog: true, .. }))) => {
                 (background, expected)
             }
             (Work::Build(..) | Work::Free, _) | (_, Some(Order::DeltaSync { .. })) => {
-                (background, Some(LONG))
+                (background, Some(BLOCKING_JOB_TIME))
             }
             _ => (urgent, expected),
         };
@@ -168,32 +168,32 @@ impl Shared {
     }
 }
 
-impl Task for Shared {
+impl Task for LiveCopy {
     fn work(self: Arc<Self>) {
-        let Some(job) = self.agenda.lock().jobs.pop_front() else { return };
+        let Some(job) = self.queue.lock().jobs.pop_front() else { return };
         let (size, began) = (job.size(), Instant::now());
         let report = self.instance.lock().perform(job);
         let took = began.elapsed();
         report.into_iter().for_each(|report| self.mailbox.input(Input::Copy(report)));
 
-        let mut agenda = self.agenda.lock();
+        let mut queue = self.queue.lock();
         if let Some((kind, count)) = size {
             // One long turn, such as the first, must not be expected again for long.
             let latest = took / count;
-            agenda.pace[kind] = ((agenda.pace[kind] * 3 + latest) / 4).min(latest * 2);
+            queue.time_per_item[kind] = ((queue.time_per_item[kind] * 3 + latest) / 4).min(latest * 2);
         }
-        self.schedule(&mut agenda);
-        let more = agenda.scheduled;
-        drop(agenda);
+        self.schedule(&mut queue);
+        let more = queue.scheduled;
+        drop(queue);
         if more {
             self.pools.wake();
         }
     }
 }
 
-impl Subject for Shared {
-    fn take_on(self: Arc<Self>, job: Work) {
-        self.give(job);
+impl CutSource for LiveCopy {
+    fn submit(self: Arc<Self>, job: Work) {
+        self.enqueue(job);
         self.pools.wake();
     }
 

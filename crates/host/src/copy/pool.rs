@@ -44,7 +44,7 @@ struct State {
     queue: VecDeque<(Arc<dyn Task>, Duration)>,
     queued: Duration,
     /// Threads that will look at the queue in a moment: starting, or just woken.
-    coming: u32,
+    waking: u32,
     /// Threads at work, with the time by which each should have finished.
     working: Vec<(ThreadId, Instant)>,
     asleep: Vec<Thread>,
@@ -75,11 +75,11 @@ impl Pool {
         let Some(&(_, last)) = state.queue.back() else { return };
         let soon_free =
             |&&(_, done): &&(_, Instant)| done < now + longest_delay && now < done + longest_delay;
-        let hands = state.coming + state.working.iter().filter(soon_free).count() as u32;
-        if state.queued - last < longest_delay * hands {
+        let available = state.waking + state.working.iter().filter(soon_free).count() as u32;
+        if state.queued - last < longest_delay * available {
             return;
         }
-        state.coming += 1;
+        state.waking += 1;
         let sleeper = state.asleep.pop();
         drop(state);
         match sleeper {
@@ -96,7 +96,7 @@ impl Pool {
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
-            state.coming -= 1;
+            state.waking -= 1;
             while let Some((task, expected)) = state.queue.pop_front() {
                 let now = Instant::now();
                 state.queued -= expected;

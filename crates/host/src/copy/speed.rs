@@ -40,9 +40,9 @@ impl Governor {
         let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
         self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
         if self.owed >= LEAST_SLEEP {
-            let lay_down = Instant::now();
+            let slept_at = Instant::now();
             thread::sleep(Duration::from_secs_f64(self.owed));
-            self.owed = (self.owed - lay_down.elapsed().as_secs_f64()).max(-MOST_CREDIT);
+            self.owed = (self.owed - slept_at.elapsed().as_secs_f64()).max(-MOST_CREDIT);
         }
         Duration::from_secs_f64(worked + slower_by).max(least)
     }

@@ -16,7 +16,7 @@ use crate::threads::Spawner;
 const EMPTY_TURNS: u32 = 16;
 const LONG_TURNS: u32 = 4;
 /// A host this slow is not made to run any more of a trial.
-const ENOUGH: Duration = Duration::from_millis(5);
+const LONGEST_TRIAL_TURN: Duration = Duration::from_millis(5);
 /// An instance keeps a thread ticking, so an idle host lets it go.
 const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 
@@ -96,7 +96,7 @@ fn measure(Dependencies { environment, engine, .. }: &Dependencies, trial: &mut 
         trial.long_turn();
         statite_sys::give_way();
         long = long.min(governor.stretch(work, environment.speed(), Duration::ZERO));
-        if long > ENOUGH {
+        if long > LONGEST_TRIAL_TURN {
             break;
         }
     }

@@ -9,10 +9,10 @@ use statite_transfer::Fetched;
 
 /// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
 pub(crate) enum Work {
-    Build(CopySpec, Seed),
+    Build(CopySpec, InitialState),
     Job(Job),
     BeginCut(Sender<Cut>),
-    FinishCut(Cut, Sender<Progress>),
+    FinishCut(Cut, Sender<CutProgress>),
     /// Freeing an instance takes milliseconds, so the live thread must not do it.
     Free,
 }
@@ -22,7 +22,7 @@ impl Work {
         if let Self::Job(job) = self { Some(&job.order) } else { None }
     }
 
-    /// For turns: which of [`Agenda::pace`] applies, and how many times.
+    /// For turns: which of [`WorkQueue::time_per_item`] applies, and how many times.
     pub fn size(&self) -> Option<(usize, u32)> {
         match self.order()? {
             Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
@@ -32,25 +32,25 @@ impl Work {
     }
 }
 
-pub(crate) enum Seed {
+pub(crate) enum InitialState {
     Genesis,
     Base(Position),
     /// Closed without a message if the fetch fails.
     Fetch(Receiver<Fetched>),
 }
 
-pub(crate) enum Progress {
+pub(crate) enum CutProgress {
     Done(Box<BaseMetadata>, Image),
     Again(Cut),
     /// A delta sync has replaced the state that was being copied.
-    Overtaken,
+    Replaced,
     /// A turn has failed, so the state is not that of any position in the log.
     Failed,
 }
 
 /// What can be known of a copy without waiting for the job that it is doing.
 #[derive(Default)]
-pub(super) struct SharedStatus {
+pub(super) struct CopyStatus {
     /// The copy is waiting for another host's state.
     pub fetching: AtomicBool,
     pub discarded: AtomicBool,

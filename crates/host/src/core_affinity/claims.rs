@@ -5,26 +5,26 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 /// The share of the time that a live thread must be running to keep its claim. Making one takes twice that.
-const BUSY: f32 = 0.06;
+const LEAST_BUSY: f32 = 0.06;
 /// The same for how much of the time the cores that cannot be claimed must be idle.
-const ROOM: f32 = 0.1;
+const LEAST_IDLE: f32 = 0.1;
 
 pub(super) struct Claims<'a> {
     prefix: &'a str,
     claimable: &'a [usize],
-    is_deserving: bool,
+    qualifies: bool,
     /// The socket holds the core's name, so the claim ends with the process however that ends.
     held: Option<(usize, UnixDatagram)>,
 }
 
 impl<'a> Claims<'a> {
     pub fn new(prefix: &'a str, claimable: &'a [usize]) -> Self {
-        Self { prefix, claimable, is_deserving: false, held: None }
+        Self { prefix, claimable, qualifies: false, held: None }
     }
 
     /// Whether this host would have a core, if there were one to claim.
-    pub fn is_deserving(&self) -> bool {
-        self.is_deserving
+    pub fn qualifies(&self) -> bool {
+        self.qualifies
     }
 
     pub fn own(&self) -> Option<usize> {
@@ -36,13 +36,13 @@ impl<'a> Claims<'a> {
         self.claimable.contains(&core) && answers().is_ok()
     }
 
-    /// `busy` and `room` are shares of the time since the last review.
-    pub fn review(&mut self, busy: f32, room: f32) {
+    /// `busy` and `idle` are shares of the time since the last review.
+    pub fn review(&mut self, busy: f32, idle: f32) {
         let held = self.held.take();
-        let bar = if self.is_deserving { 1.0 } else { 2.0 };
-        self.is_deserving = busy > bar * BUSY && room > bar * ROOM;
+        let factor = if self.qualifies { 1.0 } else { 2.0 };
+        self.qualifies = busy > factor * LEAST_BUSY && idle > factor * LEAST_IDLE;
         let take = |&core: &usize| Some((core, UnixDatagram::bind_addr(&self.name(core).ok()?).ok()?));
-        if self.is_deserving {
+        if self.qualifies {
             self.held = held.or_else(|| self.claimable.iter().find_map(take));
         }
     }
@@ -56,8 +56,8 @@ impl<'a> Claims<'a> {
 mod tests {
     use super::*;
 
-    fn after(claims: &mut Claims, busy: f32, room: f32) -> Option<usize> {
-        claims.review(busy, room);
+    fn after(claims: &mut Claims, busy: f32, idle: f32) -> Option<usize> {
+        claims.review(busy, idle);
         claims.own()
     }
 
@@ -67,7 +67,7 @@ mod tests {
         let [mut a, mut b, mut c] = [(); 3].map(|()| Claims::new(&prefix, &[4, 5]));
         assert_eq!(after(&mut a, 0.01, 0.5), None);
         assert_eq!([&mut a, &mut b, &mut c].map(|host| after(host, 0.3, 0.5)), [Some(4), Some(5), None]);
-        assert!(c.is_deserving() && c.is_taken(4) && !c.is_taken(6));
+        assert!(c.qualifies() && c.is_taken(4) && !c.is_taken(6));
         drop(a);
         assert_eq!(after(&mut c, 0.3, 0.5), Some(4));
     }
@@ -76,7 +76,7 @@ mod tests {
     fn a_full_machine_takes_the_core_back_until_it_has_clearly_more_room() {
         let prefix = format!("statite-test-{}-full", std::process::id());
         let mut host = Claims::new(&prefix, &[0]);
-        let claimed = [0.5, 0.15, 0.05, 0.15, 0.25].map(|room| after(&mut host, 0.3, room).is_some());
+        let claimed = [0.5, 0.15, 0.05, 0.15, 0.25].map(|idle| after(&mut host, 0.3, idle).is_some());
         assert_eq!(claimed, [true, true, false, false, true]);
     }
 }

@@ -22,11 +22,11 @@ use crate::machine::idle_ticks;
 
 /// With fewer, none can be spared.
 const LEAST_CORES: usize = 8;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// The same on a host that has nothing to do.
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A live thread that runs for less of the time than this has nothing to do.
-const IDLE: f32 = 0.003;
+const IDLE_BELOW: f32 = 0.003;
 
 /// Keeps the calling thread off the cores that hosts which were given the same ones may claim.
 pub fn keep_off_live_cores() {
@@ -45,21 +45,21 @@ pub(crate) fn start(live: Pid) -> io::Result<()> {
 fn serve(live: Pid, cores: &[usize]) -> Option<()> {
     let (claimable, others) = divide(cores);
     let mut claims = Claims::new("statite-core", claimable);
-    let (mut looked_at, mut ran, mut idle) = (Instant::now(), Duration::ZERO, None);
+    let (mut reviewed_at, mut ran, mut idle) = (Instant::now(), Duration::ZERO, None);
     let (mut affinity, mut pause) = (Affinity { own: None, open: cores.to_vec() }, IDLE_INTERVAL);
     let mut watchdog = StallWatchdog::new(live)?;
     prefer(Slices::Short);
     loop {
-        if claims.is_deserving() {
+        if claims.qualifies() {
             watchdog.watch(pause, affinity.home(), &affinity.open);
         } else {
             thread::sleep(pause);
         }
-        let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+        let span = std::mem::replace(&mut reviewed_at, Instant::now()).elapsed();
         let ran_before = std::mem::replace(&mut ran, time_run_by(live.as_raw_nonzero().get())?);
         let busy = (ran - ran_before).div_duration_f32(span);
-        let is_idle = busy < IDLE && !claims.is_deserving();
-        pause = if is_idle { IDLE_INTERVAL } else { LOOK_EVERY };
+        let is_idle = busy < IDLE_BELOW && !claims.qualifies();
+        pause = if is_idle { IDLE_INTERVAL } else { REVIEW_EVERY };
         let table = if is_idle { None } else { fs::read_to_string("/proc/stat").ok() };
         let idle_before = std::mem::replace(&mut idle, table.map(|table| idle_time(&table, others)));
         let Some((now, before)) = idle.zip(idle_before) else { continue };

@@ -16,7 +16,7 @@ use super::cpu_set::confine;
 
 const POLL_EVERY: Duration = Duration::from_micros(800);
 /// A thread that has only just been woken is running after this long.
-const WAKING: Duration = Duration::from_micros(250);
+const WAKE_UP_TIME: Duration = Duration::from_micros(250);
 /// How long the intruder is given to finish.
 const RETURN_AFTER: Duration = Duration::from_millis(15);
 
@@ -53,7 +53,7 @@ impl StallWatchdog {
         if self.has_run() || !self.wants_to_run() {
             return false;
         }
-        sleep(WAKING);
+        sleep(WAKE_UP_TIME);
         !self.has_run()
     }
 

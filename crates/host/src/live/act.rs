@@ -7,7 +7,7 @@ use statite_protocol::wire::{self, HostMessage, MemberMessage, PeerBody, PeerMes
 use statite_protocol::{Action, ClientId, CopySpec, HostId, Notice, Origin, SessionId, SiteRoute, Time};
 
 use super::Live;
-use crate::copy::Seed;
+use crate::copy::InitialState;
 
 /// A lost packet holds up only those sessions that share its lane.
 const LANES: u8 = 16;
@@ -46,12 +46,12 @@ impl Live {
             Action::DropBase { session, base } => self.transfers.delete(session, base),
             Action::PrepareBundle { session, bundle, peers } => self.bundles.prepare(session, bundle, peers),
             Action::Forget { session } => {
-                self.callers.forget(session);
+                self.service_callers.forget(session);
                 self.planner.forget(session);
             }
             Action::Call { session, term, call, not_after } => {
                 let not_after = self.clock.instant(not_after).unwrap_or_else(Instant::now);
-                self.callers.call(session, self.driver.bundle_of(session), term, call, not_after)
+                self.service_callers.call(session, self.driver.bundle_of(session), term, call, not_after)
             }
             Action::Plan { session, situation } => {
                 self.planner.plan(session, situation);
@@ -117,12 +117,12 @@ impl Live {
     }
 
     fn build(&mut self, copy_spec: CopySpec) {
-        let seed = match copy_spec.from {
-            Origin::Genesis => Seed::Genesis,
-            Origin::Base(position) => Seed::Base(position),
-            Origin::Fetch => Seed::Fetch(self.transfers.watch_fetch(copy_spec.session)),
+        let initial = match copy_spec.from {
+            Origin::Genesis => InitialState::Genesis,
+            Origin::Base(position) => InitialState::Base(position),
+            Origin::Fetch => InitialState::Fetch(self.transfers.watch_fetch(copy_spec.session)),
         };
-        self.callers.add(copy_spec.session, &copy_spec.spec);
-        self.copies.build(copy_spec, seed);
+        self.service_callers.add(copy_spec.session, &copy_spec.spec);
+        self.copies.build(copy_spec, initial);
     }
 }

@@ -6,33 +6,33 @@
 
 use std::time::{Duration, Instant};
 
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const SAMPLE_EVERY: Duration = Duration::from_millis(200);
 const STEP: Duration = Duration::from_micros(100);
 const LONGEST: Duration = Duration::from_micros(1200);
 /// How long the thread may wait for a core for each second that it runs, before rounds are spread out, and
 /// how little it must wait before they close up again.
-const CROWDED: f32 = 0.8;
-const ROOMY: f32 = 0.4;
+const WIDEN_ABOVE: f32 = 0.8;
+const NARROW_BELOW: f32 = 0.4;
 /// Less waiting than this between two looks is chance, however little work there was.
 const LEAST_WAIT: Duration = Duration::from_millis(15);
 
 pub(super) struct Cadence {
     least: Duration,
     interval: Duration,
-    look_at: Instant,
+    sample_at: Instant,
     /// How long the thread had run, and waited to, at the last look.
     times: [Duration; 2],
 }
 
 impl Cadence {
     pub fn new(least: Duration) -> Self {
-        Self { least, interval: least, look_at: Instant::now(), times: Default::default() }
+        Self { least, interval: least, sample_at: Instant::now(), times: Default::default() }
     }
 
     /// Ends a round. Nothing can wake this sleep, which also saves every sender the cost of trying.
-    pub fn rest(&mut self, began: Instant) {
-        if began >= self.look_at {
-            self.look_at = began + LOOK_EVERY;
+    pub fn sleep_until_next_round(&mut self, began: Instant) {
+        if began >= self.sample_at {
+            self.sample_at = began + SAMPLE_EVERY;
             times_of_this_thread().into_iter().for_each(|times| self.adapt(times));
         }
         std::thread::sleep(self.interval.saturating_sub(began.elapsed()));
@@ -41,9 +41,9 @@ impl Cadence {
     fn adapt(&mut self, times: [Duration; 2]) {
         let before = std::mem::replace(&mut self.times, times);
         let [ran, waited] = [0, 1].map(|which| times[which].saturating_sub(before[which]));
-        if waited > ran.mul_f32(CROWDED).max(LEAST_WAIT) {
+        if waited > ran.mul_f32(WIDEN_ABOVE).max(LEAST_WAIT) {
             self.interval = (self.interval + STEP).min(LONGEST).max(self.least);
-        } else if waited < ran.mul_f32(ROOMY).max(LEAST_WAIT / 4) {
+        } else if waited < ran.mul_f32(NARROW_BELOW).max(LEAST_WAIT / 4) {
             self.interval = self.interval.saturating_sub(STEP).max(self.least);
         }
     }
@@ -62,8 +62,8 @@ mod tests {
     #[test]
     fn rounds_spread_out_while_cores_are_scarce_and_close_up_afterwards() {
         let mut cadence = Cadence::new(STEP);
-        let mut after = |looks, ran, waited| {
-            for _ in 0..looks {
+        let mut after = |samples, ran, waited| {
+            for _ in 0..samples {
                 let [had_run, had_waited] = cadence.times;
                 cadence.adapt([
                     had_run + Duration::from_millis(ran),

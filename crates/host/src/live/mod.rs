@@ -23,14 +23,14 @@ use statite_sys::{Slices, prefer};
 
 use self::cadence::Cadence;
 use crate::admin_handler::AdminHandler;
-use crate::bundles::BundleKeeper;
+use crate::bundles::BundleManager;
 use crate::clock::Clock;
 use crate::config::Tuning;
 use crate::configuration::{Configurator, Gossip};
 use crate::copy::Copies;
 use crate::mail::Mail;
 use crate::planner::Planner;
-use crate::service::Callers;
+use crate::service::ServiceCallers;
 use crate::siblings::Siblings;
 use crate::telemetry::{LiveStats, Telemetry};
 use crate::transfers::Transfers;
@@ -46,10 +46,10 @@ pub(crate) struct Live {
     pub clients: HashMap<(SessionId, ClientId), Grant>,
     pub inbox: Receiver<Mail>,
     pub log: Arc<Log>,
-    pub bundles: BundleKeeper,
+    pub bundles: BundleManager,
     pub copies: Copies,
     pub transfers: Transfers,
-    pub callers: Callers,
+    pub service_callers: ServiceCallers,
     pub planner: Planner,
     pub siblings: Siblings,
     pub admin_handler: AdminHandler,
@@ -85,7 +85,7 @@ impl Live {
             // What is posted from here on has woken the endpoint, and waits for the next round.
             for _ in 0..self.inbox.len() {
                 let Ok(mail) = self.inbox.try_recv() else { break };
-                self.open(clock.now(), mail);
+                self.on_mail(clock.now(), mail);
             }
             self.follow_configuration(began);
             if let Some(ticket) = submitter.as_mut().and_then(Submitter::finish) {
@@ -108,7 +108,7 @@ impl Live {
             if began.elapsed() > SLOW_ROUND {
                 tracing::warn!(took = ?began.elapsed(), "a round of the live thread was slow");
             }
-            cadence.rest(began);
+            cadence.sleep_until_next_round(began);
         }
         Ok(())
     }
@@ -119,11 +119,11 @@ impl Live {
         self.log.submitter().inspect_err(refused).ok()
     }
 
-    fn open(&mut self, now: Time, mail: Mail) {
+    fn on_mail(&mut self, now: Time, mail: Mail) {
         match mail {
             Mail::Input(input) => self.driver.handle(now, input),
             Mail::DiskFailing(failing) => self.driver.set_disk_failing(failing),
-            Mail::DiskCramped(cramped) => self.driver.set_disk_cramped(cramped),
+            Mail::DiskNearlyFull(nearly_full) => self.driver.set_disk_cramped(nearly_full),
             // An operator that has gone no longer cares.
             Mail::Answer { to, reply } => _ = self.endpoint.send(to, LANE, reply),
             Mail::Uploaded { by, spec } => {
@@ -133,7 +133,7 @@ impl Live {
             Mail::Reconfigured => self.reconfigure(now),
             Mail::OfferHandled => self.gossip.on_offer_handled(),
             Mail::Offer { to, offer } => _ = self.endpoint.send(to, gossip::LANE, offer),
-            Mail::Examine(reply) => _ = reply.try_send(self.live_stats(now)),
+            Mail::GetStats(reply) => _ = reply.try_send(self.live_stats(now)),
             Mail::LeaveWithin(time) => self.driver.leave_within(now, time),
         }
     }

@@ -14,7 +14,7 @@ impl Live {
         match event {
             Event::Datagram { bytes, .. } if bytes.is_empty() => {}
             Event::Message { from, bytes, .. } | Event::Datagram { from, bytes, .. } => {
-                self.hear(now, from, &bytes)
+                self.on_message(now, from, &bytes)
             }
             Event::Rejected { host, reason } => {
                 tracing::warn!("host {} {reason}", host.number());
@@ -24,20 +24,20 @@ impl Live {
             Event::Disconnected(peer) => {
                 self.gossip.on_disconnected(peer, &mut self.endpoint);
                 if let Peer::Client(grant) = peer {
-                    self.dismiss(now, grant);
+                    self.drop_client(now, grant);
                 }
             }
         }
     }
 
     /// The session forgets that a client is there, until it is heard again.
-    pub(super) fn dismiss(&mut self, now: Time, grant: Grant) {
+    pub(super) fn drop_client(&mut self, now: Time, grant: Grant) {
         let (session, client) = named_by(grant);
         self.clients.remove(&(session, client));
         self.driver.handle(now, Input::Client { session, client, message: wire::ClientMessage::Goodbye });
     }
 
-    pub(super) fn hear(&mut self, now: Time, from: Peer, bytes: &Bytes) {
+    pub(super) fn on_message(&mut self, now: Time, from: Peer, bytes: &Bytes) {
         if let Some(message) = gossip::Message::decode(bytes) {
             return self.gossip.on_message(from, message, &mut self.endpoint);
         }

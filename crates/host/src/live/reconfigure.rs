@@ -19,14 +19,14 @@ impl Live {
             // These were heard while the host was alone.
             Vec::from_iter(self.clients.values().copied())
                 .into_iter()
-                .for_each(|it| self.dismiss(self.clock.now(), it));
+                .for_each(|it| self.drop_client(self.clock.now(), it));
         }
         if !self.early_calls.is_empty() && self.gossip.admits_operators() {
             // This closes the connections of those that are revoked.
             self.endpoint.flush();
             for (operator, call) in std::mem::take(&mut self.early_calls) {
                 if self.endpoint.is_connected(operator) {
-                    self.hear(self.clock.now(), operator, &call);
+                    self.on_message(self.clock.now(), operator, &call);
                 }
             }
         }
@@ -46,7 +46,7 @@ impl Live {
         self.planner.reconfigure(&cluster);
         self.siblings.set_cells(cluster.file.book.cells());
         let revoked = self.clients.values().copied().filter(|&grant| cluster.file.revoked.has_client(grant));
-        Vec::from_iter(revoked).into_iter().for_each(|grant| self.dismiss(now, grant));
+        Vec::from_iter(revoked).into_iter().for_each(|grant| self.drop_client(now, grant));
         self.driver.status(now).sessions.iter().for_each(|held| self.log_revocations(now, held.session));
     }
 

@@ -18,15 +18,15 @@ use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
 
-pub(crate) struct Callers {
-    sessions: HashMap<SessionId, (Arc<Line>, Worker)>,
+pub(crate) struct ServiceCallers {
+    sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
     bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
     spawner: Spawner,
 }
 
-struct Line {
+struct SessionCaller {
     spec: Arc<SessionSpec>,
     bundles: Bundles,
     /// Holds `None` if the manifest grants no service.
@@ -35,7 +35,7 @@ struct Line {
     failing: AtomicBool,
 }
 
-impl Callers {
+impl ServiceCallers {
     pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox, spawner: &Spawner) -> Self {
         Self { sessions: HashMap::new(), bundles, telemetry, mailbox, spawner: spawner.clone() }
     }
@@ -43,8 +43,8 @@ impl Callers {
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
         self.sessions.entry(session).or_insert_with(|| {
             let (spec, bundles) = (spec.clone(), self.bundles.clone());
-            let line = Line { spec, bundles, service: OnceLock::new(), failing: false.into() };
-            (line.into(), Worker::new("service", &self.spawner))
+            let caller = SessionCaller { spec, bundles, service: OnceLock::new(), failing: false.into() };
+            (caller.into(), Worker::new("service", &self.spawner))
         });
     }
 
@@ -63,13 +63,13 @@ impl Callers {
     ) {
         let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         let report = move |answer| mailbox.input(Input::Service { session, term, answer });
-        let Some(((line, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
+        let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
             return report(ServiceAnswer::Failed);
         };
-        let line = line.clone();
+        let caller = caller.clone();
         worker.run(move || {
-            let outcome = line.call(&bundle, term, &call, not_after);
-            let was_failing = line.failing.swap(outcome.is_err(), Ordering::Relaxed);
+            let outcome = caller.call(&bundle, term, &call, not_after);
+            let was_failing = caller.failing.swap(outcome.is_err(), Ordering::Relaxed);
             let answer = outcome.unwrap_or_else(|why| {
                 if !was_failing {
                     tracing::warn!(%session, %term, why, "calling the app's service until it answers");
@@ -83,7 +83,7 @@ impl Callers {
     }
 }
 
-impl Line {
+impl SessionCaller {
     fn call(
         &self,
         bundle: &BundleHash,

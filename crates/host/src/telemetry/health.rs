@@ -22,7 +22,7 @@ pub(crate) struct LiveStats {
 }
 
 /// What is wrong with this host, if anything is.
-pub(crate) fn complaint(live_stats: Option<&LiveStats>) -> Option<String> {
+pub(crate) fn health_problem(live_stats: Option<&LiveStats>) -> Option<String> {
     match live_stats {
         None => Some("the live thread does not answer".into()),
         Some(live_stats) if live_stats.disk_failing => Some("the log's disk is full or failing".into()),

@@ -13,7 +13,7 @@ use statite_protocol::wire::{Duty, Role, State};
 use statite_protocol::{Notice, Term};
 use statite_sky::ProcessId;
 
-use super::health::{LiveStats, complaint};
+use super::health::{LiveStats, health_problem};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
@@ -98,7 +98,7 @@ impl Metrics {
         registry.register("process", "Which host and cell this process is", Info::new(labels));
         self.register_counts(&mut registry);
         registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
-        let healthy = i64::from(complaint(live_stats).is_none());
+        let healthy = i64::from(health_problem(live_stats).is_none());
         registry.register("healthy", "Whether /health answers 200", ConstGauge::new(healthy));
         live_stats.inspect(|live_stats| register_live_stats(&mut registry, live_stats));
         let mut text = String::new();

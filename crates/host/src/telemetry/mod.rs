@@ -11,7 +11,7 @@ use statite_membrane::LogLevel;
 use statite_protocol::{Notice, SessionId};
 
 use self::feed::Feed;
-pub(crate) use self::health::{LiveStats, complaint, unknown_site};
+pub(crate) use self::health::{LiveStats, health_problem, unknown_site};
 use self::metrics::Metrics;
 use crate::clock::Clock;
 use crate::environment::Environment;

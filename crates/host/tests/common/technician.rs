@@ -22,7 +22,7 @@ pub struct Technician {
     /// Every host that has served the session, in order.
     pub hosts: Vec<HostId>,
     pub outputs: Vec<Bytes>,
-    tired: Arc<AtomicBool>,
+    stop: Arc<AtomicBool>,
     sender: JoinHandle<()>,
     reference: Reference,
     sink: Sink,
@@ -49,17 +49,17 @@ impl Technician {
             cell: <_>::default(),
         });
         let session = Arc::new(Session::open(cluster, token, Options::default()).unwrap());
-        let (tired, gap) = (Arc::<AtomicBool>::default(), Duration::from_secs_f64(1.0 / settings.input_rate));
-        let (theirs, is_tired) = (session.clone(), tired.clone());
+        let (stop, gap) = (Arc::<AtomicBool>::default(), Duration::from_secs_f64(1.0 / settings.input_rate));
+        let (theirs, should_stop) = (session.clone(), stop.clone());
         let sender = thread::spawn(move || {
             let mut number = Seq(1);
-            while !is_tired.load(Relaxed) && theirs.send(payload(number)).is_ok() {
+            while !should_stop.load(Relaxed) && theirs.send(payload(number)).is_ok() {
                 number = number.next();
                 thread::sleep(gap);
             }
         });
         let reference = Reference::new(bundle, settings).unwrap();
-        Self { id, session, hosts: Vec::new(), outputs: Vec::new(), tired, sender, reference, sink }
+        Self { id, session, hosts: Vec::new(), outputs: Vec::new(), stop, sender, reference, sink }
     }
 
     /// Takes events until `done`.
@@ -91,7 +91,7 @@ impl Technician {
 
     /// Asserts that every output, every effect and the final state are those of the reference run.
     pub fn finish(mut self) {
-        self.tired.store(true, Relaxed);
+        self.stop.store(true, Relaxed);
         self.work_until("the last input is offered", |me| me.sender.is_finished());
         let last = self.session.send(FINAL_INPUT).unwrap();
         let is_final = |output: &Bytes| matches!(Output::parse(output).unwrap().kind, Kind::Final { .. });

@@ -67,7 +67,7 @@ impl Endpoint {
                 Ok(Control::Renewed(hash))
                     if blake3::hash(self.config.credential.certificate.bytes()) == hash =>
                 {
-                    self.links.get_mut(handle).owes_renewal = false;
+                    self.links.get_mut(handle).renewal_pending = false;
                 }
                 Ok(Control::Renewed(_)) | Err(_) => {}
             }
@@ -76,7 +76,7 @@ impl Endpoint {
 
     fn on_time(&mut self, handle: ConnectionHandle, clock: SystemTime, agreed: Option<SystemTime>) {
         let Some(host) =
-            self.links.get(handle).proof.as_ref().and_then(|it| self.other_clock(&it.certificate))
+            self.links.get(handle).peer_info.as_ref().and_then(|it| self.other_clock(&it.certificate))
         else {
             return;
         };
@@ -84,11 +84,11 @@ impl Endpoint {
         if clock.max(agreed.unwrap_or(clock)) > SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 40) {
             return;
         }
-        let proof = self.links.get_mut(handle).proof.as_mut().expect("it was there just now");
-        proof.has_told_time = true;
-        let (certificate, at) = (proof.certificate.clone(), Instant::now());
+        let peer_info = self.links.get_mut(handle).peer_info.as_mut().expect("it was there just now");
+        peer_info.has_told_time = true;
+        let (certificate, at) = (peer_info.certificate.clone(), Instant::now());
         let reading = |time| Reading { time, at };
-        self.config.shared.hear_time(Report {
+        self.config.shared.on_time_report(Report {
             host,
             certificate,
             clock: reading(clock),
@@ -107,18 +107,18 @@ impl Endpoint {
 
     fn on_renewal(&mut self, handle: ConnectionHandle, certificate: &[u8], signature: &[u8], now: Instant) {
         let (link, trust) = (self.links.get_mut(handle), &self.config.trust);
-        let Some(proof) = &mut link.proof else { return };
-        if proof.renewal_checked_at.is_some_and(|at| now < at + LEAST_RENEWAL_INTERVAL) {
+        let Some(peer_info) = &mut link.peer_info else { return };
+        if peer_info.renewal_checked_at.is_some_and(|at| now < at + LEAST_RENEWAL_INTERVAL) {
             return;
         }
-        proof.renewal_checked_at = Some(now);
+        peer_info.renewal_checked_at = Some(now);
         let is_proved = |new: &Certificate| {
-            new.identity == proof.certificate.identity
+            new.identity == peer_info.certificate.identity
                 && trust.has_issued(new)
                 && tls::renewal_challenge(&link.quic).is_some_and(|it| new.has_signed(&it, signature))
         };
         if let Some(new) = Certificate::parse(certificate).filter(is_proved) {
-            proof.certificate = new;
+            peer_info.certificate = new;
             self.review_by(now);
             self.send_control(handle, &Control::Renewed(blake3::hash(certificate).into()));
         }

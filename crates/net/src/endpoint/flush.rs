@@ -5,7 +5,7 @@ use std::time::Instant;
 use quinn_proto::ConnectionHandle;
 
 use super::Endpoint;
-use super::lifecycle::{Ending, handshake_deadline};
+use super::lifecycle::{CloseReason, handshake_deadline};
 use crate::link::Stage;
 
 impl Endpoint {
@@ -16,8 +16,8 @@ impl Endpoint {
         self.links.touch_due(now);
         self.flush_links(now);
         // Handshakes are slow, so they come after whatever is waiting to leave.
-        if self.calling.due.is_some_and(|due| due <= now) {
-            self.keep_calling(now);
+        if self.pending_dials.due.is_some_and(|due| due <= now) {
+            self.dial_pending(now);
         }
         self.admit(now);
         self.flush_links(now);
@@ -32,8 +32,8 @@ impl Endpoint {
     fn flush_link(&mut self, handle: ConnectionHandle, now: Instant) {
         let link = self.links.get_mut(handle);
         let handshake = handshake_deadline(link);
-        if handshake.is_some_and(|deadline| deadline <= now) || !link.keep_watch(now) {
-            return self.end(handle, Ending::Lost, now);
+        if handshake.is_some_and(|deadline| deadline <= now) || !link.probe_if_due(now) {
+            return self.end(handle, CloseReason::Lost, now);
         }
         link.follow_peer(&mut self.socket, now);
         if link.quic.poll_timeout().is_some_and(|deadline| deadline <= now) {

@@ -14,7 +14,7 @@ use statite_sky::ProcessId;
 use super::route::Route;
 use super::{Endpoint, SendError};
 use crate::address::Plane;
-use crate::congestion::Gauge;
+use crate::congestion::AckState;
 use crate::event::{Event, Peer};
 use crate::identity::Identity;
 use crate::lanes::Malformed;
@@ -26,20 +26,20 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a host is called after the owner last asked for it.
-const CALLING_TIME: Duration = Duration::from_secs(1);
+const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
 /// A host that calls this soon after we connected was dialling at the same time; later, it has lost
 /// the connection that we still hold.
-const CROSSING_TIME: Duration = Duration::from_secs(1);
+const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
 /// The hosts being called, which `flush` visits when `due` has come.
 #[derive(Default)]
-pub(super) struct Calling {
+pub(super) struct PendingDials {
     hosts: Vec<ProcessId>,
     pub due: Option<Instant>,
 }
 
-impl Calling {
+impl PendingDials {
     fn add(&mut self, host: ProcessId, due: Instant) {
         if !self.hosts.contains(&host) {
             self.hosts.push(host);
@@ -48,12 +48,12 @@ impl Calling {
     }
 }
 
-pub(super) enum Ending {
+pub(super) enum CloseReason {
     Lost,
     Rejected(Rejection),
 }
 
-impl From<Malformed> for Ending {
+impl From<Malformed> for CloseReason {
     fn from(_: Malformed) -> Self {
         Self::Lost
     }
@@ -81,21 +81,21 @@ impl Endpoint {
         };
         if let (None, Some(host)) = (route.current(), process) {
             route.wanted_at = Instant::now();
-            self.calling.add(host, route.dial_after);
+            self.pending_dials.add(host, route.dial_after);
         }
         Ok(route)
     }
 
-    pub(super) fn keep_calling(&mut self, now: Instant) {
-        for host in std::mem::take(&mut self.calling).hosts {
-            if let Some(again) = self.call(host, now) {
-                self.calling.add(host, again);
+    pub(super) fn dial_pending(&mut self, now: Instant) {
+        for host in std::mem::take(&mut self.pending_dials).hosts {
+            if let Some(again) = self.dial_if_due(host, now) {
+                self.pending_dials.add(host, again);
             }
         }
     }
 
     /// Dials if that is due. Returns when to look again, unless the host is connected or given up.
-    fn call(&mut self, host: ProcessId, now: Instant) -> Option<Instant> {
+    fn dial_if_due(&mut self, host: ProcessId, now: Instant) -> Option<Instant> {
         let peer = self.peer_for(host);
         let route = self.routes.get_mut(&peer).filter(|route| route.current().is_none())?;
         if now < route.dial_after {
@@ -105,7 +105,7 @@ impl Endpoint {
         let answering = route.attempts.iter().map(|&handle| self.links.get(handle)).any(|link| {
             link.stage == Stage::Dialling { host, heard: true } && now < link.since + ANSWER_TIMEOUT
         });
-        if now < route.wanted_at + CALLING_TIME && !answering {
+        if now < route.wanted_at + KEEP_DIALLING_FOR && !answering {
             self.dial(host, now);
         } else if route.attempts.is_empty() {
             if !route.is_empty() {
@@ -119,13 +119,13 @@ impl Endpoint {
 
     fn dial(&mut self, host: ProcessId, now: Instant) {
         let Some(address) = self.config.book.address(host, self.config.plane) else { return };
-        let gauge = Arc::new(Gauge::default());
+        let ack_state = Arc::new(AckState::default());
         let mut config = ClientConfig::new(self.dialling.clone());
-        config.transport_config(self.config.quic_transport(gauge.clone()));
+        config.transport_config(self.config.quic_transport(ack_state.clone()));
         match self.quic.connect(now, config, address, &Identity::Host(host).dns_name()) {
             Ok((handle, quic)) => {
                 self.links
-                    .insert(handle, Link::new(quic, gauge, Stage::Dialling { host, heard: false }, now));
+                    .insert(handle, Link::new(quic, ack_state, Stage::Dialling { host, heard: false }, now));
                 self.routes.entry(self.peer_for(host)).and_modify(|route| route.attempts.push(handle));
             }
             Err(error) => tracing::warn!(%host, %address, %error, "cannot dial"),
@@ -133,10 +133,10 @@ impl Endpoint {
     }
 
     /// Takes a connection into use once its peer has been accepted.
-    pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
-        let proof = self.links.get(handle).proof.as_ref();
-        let identity = proof.map(|it| it.certificate.identity).filter(|&it| self.admits(it));
-        let peer = match identity.ok_or(Ending::Lost)? {
+    pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
+        let peer_info = self.links.get(handle).peer_info.as_ref();
+        let identity = peer_info.map(|it| it.certificate.identity).filter(|&it| self.admits(it));
+        let peer = match identity.ok_or(CloseReason::Lost)? {
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
             Identity::Forwarder { site, .. } => Peer::Forwarder(site),
@@ -149,7 +149,7 @@ impl Endpoint {
         match link.stage {
             Stage::Accepting => self.handshakes -= 1,
             Stage::Dialling { host, .. } if identity == Some(Identity::Host(host)) => {}
-            _ => return Err(Ending::Lost),
+            _ => return Err(CloseReason::Lost),
         }
         (link.stage, link.since) = (Stage::Open(peer), now);
 
@@ -159,13 +159,13 @@ impl Endpoint {
         route.open.push(handle);
         match peer {
             Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
-                replaced.retain(|&old| self.links.get(old).since + CROSSING_TIME < now);
+                replaced.retain(|&old| self.links.get(old).since + SIMULTANEOUS_DIAL_TIME < now);
             }
             Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) => {}
             _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
         }
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
-        replaced.into_iter().for_each(|old| self.end(old, Ending::Lost, now));
+        replaced.into_iter().for_each(|old| self.end(old, CloseReason::Lost, now));
         self.events.push(Event::Connected(peer));
         // Data can overtake the end of the handshake, and its events have then been ignored.
         Ok(self.links.touch(handle).accept_streams(peer, &mut self.events)?)
@@ -187,9 +187,9 @@ impl Endpoint {
     }
 
     /// Discards a connection, and tells the owner if that can have cost it anything.
-    pub(super) fn end(&mut self, handle: ConnectionHandle, ending: Ending, now: Instant) {
+    pub(super) fn end(&mut self, handle: ConnectionHandle, why: CloseReason, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
-        if let Ending::Rejected(reason) = &ending
+        if let CloseReason::Rejected(reason) = &why
             && let Some((code, text)) = reason.close_frame()
         {
             self.links.get_mut(handle).quic.close(now, code, text.into());
@@ -201,7 +201,7 @@ impl Endpoint {
             Stage::Open(peer) => peer,
         };
         let process = self.process_of(peer);
-        if let (Ending::Rejected(reason), Some(host)) = (ending, process) {
+        if let (CloseReason::Rejected(reason), Some(host)) = (why, process) {
             self.events.push(Event::Rejected { host, reason });
         }
         let Some(route) = self.routes.get_mut(&peer) else { return };
@@ -220,7 +220,7 @@ impl Endpoint {
             _ if !route.open.is_empty() => {}
             // The route remembers the last call, so that a host that rejects us is not called in a loop.
             Some(host) if now < route.dial_after => {
-                self.calling.add(host, route.dial_after);
+                self.pending_dials.add(host, route.dial_after);
             }
             _ => drop(self.routes.remove(&peer)),
         }

@@ -24,7 +24,7 @@ use statite_sky::{CellId, HostId, ProcessId};
 
 use self::acceptor::Acceptor;
 pub use self::forwarding::Forwarding;
-use self::lifecycle::Calling;
+use self::lifecycle::PendingDials;
 use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
@@ -73,7 +73,7 @@ pub struct Endpoint {
     acceptor: Option<Acceptor>,
     links: Table,
     routes: FxHashMap<Peer, Route>,
-    calling: Calling,
+    pending_dials: PendingDials,
     bound_at: Instant,
     /// When connections must next be checked against the time and the trust.
     review_at: Option<Instant>,
@@ -121,7 +121,7 @@ impl Endpoint {
             acceptor,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
-            calling: Calling::default(),
+            pending_dials: PendingDials::default(),
             bound_at,
             review_at: None,
             changes_seen: 0,
@@ -257,7 +257,7 @@ impl Endpoint {
 
     /// The version of the protocol that is spoken with a peer that is connected.
     pub fn version(&self, peer: impl Into<Peer>) -> Option<u16> {
-        Some(self.current(peer.into())?.proof.as_ref()?.version)
+        Some(self.current(peer.into())?.peer_info.as_ref()?.version)
     }
 
     /// Everybody who is connected.
@@ -267,9 +267,9 @@ impl Endpoint {
 
     /// The certificate that each connection's peer has last shown.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
-        let proofs =
-            self.links.handles().into_iter().filter_map(|handle| self.links.get(handle).proof.as_ref());
-        proofs.map(|proof| &proof.certificate)
+        let peers =
+            self.links.handles().into_iter().filter_map(|handle| self.links.get(handle).peer_info.as_ref());
+        peers.map(|peer_info| &peer_info.certificate)
     }
 
     /// How many connections exist, those still shaking hands included.
@@ -292,7 +292,7 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        self.dismiss_callers();
+        self.drop_waiting();
         let now = Instant::now();
         self.links.handles().into_iter().for_each(|handle| self.discard(handle, now));
     }

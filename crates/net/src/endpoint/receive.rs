@@ -7,7 +7,7 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, Event as QuicEvent, StreamEve
 use quinn_udp::RecvMeta;
 
 use super::Endpoint;
-use super::lifecycle::Ending;
+use super::lifecycle::CloseReason;
 use crate::event::{Event, Peer};
 use crate::link::Stage;
 use crate::rejection::Rejection;
@@ -53,7 +53,7 @@ impl Endpoint {
                         unread = unread.filter(|handle| self.links.handles().contains(handle));
                     }
                 }
-                Some(DatagramEvent::NewConnection(incoming)) => self.knock(incoming),
+                Some(DatagramEvent::NewConnection(incoming)) => self.queue_incoming(incoming),
                 Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit),
                 None => {}
             }
@@ -68,19 +68,19 @@ impl Endpoint {
         let first = self.events.len();
         let drained = self.drain_link(handle, now);
         self.open_envelopes(first);
-        let Err(ending) = drained else { return true };
-        self.end(handle, ending, now);
+        let Err(why) = drained else { return true };
+        self.end(handle, why, now);
         false
     }
 
-    fn drain_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+    fn drain_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
         loop {
             let link = self.links.get_mut(handle);
             let Some(event) = link.quic.poll() else { break };
             match (event, link.stage) {
                 (QuicEvent::ConnectionLost { reason }, _) => {
-                    return Err(Rejection::behind(&reason, self.config.versions)
-                        .map_or(Ending::Lost, Ending::Rejected));
+                    return Err(Rejection::from_error(&reason, self.config.versions)
+                        .map_or(CloseReason::Lost, CloseReason::Rejected));
                 }
                 (QuicEvent::Connected, _) => {
                     self.on_handshake(handle, now)?;
@@ -92,14 +92,16 @@ impl Endpoint {
                 (QuicEvent::Stream(StreamEvent::Readable { id }), Stage::Open(from)) => {
                     link.read(id, from, &mut self.events)?;
                 }
-                (QuicEvent::DatagramReceived, _) if link.proof.is_some() => self.read_datagrams(handle, now),
+                (QuicEvent::DatagramReceived, _) if link.peer_info.is_some() => {
+                    self.read_datagrams(handle, now)
+                }
                 _ => {}
             }
         }
         let quic = &mut self.links.get_mut(handle).quic;
         while let Some(event) = quic.poll_endpoint_events() {
             if event.is_drained() {
-                return Err(Ending::Lost);
+                return Err(CloseReason::Lost);
             }
             if let Some(answer) = self.quic.handle_event(handle, event) {
                 quic.handle_event(answer);

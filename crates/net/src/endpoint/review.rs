@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use quinn_proto::ConnectionHandle;
 
 use super::Endpoint;
-use super::lifecycle::Ending;
+use super::lifecycle::CloseReason;
 use crate::address::Plane;
 use crate::config::Config;
-use crate::link::{Link, Proof, Stage};
+use crate::link::{Link, PeerInfo, Stage};
 use crate::rejection::Rejection;
 use crate::tls;
 use crate::trust::Invalid;
@@ -29,19 +29,24 @@ enum Verdict {
 }
 
 impl Endpoint {
-    pub(super) fn on_handshake(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+    pub(super) fn on_handshake(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
         let link = self.links.get_mut(handle);
-        let certificate = tls::peer_certificate(&link.quic).ok_or(Ending::Lost)?;
+        let certificate = tls::peer_certificate(&link.quic).ok_or(CloseReason::Lost)?;
         let Some(version) = tls::agreed_version(&link.quic) else {
             let mismatch = Rejection::Version { theirs: String::new(), ours: self.config.versions };
             // A caller waits to be told what the host speaks.
-            return if link.stage == Stage::Accepting { Err(Ending::Rejected(mismatch)) } else { Ok(()) };
+            return if link.stage == Stage::Accepting {
+                Err(CloseReason::Rejected(mismatch))
+            } else {
+                Ok(())
+            };
         };
         // The handshake was checked against the authorities of its beginning.
         if link.since <= self.authority_removed_at && !self.config.trust.has_issued(&certificate) {
             return Err(invalid(Invalid::UnknownAuthority));
         }
-        link.proof = Some(Proof { certificate, version, has_told_time: false, renewal_checked_at: None });
+        link.peer_info =
+            Some(PeerInfo { certificate, version, has_told_time: false, renewal_checked_at: None });
         self.review_link(handle, now)
     }
 
@@ -60,13 +65,13 @@ impl Endpoint {
         }
     }
 
-    fn review_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), Ending> {
+    fn review_link(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
         let link = self.links.get(handle);
-        let Some(proof) = &link.proof else { return Ok(()) };
-        let (verdict, asks_time) = (self.judge(link, proof, now)?, self.wants_time_from(proof));
-        let (is_open, renews) = (matches!(link.stage, Stage::Open(_)), link.owes_renewal);
+        let Some(peer_info) = &link.peer_info else { return Ok(()) };
+        let (verdict, asks_time) = (self.judge(link, peer_info, now)?, self.wants_time_from(peer_info));
+        let (is_open, renews) = (matches!(link.stage, Stage::Open(_)), link.renewal_pending);
         let left =
-            proof.certificate.expires.and_then(|end| end.duration_since(self.config.shared.time()).ok());
+            peer_info.certificate.expires.and_then(|end| end.duration_since(self.config.shared.time()).ok());
         if let Some(end) = left.and_then(|left| now.checked_add(left)) {
             self.review_by(end);
         }
@@ -82,8 +87,8 @@ impl Endpoint {
         if verdict == Verdict::Admit && !is_open { self.open(handle, now) } else { Ok(()) }
     }
 
-    fn judge(&self, link: &Link, proof: &Proof, now: Instant) -> Result<Verdict, Ending> {
-        let (shared, certificate) = (&self.config.shared, &proof.certificate);
+    fn judge(&self, link: &Link, peer_info: &PeerInfo, now: Instant) -> Result<Verdict, CloseReason> {
+        let (shared, certificate) = (&self.config.shared, &peer_info.certificate);
         if self.config.trust.has_revoked(certificate) {
             return Err(invalid(Invalid::Revoked));
         }
@@ -99,11 +104,11 @@ impl Endpoint {
     }
 
     /// A host asks every host once, so that it knows the time before the first token that expires comes.
-    fn wants_time_from(&self, proof: &Proof) -> bool {
-        let (is_host, expires) = (self.acceptor.is_some(), proof.certificate.expires.is_some());
+    fn wants_time_from(&self, peer_info: &PeerInfo) -> bool {
+        let (is_host, expires) = (self.acceptor.is_some(), peer_info.certificate.expires.is_some());
         let is_unsure = || self.config.shared.agreed_time().is_none();
-        self.other_clock(&proof.certificate).is_some()
-            && ((is_host && self.config.plane == Plane::Live && !proof.has_told_time)
+        self.other_clock(&peer_info.certificate).is_some()
+            && ((is_host && self.config.plane == Plane::Live && !peer_info.has_told_time)
                 || (expires && is_unsure()))
     }
 
@@ -127,14 +132,14 @@ impl Endpoint {
             self.links
                 .handles()
                 .into_iter()
-                .for_each(|handle| self.links.get_mut(handle).owes_renewal = true);
+                .for_each(|handle| self.links.get_mut(handle).renewal_pending = true);
         }
         if old.trust.authorities.iter().any(|it| !self.config.trust.authorities.contains(it)) {
             self.authority_removed_at = now;
             let trust = Arc::clone(&self.config.trust);
             self.end_links_if(now, |endpoint, handle| {
-                let proof = endpoint.links.get(handle).proof.as_ref()?;
-                (!trust.has_issued(&proof.certificate)).then(|| invalid(Invalid::UnknownAuthority))
+                let peer_info = endpoint.links.get(handle).peer_info.as_ref()?;
+                (!trust.has_issued(&peer_info.certificate)).then(|| invalid(Invalid::UnknownAuthority))
             });
         }
     }
@@ -148,18 +153,22 @@ impl Endpoint {
         Ok(())
     }
 
-    fn end_links_if(&mut self, now: Instant, ending: impl Fn(&mut Self, ConnectionHandle) -> Option<Ending>) {
+    fn end_links_if(
+        &mut self,
+        now: Instant,
+        why: impl Fn(&mut Self, ConnectionHandle) -> Option<CloseReason>,
+    ) {
         for handle in self.links.handles() {
             // Opening one connection can close others.
             if self.links.contains(handle)
-                && let Some(ending) = ending(self, handle)
+                && let Some(why) = why(self, handle)
             {
-                self.end(handle, ending, now);
+                self.end(handle, why, now);
             }
         }
     }
 }
 
-fn invalid(why: Invalid) -> Ending {
-    Ending::Rejected(Rejection::PeerCredential(why))
+fn invalid(why: Invalid) -> CloseReason {
+    CloseReason::Rejected(Rejection::PeerCredential(why))
 }

@@ -38,7 +38,7 @@ impl Endpoint {
     pub fn next_deadline(&self) -> Option<Instant> {
         let undelivered = (!self.events.is_empty()).then(Instant::now);
         let acceptor = self.acceptor.as_ref().and_then(Acceptor::deadline);
-        [self.links.next_deadline(), self.calling.due, self.review_at, acceptor, undelivered]
+        [self.links.next_deadline(), self.pending_dials.due, self.review_at, acceptor, undelivered]
             .into_iter()
             .flatten()
             .min()
@@ -55,15 +55,15 @@ fn sleep(endpoints: &mut [&mut Endpoint], others: [Option<PollFd<'_>>; 2], until
     let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
     // With one socket, `receive` finds out as cheaply as a poll would whether anything is there.
     let must_poll = endpoints.len() > 1 || timeout.is_none_or(|timeout| !timeout.is_zero());
-    if !(must_poll && endpoints.iter().all(|endpoint| endpoint.waker.lie_down())) {
+    if !(must_poll && endpoints.iter().all(|endpoint| endpoint.waker.begin_wait())) {
         for endpoint in endpoints {
             endpoint.known_empty = false;
-            endpoint.waker.get_up(false);
+            endpoint.waker.end_wait(false);
         }
         return;
     }
     let mut fds: Vec<_> = (endpoints.iter())
-        .flat_map(|endpoint| [endpoint.socket.as_fd(), endpoint.waker.bell()])
+        .flat_map(|endpoint| [endpoint.socket.as_fd(), endpoint.waker.event_fd()])
         .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
         .chain(others.into_iter().flatten())
         .collect();
@@ -72,6 +72,6 @@ fn sleep(endpoints: &mut [&mut Endpoint], others: [Option<PollFd<'_>>; 2], until
     let ready: Vec<_> = fds.iter().map(|fd| !polled || fd.any() != Some(false)).collect();
     for (endpoint, ready) in endpoints.iter_mut().zip(ready.chunks(2)) {
         endpoint.known_empty = !ready[0];
-        endpoint.waker.get_up(ready[1]);
+        endpoint.waker.end_wait(ready[1]);
     }
 }

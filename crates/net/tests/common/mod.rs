@@ -92,11 +92,11 @@ pub fn run_for<const N: usize>(parties: [&mut Party; N], time: Duration) {
 /// Forwards between `address` and a target, on a thread that ends when this is dropped.
 pub struct Path {
     pub address: SocketAddr,
-    harm: Arc<Harm>,
+    losses: Arc<Loss>,
 }
 
 #[derive(Default)]
-struct Harm {
+struct Loss {
     loss_percent: AtomicU32,
     dropped: AtomicUsize,
 }
@@ -104,29 +104,29 @@ struct Harm {
 impl Path {
     pub fn to(target: SocketAddr, delay: Duration) -> Self {
         let socket = UdpSocket::bind(any_port()).unwrap();
-        let path = Self { address: socket.local_addr().unwrap(), harm: Arc::default() };
-        let harm = path.harm.clone();
-        std::thread::spawn(move || forward(&socket, target, delay, &harm));
+        let path = Self { address: socket.local_addr().unwrap(), losses: Arc::default() };
+        let losses = path.losses.clone();
+        std::thread::spawn(move || forward(&socket, target, delay, &losses));
         path
     }
 
     pub fn lose(&self, percent: u32) {
-        self.harm.loss_percent.store(percent, SeqCst);
+        self.losses.loss_percent.store(percent, SeqCst);
     }
 
     pub fn dropped(&self) -> usize {
-        self.harm.dropped.load(SeqCst)
+        self.losses.dropped.load(SeqCst)
     }
 }
 
-fn forward(socket: &UdpSocket, target: SocketAddr, delay: Duration, harm: &Arc<Harm>) {
+fn forward(socket: &UdpSocket, target: SocketAddr, delay: Duration, losses: &Arc<Loss>) {
     let state = quinn_udp::UdpSocketState::new(socket.into()).unwrap();
     state.set_recv_buffer_size(socket.into(), 16 << 20).unwrap();
     let mut random = rand::rngs::SmallRng::seed_from_u64(1);
     let (mut caller, mut buffer) = (target, vec![0; 1 << 16]);
-    let mut flying = VecDeque::<(Instant, SocketAddr, usize, Vec<u8>)>::new();
-    while Arc::strong_count(harm) > 1 {
-        let next = flying.front().map(|(due, ..)| due.saturating_duration_since(Instant::now()));
+    let mut in_flight = VecDeque::<(Instant, SocketAddr, usize, Vec<u8>)>::new();
+    while Arc::strong_count(losses) > 1 {
+        let next = in_flight.front().map(|(due, ..)| due.saturating_duration_since(Instant::now()));
         let timeout = next.unwrap_or(Duration::from_millis(50)).into();
         let _ = ppoll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], Some(timeout), None);
         let mut meta = [quinn_udp::RecvMeta::default()];
@@ -135,19 +135,19 @@ fn forward(socket: &UdpSocket, target: SocketAddr, delay: Duration, harm: &Arc<H
             if meta.addr != target {
                 caller = meta.addr;
             }
-            let (loss, mut kept) = (harm.loss_percent.load(SeqCst), Vec::new());
+            let (loss, mut kept) = (losses.loss_percent.load(SeqCst), Vec::new());
             for packet in buffer[..meta.len].chunks(meta.stride) {
                 if random.random_range(0..100) < loss {
-                    harm.dropped.fetch_add(1, SeqCst);
+                    losses.dropped.fetch_add(1, SeqCst);
                 } else {
                     kept.extend_from_slice(packet);
                 }
             }
             let to = if meta.addr == target { caller } else { target };
-            flying.extend((!kept.is_empty()).then(|| (Instant::now() + delay, to, meta.stride, kept)));
+            in_flight.extend((!kept.is_empty()).then(|| (Instant::now() + delay, to, meta.stride, kept)));
         }
         while let Some((_, destination, stride, packets)) =
-            flying.pop_front_if(|(due, ..)| *due <= Instant::now())
+            in_flight.pop_front_if(|(due, ..)| *due <= Instant::now())
         {
             let segment_size = (stride < packets.len()).then_some(stride);
             let transmit = quinn_udp::Transmit {

@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 
-use super::stream::{reserve, shorten};
+use super::stream::{lock_draft, shorten};
 use super::{Disk, Draft, File};
 use crate::Settings;
 
@@ -25,14 +25,14 @@ const SHARED: &str = "scrapyard";
 /// How long a file waits to be overwritten. A host's busy minutes come round once in an orbit.
 const KEEP_FOR: Duration = Duration::from_secs(2 * 3600);
 /// How often a pool with files in it is looked at, since others may be filling the disk.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// The same for an empty one, to which a neighbour may add.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// With less room than this on the disk, nothing is kept.
-const PLENTY: u64 = 12 << 30;
+const KEEP_ABOVE_ROOM: u64 = 12 << 30;
 /// With less than this, freeing no longer waits for a quiet disk.
-const ENOUGH: u64 = 8 << 30;
-const LONGEST_REST: Duration = Duration::from_millis(50);
+const YIELD_ABOVE_ROOM: u64 = 8 << 30;
+const LONGEST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
 
 /// Takes the unwanted files of one directory, and finds it others to overwrite.
@@ -69,8 +69,8 @@ impl FilePool {
         }
         let pool =
             Arc::new(Pool { disk, home: home.to_owned(), directory, capacity: settings.file_pool_bytes });
-        let tended = pool.clone();
-        std::thread::Builder::new().name("file-pool".into()).spawn(move || tended.tend(&arrived))?;
+        let maintained = pool.clone();
+        std::thread::Builder::new().name("file-pool".into()).spawn(move || maintained.maintain(&arrived))?;
         Ok(Self { pool, arrivals })
     }
 
@@ -100,16 +100,17 @@ impl FilePool {
 
 impl Pool {
     /// Files what arrives. Deletes the oldest file if it has waited too long, or the pool or the disk is too full.
-    fn tend(&self, arrived: &Receiver<PathBuf>) {
+    fn maintain(&self, arrived: &Receiver<PathBuf>) {
         loop {
             let room = self.disk.room(&self.directory).unwrap_or(0);
             let all: Vec<_> = self.list().collect();
-            let is_full = room < PLENTY || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
+            let is_full =
+                room < KEEP_ABOVE_ROOM || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
             let oldest = all.into_iter().min_by_key(|pooled| pooled.since);
-            let is_doomed =
+            let should_delete =
                 |pooled: &&PooledFile| is_full || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR);
-            let freed = oldest.as_ref().filter(is_doomed).is_some_and(|pooled| self.free(pooled, room));
-            let pause = if oldest.is_some() { LOOK_EVERY } else { IDLE_INTERVAL };
+            let freed = oldest.as_ref().filter(should_delete).is_some_and(|pooled| self.free(pooled, room));
+            let pause = if oldest.is_some() { CHECK_EVERY } else { IDLE_INTERVAL };
             let first = arrived.recv_timeout(if freed { Duration::ZERO } else { pause });
             if first == Err(RecvTimeoutError::Disconnected) {
                 return;
@@ -149,7 +150,7 @@ impl Pool {
         self.disk.rename(&pooled.path, &draft)?;
         let open = || {
             self.disk.sync_directory(&self.directory)?;
-            reserve(&*self.disk, &draft, self.disk.open(&draft)?)
+            lock_draft(&*self.disk, &draft, self.disk.open(&draft)?)
         };
         let file = open().inspect_err(|_| drop(self.disk.remove(&draft)))?;
         Ok((draft, file))
@@ -158,15 +159,15 @@ impl Pool {
     /// Takes seconds for a base. Returns whether it has gone.
     fn free(&self, pooled: &PooledFile, room: u64) -> bool {
         let mut quickest = Duration::MAX;
-        let rest = |took: Duration| {
+        let back_off = |took: Duration| {
             // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
             quickest = quickest.min(took).max(Duration::from_micros(1));
-            let queued = if room > ENOUGH { took.saturating_sub(quickest) } else { Duration::ZERO };
-            let rest = 4 * (took + queued.mul_f64(queued.div_duration_f64(quickest)));
-            std::thread::sleep(rest.min(LONGEST_REST));
+            let queued = if room > YIELD_ABOVE_ROOM { took.saturating_sub(quickest) } else { Duration::ZERO };
+            let back_off = 4 * (took + queued.mul_f64(queued.div_duration_f64(quickest)));
+            std::thread::sleep(back_off.min(LONGEST_BACKOFF));
         };
         // Should either step fail, the file goes in one piece.
-        let claimed = self.claim(pooled).inspect(|(_, file)| drop(shorten(&**file, 0, rest)));
+        let claimed = self.claim(pooled).inspect(|(_, file)| drop(shorten(&**file, 0, back_off)));
         let removed = self.disk.remove(claimed.as_ref().map_or(&pooled.path, |(draft, _)| draft));
         removed.err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
     }

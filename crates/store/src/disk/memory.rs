@@ -115,13 +115,13 @@ impl MemoryDisk {
     /// names survive.
     pub fn after_power_loss(&self, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let luck = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+        let survival = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
         let state = self.0.lock();
         let mut files = state.files.clone();
         for file in &mut files {
-            file.settle(|| random.random_bool(luck));
+            file.settle(|| random.random_bool(survival));
         }
-        let names = match random.random_bool(luck) {
+        let names = match random.random_bool(survival) {
             true => &state.names,
             false => &state.synced_names,
         };

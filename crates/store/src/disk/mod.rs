@@ -15,7 +15,7 @@ pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use file_pool::FilePool;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
-pub(crate) use stream::{Draft, PIECE, WritePacer, gently};
+pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
 pub use stream::{FileReader, Haste};
 
 /// Files and their names. Creating, renaming and removing become durable at the next

@@ -20,14 +20,14 @@ const SYNC_PER_PIECE: Duration = Duration::from_micros(400);
 const MOST_UNSYNCED: u32 = 8;
 /// How much is freed at a time.
 const SLICE: u64 = 512 << 10;
-const LONGEST_REST: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(20);
 
 /// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
 /// busier the disk is, with whichever host's work, the less of it such chores ask for.
-pub(crate) fn gently<T>(chore: impl FnOnce() -> T) -> T {
+pub(crate) fn with_backoff<T>(work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
-    let outcome = chore();
-    std::thread::sleep((4 * start.elapsed()).min(LONGEST_REST));
+    let outcome = work();
+    std::thread::sleep((4 * start.elapsed()).min(LONGEST_BACKOFF));
     outcome
 }
 
@@ -51,7 +51,7 @@ struct Turns {
 
 impl Turns {
     /// How long to leave the disk to others after a piece that `took` so long.
-    fn rest_after(&mut self, took: Duration) -> Duration {
+    fn backoff_after(&mut self, took: Duration) -> Duration {
         const MOST: Duration = Duration::from_millis(4);
         // It creeps up, so that a disk which has become slower is not taken for a busy one for ever.
         self.quickest = took.min(self.quickest + self.quickest / 4096);
@@ -72,10 +72,10 @@ impl WritePacer {
     fn in_turn<T>(&self, haste: &Haste, bytes: usize, piece: impl FnOnce() -> T) -> T {
         let mut turns = self.turns.lock();
         // Only once, or pressing pieces could keep this one waiting for ever.
-        if !haste.is_pressing()
-            && let Some(rest) = turns.next_unless_urgent.checked_duration_since(Instant::now())
+        if !haste.is_urgent()
+            && let Some(back_off) = turns.next_unless_urgent.checked_duration_since(Instant::now())
         {
-            MutexGuard::unlocked(&mut turns, || std::thread::sleep(rest));
+            MutexGuard::unlocked(&mut turns, || std::thread::sleep(back_off));
         }
         let now = Instant::now();
         let turn = now.max(turns.next);
@@ -85,7 +85,7 @@ impl WritePacer {
         let began = Instant::now();
         let outcome = piece();
         if bytes == PIECE {
-            turns.next_unless_urgent = Instant::now() + turns.rest_after(began.elapsed());
+            turns.next_unless_urgent = Instant::now() + turns.backoff_after(began.elapsed());
         }
         MutexGuard::unlock_fair(turns);
         outcome
@@ -101,7 +101,7 @@ impl Haste {
         self.0.store(true, Relaxed);
     }
 
-    fn is_pressing(&self) -> bool {
+    fn is_urgent(&self) -> bool {
         self.0.load(Relaxed)
     }
 }
@@ -128,7 +128,7 @@ impl Draft {
 
     pub fn create(disk: &dyn Disk, directory: &Path, pacer: WritePacer, haste: Haste) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::over(reserve(disk, &path, disk.create(&path)?)?, path, pacer, haste))
+        Ok(Self::over(lock_draft(disk, &path, disk.create(&path)?)?, path, pacer, haste))
     }
 
     /// Overwrites a file that has a draft's name.
@@ -222,18 +222,18 @@ impl Read for FileReader {
 
 /// Makes a draft safe to change. A thread can outlive its store, and the next store recycles every draft
 /// that it finds, so the name alone does not do that.
-pub(super) fn reserve(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
+pub(super) fn lock_draft(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
     file.reserve()?;
     // It may have changed hands since it was opened. Drafts' names are never used twice.
     disk.open(draft).map(|_| file)
 }
 
-/// Cuts a file down to `size`, if it is longer, a slice at a time. `rest` is told how long each took.
-pub(super) fn shorten(file: &dyn File, size: u64, mut rest: impl FnMut(Duration)) -> io::Result<()> {
+/// Cuts a file down to `size`, if it is longer, a slice at a time. `back_off` is told how long each took.
+pub(super) fn shorten(file: &dyn File, size: u64, mut back_off: impl FnMut(Duration)) -> io::Result<()> {
     for slices in (0..file.size()?.saturating_sub(size).div_ceil(SLICE)).rev() {
         let began = Instant::now();
         file.truncate(size + slices * SLICE)?;
-        rest(began.elapsed());
+        back_off(began.elapsed());
     }
     Ok(())
 }
@@ -243,12 +243,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_busy_disk_earns_a_rest_and_a_slow_one_does_not() {
+    fn writes_back_off_on_a_busy_disk_but_not_on_a_slow_one() {
         let pacer = WritePacer::new(1);
-        let rest_after = |us| pacer.turns.lock().rest_after(Duration::from_micros(us)).as_micros();
-        assert_eq!([rest_after(2000), rest_after(3000), rest_after(200), rest_after(300)], [0; 4]);
-        assert!((1100..=1200).contains(&rest_after(1000)));
-        assert_eq!(rest_after(1_000_000), 4000);
-        assert_eq!((0..10_000).map(|_| rest_after(2000)).min(), Some(0), "it has been slow for a while");
+        let backoff_after = |us| pacer.turns.lock().backoff_after(Duration::from_micros(us)).as_micros();
+        assert_eq!(
+            [backoff_after(2000), backoff_after(3000), backoff_after(200), backoff_after(300)],
+            [0; 4]
+        );
+        assert!((1100..=1200).contains(&backoff_after(1000)));
+        assert_eq!(backoff_after(1_000_000), 4000);
+        assert_eq!((0..10_000).map(|_| backoff_after(2000)).min(), Some(0), "it has been slow for a while");
     }
 }

@@ -14,14 +14,14 @@ use super::segment::{self, Segment, SegmentNumber, Span};
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    pub sessions: BTreeMap<SessionId, Holdings>,
+    pub sessions: BTreeMap<SessionId, SessionState>,
     /// Oldest first. Only the last can still grow.
     pub segments: VecDeque<Segment>,
 }
 
 /// Each fact comes with the segment that it pins.
 #[derive(Default)]
-pub(super) struct Holdings {
+pub(super) struct SessionState {
     metadata: Option<(Bytes, SegmentNumber)>,
     tombstone: Option<(Bytes, SegmentNumber)>,
     start: Option<(Position, SegmentNumber)>,
@@ -52,7 +52,7 @@ impl Catalog {
     }
 }
 
-impl Holdings {
+impl SessionState {
     fn apply(&mut self, record: Record, span: &Span) {
         let fact = |bytes| Some((Bytes::copy_from_slice(bytes), span.segment));
         match record {

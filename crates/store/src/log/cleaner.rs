@@ -7,40 +7,40 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use statite_protocol::{Entry, SessionId};
 
-use super::catalog::Holdings;
+use super::catalog::SessionState;
 use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
 use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
 use super::segment::{self, Segment, SegmentNumber};
 use super::{Shared, damage, reserve, room, spares};
-use crate::disk::{Aligned, gently};
+use crate::disk::{Aligned, with_backoff};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' metadata and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
 
-pub(super) fn run(shared: &Shared, calls: &Receiver<()>) {
+pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>) {
     let mut failing = false;
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
-        let outcome = tidy(shared, in_use);
+        let outcome = run_pass(shared, in_use);
         if let (Err(error), false) = (&outcome, failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
         failing = outcome.is_err();
-        let cramped = room::review(shared);
-        let is_bare = shared.spares.is_empty() && shared.reserve.len() == 0;
-        let _: Result<(), RecvTimeoutError> = match (failing || cramped, is_bare) {
-            (true, _) => calls.recv_timeout(RETRY),
-            (false, false) => calls.recv_timeout(spares::KEEP_FOR),
-            (false, true) => calls.recv().map_err(Into::into),
+        let nearly_full = room::review(shared);
+        let has_no_files = shared.spares.is_empty() && shared.reserve.len() == 0;
+        let _: Result<(), RecvTimeoutError> = match (failing || nearly_full, has_no_files) {
+            (true, _) => wake_ups.recv_timeout(RETRY),
+            (false, false) => wake_ups.recv_timeout(spares::KEEP_FOR),
+            (false, true) => wake_ups.recv().map_err(Into::into),
         };
     }
 }
 
-fn tidy(shared: &Shared, in_use: bool) -> io::Result<()> {
-    let reserved = tend_reserve(shared, in_use);
+fn run_pass(shared: &Shared, in_use: bool) -> io::Result<()> {
+    let reserved = maintain_reserve(shared, in_use);
     // Segments that are recycled can keep the reserve whole on a disk that has no room at all.
     let is_full = reserved.is_err()
         || shared.disk.room(&shared.directory).is_some_and(|room| room < shared.settings.segment_bytes);
@@ -51,14 +51,14 @@ fn tidy(shared: &Shared, in_use: bool) -> io::Result<()> {
 }
 
 /// A log gets its reserve with its first entries, and keeps it until it is idle and holds no session.
-fn tend_reserve(shared: &Shared, in_use: bool) -> io::Result<()> {
+fn maintain_reserve(shared: &Shared, in_use: bool) -> io::Result<()> {
     let (mut has_sessions, mut has_entries) = (false, false);
-    for holdings in shared.catalog.lock().sessions.values() {
-        has_sessions |= !holdings.is_retired();
-        has_entries |= holdings.extents.iter().next().is_some();
+    for state in shared.catalog.lock().sessions.values() {
+        has_sessions |= !state.is_retired();
+        has_entries |= state.extents.iter().next().is_some();
     }
     if !has_sessions && !in_use {
-        reserve::dissolve(shared)
+        reserve::release(shared)
     } else if has_entries || shared.reserve.is_in_use() || shared.reserve.len() > 0 {
         reserve::refill(shared)
     } else {
@@ -78,12 +78,9 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
     };
     // A sealed segment only ever loses pins, so a count taken piecemeal errs on the safe side.
     let mut pinned = BTreeMap::<SegmentNumber, Pins>::new();
-    visit(shared, |_, holdings| {
-        holdings.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
-        holdings
-            .extents
-            .iter()
-            .for_each(|extent| pinned.entry(extent.span.segment).or_default().extents += 1);
+    visit(shared, |_, state| {
+        state.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
+        state.extents.iter().for_each(|extent| pinned.entry(extent.span.segment).or_default().extents += 1);
     });
     let pins: Vec<_> = sealed.iter().map(|number| pinned.get(number).copied().unwrap_or_default()).collect();
     let size = shared.settings.segment_bytes;
@@ -101,7 +98,7 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
         }
         let oldest = shared.catalog.lock().segments[0].clone();
         if pinned.contains_key(&number) {
-            evacuate(shared, &oldest, frame_bytes)?;
+            carry_all(shared, &oldest, frame_bytes)?;
         }
         if shared.queue.is_closed() {
             // Another process may have the directory by now.
@@ -118,7 +115,7 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
 }
 
 /// Has everything that lives in `segment` written again at the log's end.
-fn evacuate(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<()> {
+fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<()> {
     let from = segment.header.number;
     if !carry_entries(shared, segment, frame_bytes, || read_whole(shared, segment))?
         && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment))?
@@ -128,8 +125,8 @@ fn evacuate(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resul
     }
     // Facts come last, because entries that were found to be unreadable are now among them.
     let mut with_facts = Vec::new();
-    visit(shared, |session, holdings| {
-        with_facts.extend(holdings.facts().any(|(_, at)| at == from).then_some(session));
+    visit(shared, |session, state| {
+        with_facts.extend(state.facts().any(|(_, at)| at == from).then_some(session));
     });
     with_facts
         .chunks(FACTS_AT_ONCE)
@@ -152,8 +149,8 @@ fn carry_entries(
     let from = segment.header.number;
     let extents = || {
         let mut extents = Vec::new();
-        visit(shared, |session, holdings| {
-            extents.extend(holdings.extents.readable_in(from).map(|extent| (session, extent.clone())));
+        visit(shared, |session, state| {
+            extents.extend(state.extents.readable_in(from).map(|extent| (session, extent.clone())));
         });
         extents
     };
@@ -190,15 +187,15 @@ fn split(entries: Vec<Entry>, most_bytes: usize) -> Vec<Vec<Entry>> {
 fn carry(shared: &Shared, from: SegmentNumber, payload: Payload) -> io::Result<()> {
     let (written, outcome) = crossbeam_channel::bounded(1);
     shared.queue.push_carry(Carry { from, payload, written });
-    gently(|| outcome.recv()).map_err(|_| ErrorKind::StorageFull.into())
+    with_backoff(|| outcome.recv()).map_err(|_| ErrorKind::StorageFull.into())
 }
 
 /// Takes the lock anew for each session, so that the writer never waits for the whole walk.
-fn visit(shared: &Shared, mut visitor: impl FnMut(SessionId, &Holdings)) {
+fn visit(shared: &Shared, mut visitor: impl FnMut(SessionId, &SessionState)) {
     let sessions: Vec<_> = shared.catalog.lock().sessions.keys().copied().collect();
     for session in sessions {
-        if let Some(holdings) = shared.catalog.lock().sessions.get(&session) {
-            visitor(session, holdings);
+        if let Some(state) = shared.catalog.lock().sessions.get(&session) {
+            visitor(session, state);
         }
     }
 }

@@ -105,7 +105,7 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
     }
     affected.dedup();
     affected.into_iter().for_each(|session| report(shared, session));
-    shared.call_cleaner();
+    shared.wake_cleaner();
     Ok(contents)
 }
 

@@ -10,7 +10,7 @@ use super::record::Run;
 use super::segment::{SegmentNumber, Span};
 
 /// An extent takes in no more frames once it stretches over this much of its segment.
-const STRETCH: u64 = 512 << 10;
+const LONGEST_SPAN: u64 = 512 << 10;
 
 /// Consecutive entries of one term. Each is the *last* entry with its index that the session has
 /// in `span`: a later one would have taken it out of the extent.
@@ -89,7 +89,7 @@ impl Extents {
                 if (before.indexes.end, before.term) == (indexes.start, term)
                     && !before.unreadable
                     && before.span.segment == span.segment
-                    && span.bytes.end - before.span.bytes.start <= STRETCH =>
+                    && span.bytes.end - before.span.bytes.start <= LONGEST_SPAN =>
             {
                 before.indexes.end = indexes.end;
                 before.span.bytes.end = span.bytes.end;

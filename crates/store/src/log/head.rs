@@ -211,7 +211,7 @@ impl<'a> Appender<'a> {
             let segment = Segment { path: head.path.clone(), header, end: head.end };
             self.shared.catalog.lock().segments.push_back(segment);
             room::warn_if_short(self.shared);
-            self.shared.call_cleaner();
+            self.shared.wake_cleaner();
         }
         Ok(head.advance(frame.len()))
     }

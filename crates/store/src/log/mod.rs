@@ -76,7 +76,7 @@ pub enum LogEvent {
     Stalled(io::Error),
     Resumed,
     /// The disk has begun to run short of space, or has room again. Writes still succeed.
-    Cramped(bool),
+    NearlyFull(bool),
 }
 
 /// The batch was not queued. Submitting a later one instead would leave a gap in the log.
@@ -117,7 +117,7 @@ impl Shared {
         (4 * PIECE).min(self.settings.segment_bytes as usize / 4)
     }
 
-    fn call_cleaner(&self) {
+    fn wake_cleaner(&self) {
         self.cleaner.try_send(()).ok();
     }
 }
@@ -137,14 +137,14 @@ impl Log {
         let Recovered { catalog, reserve, damaged } =
             recovery::recover(&*disk, directory, settings.segment_bytes)?;
         let (mut stored, mut orphans) = (Vec::new(), Vec::new());
-        for (&session, holdings) in &catalog.sessions {
-            match holdings.stored(session) {
+        for (&session, state) in &catalog.sessions {
+            match state.stored(session) {
                 Some(found) => stored.push(found),
                 None => orphans.push(session),
             }
         }
 
-        let (cleaner, calls) = bounded(1);
+        let (cleaner, wake_ups) = bounded(1);
         let (reads, requests) = bounded(MAX_WAITING_READS);
         let shared = Arc::new(Shared {
             disk,
@@ -167,7 +167,7 @@ impl Log {
         }
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
         log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run(&orphans))?;
-        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &calls))?;
+        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &wake_ups))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
         Ok((log, stored))
     }
@@ -229,7 +229,7 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         self.shared.queue.close();
-        self.shared.call_cleaner();
+        self.shared.wake_cleaner();
         self.reads = None;
         for thread in self.threads.drain(..) {
             thread.join().ok();

@@ -35,7 +35,7 @@ pub(super) fn recover(
     directory: &Path,
     segment_bytes: u64,
 ) -> Result<Recovered, StoreError> {
-    let Files { segments: mut found, blank, damaged: mut unwanted } = survey(disk, directory)?;
+    let Files { segments: mut found, blank, damaged: mut unwanted } = classify_files(disk, directory)?;
     found.sort_by_key(|segment| segment.header.number);
 
     let mut catalog = Catalog::default();
@@ -75,7 +75,7 @@ pub(super) fn recover(
     Ok(Recovered { catalog, reserve, damaged })
 }
 
-fn survey(disk: &dyn Disk, directory: &Path) -> Result<Files, StoreError> {
+fn classify_files(disk: &dyn Disk, directory: &Path) -> Result<Files, StoreError> {
     let mut files = Files::default();
     for path in disk.list(directory).at(directory)? {
         if path.extension().is_none_or(|e| e != segment::EXTENSION) {

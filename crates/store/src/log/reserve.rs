@@ -89,7 +89,7 @@ pub(super) fn refill(shared: &Shared) -> io::Result<()> {
 }
 
 /// Gives the reserve back to the disk. A log that holds no session has nothing to free.
-pub(super) fn dissolve(shared: &Shared) -> io::Result<()> {
+pub(super) fn release(shared: &Shared) -> io::Result<()> {
     let files = std::mem::take(&mut *shared.reserve.files.lock());
     shared.reserve.in_use.store(false, Relaxed);
     files.iter().try_for_each(|path| shared.disk.remove(path))

@@ -19,7 +19,7 @@ pub(super) struct Warning(Mutex<bool>);
 pub(super) fn warn_if_short(shared: &Shared) {
     if is_short(shared, false) {
         report(shared, &mut shared.warning.0.lock(), true);
-        shared.call_cleaner();
+        shared.wake_cleaner();
     }
 }
 
@@ -34,7 +34,7 @@ pub(super) fn review(shared: &Shared) -> bool {
 
 fn report(shared: &Shared, warned: &mut bool, short: bool) {
     if std::mem::replace(warned, short) != short {
-        (shared.report)(LogEvent::Cramped(short));
+        (shared.report)(LogEvent::NearlyFull(short));
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, reserve, segment};
-use crate::disk::{Aligned, File, PIECE, gently};
+use crate::disk::{Aligned, File, PIECE, with_backoff};
 
 /// A trim frees many segments at once, and the log then grows into them again.
 const MOST: usize = 32 - reserve::SEGMENTS;
@@ -50,7 +50,8 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     }
     let file = shared.disk.create(&path)?;
     let zeros = Aligned::zeroed(PIECE);
-    let fill = |offset: u64| gently(|| file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)]));
+    let fill =
+        |offset: u64| with_backoff(|| file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)]));
     (0..size)
         .step_by(PIECE)
         .try_for_each(fill)
@@ -78,7 +79,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     if keep().unwrap_or(false) {
         return Ok(());
     }
-    match gently(|| shared.file_pool.put(path)) {
+    match with_backoff(|| shared.file_pool.put(path)) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }
@@ -107,6 +108,6 @@ pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
         }
         let (path, _) = spares.remove(0);
         drop(spares);
-        gently(|| shared.file_pool.put(&path))?;
+        with_backoff(|| shared.file_pool.put(&path))?;
     }
 }

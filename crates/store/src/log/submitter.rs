@@ -19,7 +19,7 @@ use super::{LogEvent, Shared, record, segment};
 use crate::disk::Aligned;
 
 /// A write that nobody is waiting for wakes the thread only after this long. It is usually up by then anyway.
-const LOOK_AFTER: Duration = Duration::from_millis(1);
+const POLL_AFTER: Duration = Duration::from_millis(1);
 /// The cleaner can hold the catalog for longer than the thread may wait.
 const CATALOG_RETRY: Duration = Duration::from_micros(200);
 /// A larger frame takes too long to encode and checksum.
@@ -32,13 +32,13 @@ pub struct Submitter {
     ring: Ring<Aligned>,
     /// The last frame's buffer.
     idle_frame: Aligned,
-    flight: Option<Flight>,
+    in_flight: Option<InFlight>,
 }
 
-struct Flight {
+struct InFlight {
     head: Head,
     batches: Vec<Batch>,
-    look_at: Instant,
+    poll_at: Instant,
     /// The frame, once it is durable.
     written: Option<Aligned>,
 }
@@ -47,7 +47,7 @@ impl Submitter {
     pub(super) fn new(shared: Arc<Shared>) -> io::Result<Self> {
         let ring = Ring::new()?;
         shared.queue.set_lending(true);
-        Ok(Self { shared, ring, idle_frame: Aligned::default(), flight: None })
+        Ok(Self { shared, ring, idle_frame: Aligned::default(), in_flight: None })
     }
 
     /// Begins the next frame, if one is due and the head is on loan.
@@ -75,31 +75,31 @@ impl Submitter {
             shared.queue.put_back(batches);
             return shared.queue.return_head(Returned::Unusable(head));
         }
-        let look_at = if batches.iter().any(|batch| batch.is_urgent) { now } else { now + LOOK_AFTER };
-        self.flight = Some(Flight { head, batches, look_at, written: None });
+        let poll_at = if batches.iter().any(|batch| batch.is_urgent) { now } else { now + POLL_AFTER };
+        self.in_flight = Some(InFlight { head, batches, poll_at, written: None });
     }
 
     /// Returns the ticket up to which a frame that has just ended made batches durable.
     pub fn finish(&mut self) -> Option<Ticket> {
-        let flight = self.flight.as_mut()?;
-        if flight.written.is_none() {
+        let in_flight = self.in_flight.as_mut()?;
+        if in_flight.written.is_none() {
             let (frame, outcome) = self.ring.finish()?;
             if let Err(error) = outcome {
                 tracing::warn!(%error, "a write of the log through io_uring failed, and is being repeated");
-                let Flight { head, batches, .. } = self.flight.take()?;
+                let InFlight { head, batches, .. } = self.in_flight.take()?;
                 self.shared.queue.return_head(Returned::Failed { head, frame, batches });
                 return None;
             }
-            flight.written = Some(frame);
+            in_flight.written = Some(frame);
         }
         let mut catalog = self.shared.catalog.try_lock()?;
-        let Flight { mut head, batches, written, .. } = self.flight.take()?;
+        let InFlight { mut head, batches, written, .. } = self.in_flight.take()?;
         self.idle_frame = written?;
         catalog.enter(&head.advance(self.idle_frame.len()), &self.idle_frame);
         drop(catalog);
 
         if batches.iter().any(Batch::frees_space) {
-            self.shared.call_cleaner();
+            self.shared.wake_cleaner();
         }
         self.shared.queue.return_head(Returned::Idle(head));
         last_ticket(&batches)
@@ -108,11 +108,11 @@ impl Submitter {
     /// The thread must be up by this time, or when this descriptor can be read.
     pub fn wakes(&self, now: Instant) -> (Option<Instant>, Option<BorrowedFd<'_>>) {
         let due = self.shared.queue.due_for_borrower();
-        let Some(flight) = &self.flight else { return (due, None) };
-        let look_at = due.map_or(flight.look_at, |due| due.min(flight.look_at));
-        match flight.written {
+        let Some(in_flight) = &self.in_flight else { return (due, None) };
+        let poll_at = due.map_or(in_flight.poll_at, |due| due.min(in_flight.poll_at));
+        match in_flight.written {
             Some(_) => (Some(now + CATALOG_RETRY), None),
-            None if now < look_at => (Some(look_at), None),
+            None if now < poll_at => (Some(poll_at), None),
             None => (None, self.ring.descriptor()),
         }
     }
@@ -122,7 +122,7 @@ impl Submitter {
 impl Drop for Submitter {
     fn drop(&mut self) {
         self.shared.queue.set_lending(false);
-        if let Some(Flight { head, batches, written, .. }) = self.flight.take()
+        if let Some(InFlight { head, batches, written, .. }) = self.in_flight.take()
             && let Some(frame) = written.or_else(|| self.ring.wait())
         {
             self.shared.queue.return_head(Returned::Failed { head, frame, batches });

@@ -54,7 +54,7 @@ impl<'a> Writer<'a> {
                 Work::TakeBack(Returned::Failed { head, frame, batches }) => {
                     let span = self.appender.rewrite(head, &frame)?;
                     self.shared.catalog.lock().enter(&span, &frame);
-                    self.shared.call_cleaner();
+                    self.shared.wake_cleaner();
                     self.report(&batches);
                 }
             }
@@ -86,7 +86,7 @@ impl<'a> Writer<'a> {
             }
             self.appender.stall(ErrorKind::StorageFull.into());
             std::thread::sleep(RETRY);
-            self.shared.call_cleaner();
+            self.shared.wake_cleaner();
             if self.shared.queue.is_closed() {
                 return None;
             }
@@ -101,7 +101,7 @@ impl<'a> Writer<'a> {
         if !self.write(None, &releases, Priority::Release)? {
             self.shared.queue.put_back(releases);
         }
-        self.shared.call_cleaner();
+        self.shared.wake_cleaner();
         self.shared.queue.wait_for_carry(RETRY)
     }
 
@@ -120,7 +120,7 @@ impl<'a> Writer<'a> {
             carry.written.send(()).ok();
         }
         if batches.iter().any(Batch::frees_space) || self.shared.reserve.len() == 0 {
-            self.shared.call_cleaner();
+            self.shared.wake_cleaner();
         }
         Some(true)
     }

@@ -16,7 +16,7 @@ fn play(host: &mut Host, batches: &[Batch], stride: usize, stamp: &mut u64) -> V
     for burst in batches.chunks(stride) {
         for batch in burst {
             let mut model = history.last().unwrap().clone();
-            host.submit(model.grant(batch, stamp), Duration::ZERO);
+            host.submit(model.apply(batch, stamp), Duration::ZERO);
             history.push(model);
         }
         if !host.settle() {
@@ -79,7 +79,7 @@ proptest! {
         let mut history = vec![Model::found_by(&host)];
         for batch in &batches {
             let mut model = history.last().unwrap().clone();
-            host.submit(model.grant(batch, &mut stamp), Duration::ZERO);
+            host.submit(model.apply(batch, &mut stamp), Duration::ZERO);
             history.push(model);
             std::thread::sleep(Duration::from_micros(1300));
         }

@@ -108,7 +108,7 @@ fn a_small_disk_has_room_again_once_the_log_has_been_freed() {
     let mut host = host_on(disk);
     assert!(fill(&mut host, 1) > 300);
     host.submit(vec![(session(BUSY), Write::Retire("gone".into()))], Duration::ZERO);
-    while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::Cramped(false)) {}
+    while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::NearlyFull(false)) {}
 }
 
 #[test]
@@ -126,10 +126,11 @@ fn the_host_is_warned_before_the_log_stalls_however_long_the_cleaner_is_busy() {
     let until_stalled: Vec<_> = events.take_while(|event| !matches!(event, LogEvent::Stalled(_))).collect();
     host.disk.hold_allocations(false);
 
-    let mut from_warning = until_stalled.iter().skip_while(|event| !matches!(event, LogEvent::Cramped(true)));
+    let mut from_warning =
+        until_stalled.iter().skip_while(|event| !matches!(event, LogEvent::NearlyFull(true)));
     assert!(from_warning.any(|event| matches!(event, LogEvent::Synced(_))), "{until_stalled:?}");
     host.disk.limit_to(1000 * SEGMENT);
-    while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::Cramped(false)) {}
+    while !matches!(host.events.recv_timeout(LONG).unwrap(), LogEvent::NearlyFull(false)) {}
 }
 
 /// Whether `found` is what one session held at some point in `history`, but for trims that came later.
@@ -163,9 +164,9 @@ proptest! {
         let (mut history, mut covered) = (vec![Model::default()], vec![0]);
         for batch in &batches {
             let mut writes = Vec::new();
-            for wish in batch {
+            for random in batch {
                 let mut model = history.last().unwrap().clone();
-                writes.extend(model.grant(&vec![wish.clone()], &mut stamp));
+                writes.extend(model.apply(&vec![random.clone()], &mut stamp));
                 history.push(model);
             }
             covered.push(history.len() - 1);

@@ -56,7 +56,7 @@ impl Host {
                 LogEvent::Stalled(_) => return false,
                 LogEvent::Resumed
                 | LogEvent::Damaged { .. }
-                | LogEvent::Cramped(_)
+                | LogEvent::NearlyFull(_)
                 | LogEvent::Read { .. } => {}
             }
         }

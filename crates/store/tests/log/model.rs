@@ -19,7 +19,7 @@ pub struct Model(pub BTreeMap<SessionId, Kept>);
 
 /// A write whose positions are filled in to suit the log that it meets.
 #[derive(Clone, Debug)]
-pub enum Wish {
+pub enum RandomWrite {
     Metadata,
     Append { replacing: usize, sizes: Vec<usize> },
     Restart(u64),
@@ -27,34 +27,34 @@ pub enum Wish {
     Retire,
 }
 
-pub type Batch = Vec<(u8, Wish)>;
+pub type Batch = Vec<(u8, RandomWrite)>;
 
 pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
     let sizes = || prop::collection::vec(prop_oneof![40 => 0..700_usize, 1 => 0..20_000_usize], 1..4);
-    let wish = prop_oneof![
-        2 => Just(Wish::Metadata),
-        20 => sizes().prop_map(|sizes| Wish::Append { replacing: 0, sizes }),
-        4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| Wish::Append { replacing, sizes }),
-        1 => (0..50_u64).prop_map(Wish::Restart),
-        6 => (0..6_usize).prop_map(|keeping| Wish::Trim { keeping }),
-        1 => Just(Wish::Retire),
+    let random = prop_oneof![
+        2 => Just(RandomWrite::Metadata),
+        20 => sizes().prop_map(|sizes| RandomWrite::Append { replacing: 0, sizes }),
+        4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| RandomWrite::Append { replacing, sizes }),
+        1 => (0..50_u64).prop_map(RandomWrite::Restart),
+        6 => (0..6_usize).prop_map(|keeping| RandomWrite::Trim { keeping }),
+        1 => Just(RandomWrite::Retire),
     ];
     // The rare sessions are the ones that pin old segments and have to be carried.
     let whose = prop_oneof![20 => Just(0), 6 => Just(1), 2 => Just(2), 1 => Just(3)];
-    prop::collection::vec(prop::collection::vec((whose, wish), 0..4), 1..most)
+    prop::collection::vec(prop::collection::vec((whose, random), 0..4), 1..most)
 }
 
 impl Model {
     /// Applies a batch and returns its writes. `stamp` rises, and makes their bytes unique.
-    pub fn grant(&mut self, batch: &Batch, stamp: &mut u64) -> Vec<(SessionId, Write)> {
-        let grant = |(whose, wish): &(u8, Wish)| {
+    pub fn apply(&mut self, batch: &Batch, stamp: &mut u64) -> Vec<(SessionId, Write)> {
+        let apply = |(whose, random): &(u8, RandomWrite)| {
             *stamp += 1;
-            (session(*whose), self.grant_one(session(*whose), wish, *stamp))
+            (session(*whose), self.apply_one(session(*whose), random, *stamp))
         };
-        batch.iter().map(grant).collect()
+        batch.iter().map(apply).collect()
     }
 
-    fn grant_one(&mut self, session: SessionId, wish: &Wish, stamp: u64) -> Write {
+    fn apply_one(&mut self, session: SessionId, random: &RandomWrite, stamp: u64) -> Write {
         let unique = Bytes::from(stamp.to_string());
         let Some(Kept::Member { metadata, start, entries }) = self.0.get_mut(&session) else {
             let joined =
@@ -62,12 +62,12 @@ impl Model {
             self.0.insert(session, joined);
             return Write::Metadata(unique);
         };
-        match wish {
-            Wish::Metadata => {
+        match random {
+            RandomWrite::Metadata => {
                 *metadata = unique.clone();
                 Write::Metadata(unique)
             }
-            Wish::Append { replacing, sizes } => {
+            RandomWrite::Append { replacing, sizes } => {
                 entries.truncate(entries.len().saturating_sub(*replacing));
                 let last = entries.last().map_or(*start, |entry| entry.position);
                 let term = if *replacing > 0 { stamp } else { last.term.0 };
@@ -75,18 +75,18 @@ impl Model {
                 entries.extend(new.clone());
                 Write::Append(new.collect())
             }
-            Wish::Restart(index) => {
+            RandomWrite::Restart(index) => {
                 // Only the start of all logs has index zero, and it has no term.
                 let position = if *index == 0 { Position::GENESIS } else { at(stamp, *index) };
                 (*start, *entries) = (position, Vec::new());
                 Write::Restart(*start)
             }
-            Wish::Trim { keeping } => {
+            RandomWrite::Trim { keeping } => {
                 let dropped = entries.drain(..entries.len().saturating_sub(*keeping)).next_back();
                 *start = dropped.map_or(*start, |entry| entry.position);
                 Write::Trim(*start)
             }
-            Wish::Retire => {
+            RandomWrite::Retire => {
                 self.0.insert(session, Kept::Retired(unique.clone()));
                 Write::Retire(unique)
             }

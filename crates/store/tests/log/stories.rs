@@ -90,8 +90,8 @@ fn a_full_disk_is_reported_and_so_is_its_end() {
 fn a_disk_that_is_nearly_full_is_reported_while_it_can_still_be_written() {
     let mut host = host_with_sessions(1);
     let next_warning = |host: &Host| loop {
-        if let LogEvent::Cramped(cramped) = host.events.recv_timeout(LONG).unwrap() {
-            break cramped;
+        if let LogEvent::NearlyFull(nearly_full) = host.events.recv_timeout(LONG).unwrap() {
+            break nearly_full;
         }
     };
     host.disk.claim_room(100 << 20);

@@ -16,7 +16,7 @@ use crate::updates::{self, Updates};
 /// How far ahead the sky is searched for the next rise or set.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
 /// Well within the time that placement leaves for connecting.
-const LONGEST_RESERVE: Duration = Duration::from_millis(300);
+const LONGEST_CONNECT_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -63,7 +63,7 @@ impl Renewer {
     }
 }
 
-pub(crate) struct Ground {
+pub(crate) struct Transport {
     pub endpoint: Endpoint,
     /// Why a host last turned the token down, unless one has spoken since.
     pub rejection: Option<String>,
@@ -77,15 +77,15 @@ pub(crate) struct Ground {
     sky_changes_at: Instant,
     /// How long a host that has risen is left alone, if there is another. Otherwise all of a site's
     /// clients would shake hands at the same instant, and a terminal that drives many would stall.
-    reserve: Duration,
+    connect_delay: Duration,
     in_range: Vec<HostId>,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
-    greetings: Vec<(HostId, Bytes)>,
+    pending_hellos: Vec<(HostId, Bytes)>,
     events: Vec<Event>,
     outgoing: Vec<(HostId, ClientMessage)>,
 }
 
-impl Ground {
+impl Transport {
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
         let Grant { site, cell, .. } = token.grant().ok_or(OpenError::NotAToken(token.identity()))?;
         if cluster.newest().sky.site_named(&site).is_none() {
@@ -97,7 +97,7 @@ impl Ground {
         }
         cluster.sky.site_named(&site).ok_or(OpenError::NoSuchSite(site))?;
         let (origin, config) = (Instant::now(), cluster.caller(options.bind, token));
-        let ground = Self {
+        let transport = Self {
             renewer: Renewer { identity: config.credential.identity(), net: config.shared.clone() },
             endpoint: Endpoint::bind(config)?,
             rejection: None,
@@ -107,13 +107,13 @@ impl Ground {
             site,
             origin,
             sky_changes_at: origin,
-            reserve: LONGEST_RESERVE.mul_f64(rand::random()),
+            connect_delay: LONGEST_CONNECT_DELAY.mul_f64(rand::random()),
             in_range: Vec::new(),
-            greetings: Vec::new(),
+            pending_hellos: Vec::new(),
             events: Vec::new(),
             outgoing: Vec::new(),
         };
-        Ok((ground, Client::new(options.start, options.settings, rand::random(), Time::ZERO)))
+        Ok((transport, Client::new(options.start, options.settings, rand::random(), Time::ZERO)))
     }
 
     pub fn receive(&mut self, client: &mut Client, mut tap: impl FnMut(Arrival, &HostMessage)) {
@@ -136,7 +136,7 @@ impl Ground {
                     self.updates.on_message(host, &bytes, &self.cluster, &mut self.endpoint);
                 }
                 Event::Connected(Peer::Host(host)) => {
-                    for (_, hello) in self.greetings.extract_if(.., |(to, _)| *to == host) {
+                    for (_, hello) in self.pending_hellos.extract_if(.., |(to, _)| *to == host) {
                         let _ = self.endpoint.send_datagram(host, &hello);
                     }
                 }
@@ -156,7 +156,7 @@ impl Ground {
             (is_due || self.in_range.is_empty()) && self.cluster.check_clock(&self.renewer.net);
         if is_due || is_corrected {
             self.follow_configuration();
-            self.look_up(now);
+            self.update_hosts_in_range(now);
             self.updates.poll(now, self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
             client.set_hosts_in_range(&self.in_range);
         }
@@ -167,8 +167,8 @@ impl Ground {
             if let (Err(SendError::NotConnected), ClientMessage::Hello(_)) =
                 (self.endpoint.send_datagram(host, &bytes), message)
             {
-                self.greetings.retain(|(to, _)| *to != host);
-                self.greetings.push((host, bytes));
+                self.pending_hellos.retain(|(to, _)| *to != host);
+                self.pending_hellos.push((host, bytes));
             }
         }
         self.endpoint.flush();
@@ -188,22 +188,23 @@ impl Ground {
         }
     }
 
-    fn look_up(&mut self, now: Instant) {
+    fn update_hosts_in_range(&mut self, now: Instant) {
         let time = self.cluster.sky_time(now);
         let (sky, until) = (&self.cluster.sky, time + LOOK_AHEAD);
         let windows = sky.site_named(&self.site).map_or_else(Vec::new, |site| sky.windows(site, time, until));
-        let changes = windows.iter().flat_map(|window| [window.rise, window.rise + self.reserve, window.set]);
+        let changes =
+            windows.iter().flat_map(|window| [window.rise, window.rise + self.connect_delay, window.set]);
         let changes = changes.filter(|at| *at > time);
         self.sky_changes_at = now + changes.map(|at| at - time).fold(LOOK_AHEAD, Duration::min);
         let open_for = |least| {
             let open = windows.iter().filter(|window| (window.rise + least..window.set).contains(&time));
             open.map(|window| window.host).collect::<Vec<_>>()
         };
-        self.in_range = open_for(self.reserve);
+        self.in_range = open_for(self.connect_delay);
         if self.in_range.is_empty() {
             self.in_range = open_for(Duration::ZERO);
         }
-        self.greetings.retain(|(host, _)| self.in_range.contains(host));
+        self.pending_hellos.retain(|(host, _)| self.in_range.contains(host));
     }
 }
 
