@@ -1,4 +1,4 @@
-//! What an operator and a host say to each other.
+//! The messages between an operator and a host.
 //!
 //! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
 //! A connection has at most one call outstanding. Every call may be repeated safely.
@@ -55,7 +55,7 @@ pub enum Call {
     GetConfiguration,
     /// Answered with `Done` once the host has merged it with its own, and has the result on disk.
     PutConfiguration(Vec<Signed>),
-    /// Those of everybody who is connected to the live port.
+    /// Asks for the certificate of every peer that is connected to the live port.
     Certificates,
 }
 
@@ -69,7 +69,7 @@ pub enum Reply {
     Bytes(Bytes),
     Entries(Vec<Entry>),
     Standing(Standing),
-    /// `unsigned` is the text of the host's own file, if it goes by that.
+    /// `unsigned` is the text of the host's own file, if the host is using an unsigned one.
     Configuration {
         signed: Vec<Signed>,
         unsigned: Option<String>,
@@ -77,13 +77,13 @@ pub enum Reply {
     Certificates(Vec<Vec<u8>>),
 }
 
-/// What a host runs, and what it goes by.
+/// A host's build, configuration version, certificate and time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub stamp: Stamp,
     pub build: String,
     pub protocol: Versions,
     pub certificate: Vec<u8>,
-    /// By which it judges credentials.
+    /// The time against which the host checks credentials' expiry.
     pub time: SystemTime,
 }

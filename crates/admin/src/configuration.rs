@@ -35,7 +35,7 @@ impl Operator {
         self.cluster.configuration.stamp != before
     }
 
-    /// The signed versions that a host holds, and the text of its file if it goes by one that is not signed.
+    /// The signed versions that a host holds, and the text of its file if it is using an unsigned one.
     pub fn configuration_of(
         &mut self,
         host: ProcessId,

@@ -12,12 +12,12 @@ use super::{Call, Callee, Operator, OperatorError, Reply, done};
 /// How many crews are tried before the last one's failure is reported. Each failure rules out one
 /// host, and over a crowded sea dozens of the nearest may be full.
 const MAX_CREWS: usize = 48;
-/// With this many, a choice between two equally good hosts is almost never missed.
+/// How many salts are tried. With this many, both of two equally good hosts are almost always considered.
 const SALTS: u64 = 8;
 /// How long a host may take over its first trial, and how often it is asked for the result.
 const TRIAL_WITHIN: Duration = Duration::from_secs(2);
 const TRIAL_POLL: Duration = Duration::from_millis(10);
-/// With this little to do on each of its hosts, a session would gain nothing on others.
+/// If a session would keep each of its hosts busy for less than this share of the time, no faster hosts are sought.
 const LOW_BUSY_SHARE: f32 = 0.2;
 
 #[derive(Clone, Debug)]
@@ -111,7 +111,8 @@ impl Operator {
         Err(error)
     }
 
-    /// Chooses again for as long as that brings a host that turns out slow for the session's declared needs.
+    /// Chooses a crew and measures its hosts. Repeats while a newly measured host proves slow for the session's
+    /// declared needs.
     fn capable_crew(
         &mut self,
         new: &NewSession,
@@ -148,8 +149,9 @@ impl Operator {
         }
     }
 
-    /// Of the crews that the sky likes for a few salts, the one whose source leads the least state.
-    /// Sessions tend to stay with those they started beside, and salt alone deals a few large ones unevenly.
+    /// Asks placement for a crew with each of a few salts, and takes the one whose source leads the least
+    /// state. Sessions that start on one host tend to stay together, and a random salt alone spreads a few
+    /// large sessions unevenly.
     fn lightest_crew(
         &mut self,
         new: &NewSession,

@@ -83,7 +83,7 @@ impl Operator {
             }
             let now = Instant::now();
             for (host, _) in outstanding.extract_if(.., |_, call| call.deadline <= now) {
-                // Or its late answer would be taken for that of the next call.
+                // Otherwise a late reply would be mistaken for the reply to the next call.
                 self.endpoint.disconnect(self.endpoint.peer_for(host));
             }
         }

@@ -1,4 +1,4 @@
-//! A host's recent past, as operators read it. It explains what happened and proves nothing.
+//! A host's recent events, as operators read them. They are for diagnosis only, and no check relies on them.
 
 use std::time::{Duration, SystemTime};
 

@@ -1,4 +1,4 @@
-//! Reading many hosts' feeds, and piecing each handover's story together from them.
+//! Reading many hosts' feeds, and reconstructing each handover from them.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -52,7 +52,7 @@ impl Reader {
     }
 }
 
-/// One change of source. What no host that answered remembers is left empty.
+/// One change of source. A field is empty if no host that answered has a record of it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Handover {
     pub term: Term,
@@ -83,8 +83,8 @@ pub struct Phases {
     pub fence: Option<Duration>,
 }
 
-/// The handovers in one session's notices, by term. Records are matched within one host's own
-/// order only, so the story holds when clocks disagree.
+/// The handovers in one session's notices, by term. Records are matched within one host's own order only, so
+/// the result is right even if clocks disagree.
 pub fn handovers(records: &[(HostId, Record)]) -> Vec<Handover> {
     let mut by_host = BTreeMap::<HostId, Vec<&Record>>::new();
     records.iter().for_each(|(host, record)| by_host.entry(*host).or_default().push(record));
@@ -103,7 +103,7 @@ pub fn handovers(records: &[(HostId, Record)]) -> Vec<Handover> {
             handovers.push(handover);
         }
     }
-    // The first source is founded, not handed anything.
+    // Term 1 begins when the session is founded, which is not a handover.
     handovers.retain(|handover| handover.term > Term(1));
     handovers.sort_by_key(|handover| handover.term);
     handovers

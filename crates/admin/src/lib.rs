@@ -146,7 +146,8 @@ impl Operator {
         self.tell_source(session, &Request::Move { session, to })
     }
 
-    /// Starts closing a session, which first delivers what it owes. Returns the source that agreed to it.
+    /// Starts closing a session, which first delivers its pending outputs and effects. Returns the source that
+    /// agreed to it.
     pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
         self.tell_source(session, &Request::Close { session, force: false })
     }

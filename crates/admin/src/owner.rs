@@ -1,7 +1,8 @@
 //! Making one session the [`Owner`] of a state, in place of whichever session owns it now.
 //!
-//! The present owner's hosts decide. Only they, and those of the sessions that lead to it, have to answer,
-//! unless what they hold may be old.
+//! A state and the sessions restored from it have one owner at a time, and only the owner may run turns. The
+//! present owner's hosts record the next owner. Only those hosts, and the hosts of the earlier owners that lead
+//! to it, have to answer, unless their disks may be stale.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ const DECISION_TIME: Duration = Duration::from_secs(20);
 /// Where the search for a state's owner starts.
 pub struct Search<'a> {
     pub survey: &'a Survey,
-    /// A session that has had the state, after its ancestors.
+    /// A session that has had the state, preceded by its ancestors, oldest first.
     pub lineage: Vec<SessionId>,
     /// The operator promises that an owner which cannot be asked will never run.
     pub has_operators_word: bool,
@@ -27,7 +28,7 @@ pub struct Search<'a> {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OwnerError {
-    /// No host can be relied on to say that it has stopped. Without `silent` hosts, none has a record of it.
+    /// No host can confirm that the session has stopped. If `silent` is empty, no host has any record of it.
     #[error("session {session} could still run")]
     CouldRun { session: SessionId, silent: Vec<ProcessId> },
     #[error("session {session} does not give up the state: {cause}")]
@@ -38,7 +39,7 @@ pub enum OwnerError {
     Undecided(SessionId),
 }
 
-/// What the hosts that answer have of one session.
+/// What the hosts that answer have recorded about who owns one session's state.
 struct Ownership {
     session: SessionId,
     owner: Option<Owner>,
@@ -59,7 +60,8 @@ enum Arbiter {
 }
 
 impl Operator {
-    /// Fails as [`take_ownership`](Self::take_ownership) would for want of hosts, before any work is spent.
+    /// Fails as [`take_ownership`](Self::take_ownership) would if too few hosts answer, so that a caller can
+    /// check before it does any work.
     pub fn check_owner(&mut self, search: &Search) -> Result<(), OwnerError> {
         self.find_owner(search, None).map(drop)
     }
@@ -76,7 +78,8 @@ impl Operator {
             if is_owner_already && owner.epoch == 0 {
                 return Ok(());
             }
-            // If nobody can record it, the search has got this far on the operator's word.
+            // If no host can record it, the search succeeded only because the operator vouched that the owner
+            // will never run.
             let is_recorded =
                 matches!(record.arbiter, Arbiter::Nobody) || self.record_owner(&record, next)?;
             if is_recorded {
@@ -111,12 +114,13 @@ impl Operator {
                 Some(later) if record.is_settled || (is_in_doubt && search.has_operators_word) => {
                     owner = later
                 }
-                // Whether its own recovered log is whole is a question for `Resume`.
+                // `Resume` checks separately whether the new owner's own recovered log is complete.
                 None if new_owner == Some(owner.session) => return Ok((owner, record)),
                 _ if is_in_doubt && !search.has_operators_word => {
                     return Err(OwnerError::CouldRun { session: record.session, silent: record.silent });
                 }
-                // Its writer may have crashed. It is finished first, or a rival could still take the same epoch.
+                // The operator who began this change may have crashed. Complete it first, or a concurrent
+                // operator could take the same epoch.
                 Some(later) if self.record_owner(&record, later)? => owner = later,
                 Some(_) => wait_until(give_up, record.session)?,
                 None => return Ok((owner, record)),
@@ -124,7 +128,8 @@ impl Operator {
         }
     }
 
-    /// The newest owner that any copy in sight has committed, which spares asking the hosts of earlier ones.
+    /// The newest owner that any surveyed session has committed. Starting there avoids asking the hosts of
+    /// earlier owners.
     fn first_owner(
         &mut self,
         Search { survey, lineage, .. }: &Search,
@@ -171,7 +176,8 @@ impl Operator {
                 let replies = self.call_each(members, &Call::Node(Request::LogOwner { session, owner }));
                 replies.into_iter().try_fold(false, |any, reply| Ok(is_done(reply)? || any))
             }
-            // One at a time, so that rivals meet at the first and cannot split the votes.
+            // The voters are asked one at a time and in order, so that concurrent operators conflict at the
+            // first and cannot split the vote.
             Arbiter::Tombstones(voters) => {
                 let call = Call::Node(Request::StoreOwner { session, owner });
                 voters.iter().try_fold(true, |all, &voter| Ok(all && is_done(self.call(voter, &call))?))
@@ -201,7 +207,7 @@ impl Ownership {
         voters.sort();
         voters.dedup();
         if voters.iter().any(|&voter| matches!(trace(voter), Some(Trace::Held { .. }))) {
-            // It has yet to hear of the close, and until then its log could still name an owner.
+            // This voter has not learnt of the close yet, and until it does its log could still record an owner.
             let members = voters.into_iter().filter(|&it| matches!(trace(it), Some(Trace::Held { .. })));
             return Self {
                 arbiter: Arbiter::Log(members.collect()),
@@ -211,8 +217,9 @@ impl Ownership {
 
         let owner = tombstones().filter_map(|(_, it)| it.owner).max_by_key(|owner| owner.epoch);
         let is_settled = crew.majority(|voter| tombstone(host(voter)).is_some_and(|it| it.owner == owner));
-        // As in a recovery, every voter must answer, since any one disk may be old. If the log's last word
-        // or most of the disks are lost, a later owner could be anywhere, and every host must.
+        // As in a recovery, every voter must answer, since any one disk may be old. If no tombstone has the
+        // log's final progress, or a majority of the disks are lost, a later owner could be on any host, so
+        // every host must answer.
         let is_whole = tombstones().any(|(_, it)| it.progress.is_some())
             && crew.majority(|voter| tombstone(host(voter)).is_some());
         let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
@@ -229,7 +236,7 @@ impl Ownership {
             _ => None,
         });
         let owner = holders.clone().filter_map(|(.., owner)| owner).max_by_key(|owner| owner.epoch);
-        // A recovered log may be old, and must not decide beside one that is known to be whole.
+        // A recovered log may be old, and must not decide beside one that is known to be complete.
         let is_whole = holders.clone().any(|(_, _, confirmed, _)| confirmed);
         let members =
             holders.filter(|&(_, has_copy, confirmed, _)| if is_whole { confirmed } else { has_copy });

@@ -12,7 +12,7 @@ use super::{Call, NewSession, Operator, OperatorError, Reply, Sighting, Survey, 
 
 /// One part for each round trip, which keeps an upload from crowding live traffic out.
 const PART_BYTES: usize = 1 << 20;
-/// Well within the life of a reservation.
+/// Well under the time after which a founder's reservation expires.
 const RENEW_AFTER: Duration = Duration::from_secs(5);
 
 /// Writes the first base of the session with the given id.
@@ -85,7 +85,7 @@ impl Operator {
                 .iter()
                 .filter_map(|(_, trace)| if let Trace::Retired(it) = trace { Some(it) } else { None })
         };
-        // Only a close that was committed leaves its progress behind.
+        // A tombstone records progress only if the close was committed.
         if let Some(progress) = tombstones().find_map(|tombstone| tombstone.progress.clone()) {
             return Fate::Stopped(Some(progress));
         }
@@ -100,7 +100,8 @@ impl Operator {
             return Fate::Stopped(Some(progress.clone()));
         }
 
-        // Any other word may come from old disks, while the session lives on hosts that they know nothing of.
+        // Any other answer may come from stale disks, while the session runs on hosts that those disks have no
+        // record of.
         let mut silent = self.cluster.file.book.processes();
         // A session never leaves its cell, so any sign of it rules the other cells out.
         let sign = traces.iter().find(|(_, trace)| matches!(trace, Trace::Held { .. } | Trace::Retired(_)));

@@ -46,7 +46,7 @@ fn reason(session: &Sighting, old: &Cluster, new: &Cluster, now: SkyTime) -> Opt
     }
 }
 
-/// With a whole crew silent there may be sessions that the survey did not show.
+/// If three or more hosts do not answer, they may be the whole crew of a session that the survey did not show.
 fn unseen(survey: &Survey, old: &Cluster, new: &Cluster, cell: CellId) -> Option<String> {
     let silent = survey.hosts.iter().filter(|(it, status)| it.cell == cell && status.is_err());
     let silent: Vec<_> = silent.map(|&(process, _)| process).filter(|&it| old.file.is_usable(it)).collect();

@@ -22,7 +22,7 @@ pub struct Survey {
 #[derive(Clone, Debug)]
 pub struct Sighting {
     pub cell: CellId,
-    /// Never empty. The best informed comes first.
+    /// Never empty. The holder with the newest state comes first.
     pub holders: Vec<(HostId, SessionStatus)>,
 }
 
@@ -59,7 +59,7 @@ impl Operator {
         if hosts.iter().any(|(_, status)| status.is_ok()) {
             return Ok(Survey { hosts });
         }
-        // Any other error says more than silence does.
+        // Any other error is more informative than an unreachable host.
         let mut errors = hosts.into_iter().filter_map(|(_, status)| status.err());
         let informative = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
         Err(informative.unwrap_or(OperatorError::NoHostAnswers))
@@ -70,7 +70,7 @@ impl Operator {
         Survey { hosts: hosts.iter().map(|&host| self.process(host)).zip(statuses).collect() }
     }
 
-    /// Asks only those that held the session before, which spares waiting for hosts that are silent.
+    /// Asks only those that held the session before, which avoids waiting for unreachable hosts.
     pub fn look_again(&mut self, session: &Sighting) -> Option<Sighting> {
         self.survey_of(&session.processes()).get(session.id())
     }
@@ -158,14 +158,14 @@ impl Sighting {
         leads(self.status()).then_some(self.holders[0].0)
     }
 
-    /// `None` while there is no source, or the source has not loaded the session. A follower's word may be
-    /// old, so it counts only for the state that is final.
+    /// `None` while there is no source, or the source has not loaded the session. A follower's report may be
+    /// stale, so it is trusted only for `Closed`, which is final.
     pub fn state(&self) -> Option<&State> {
         let states = || self.holders.iter().filter_map(|(_, held)| held.state.as_ref());
         let any = |wanted: fn(&State) -> bool| states().find(|state| wanted(state));
         any(|state| *state == State::Closed).or_else(|| match self.source() {
             Some(_) => self.status().state.as_ref(),
-            // The best informed may be a member that has yet to find out that no election can succeed.
+            // The first holder may be a member that does not know yet that no election can succeed.
             None => any(|state| matches!(state, State::Lost | State::Recovering { .. }))
                 .filter(|_| self.holders.iter().filter(|(_, held)| held.role != Role::Recovered).count() < 2),
         })
@@ -175,7 +175,7 @@ impl Sighting {
         self.state().map_or(if self.source().is_some() { "loading" } else { "sourceless" }, State::name)
     }
 
-    /// Whether it can emit anything new without an operator's word.
+    /// Whether it can emit anything new without an operator's intervention.
     pub fn may_run(&self) -> bool {
         let is_stopped = |state: Option<&State>| {
             matches!(
@@ -189,7 +189,7 @@ impl Sighting {
                 )
             )
         };
-        // A crew that old disks brought back has the later term, and the real one may be serving beside it.
+        // A stale crew, re-formed from old disks, has the later term, but the real crew may still be serving.
         let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
         self.is_open()
             && (!is_stopped(self.state()) || sources.any(|(_, held)| !is_stopped(held.state.as_ref())))

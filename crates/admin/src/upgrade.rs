@@ -24,7 +24,7 @@ pub enum Upgraded {
     Unknown,
 }
 
-/// What is known of one upgrade, between two looks at the session's source.
+/// What is known of one upgrade between two polls of the session's source.
 #[derive(Default)]
 struct Progress {
     /// Fixed once it has been sent, or a repeat could count as a second upgrade.

@@ -78,7 +78,7 @@ impl Driver {
         self.transport.endpoint.next_deadline().map_or(own, |endpoint| endpoint.min(own))
     }
 
-    /// Goes on with another token for the same client, on the connections that are open.
+    /// Switches to another token for the same client, on the connections that are open.
     pub fn renew(&mut self, token: Credential) -> Result<(), OtherGrant> {
         self.transport.renewer.renew(token)
     }
@@ -88,7 +88,7 @@ impl Driver {
         self.transport.token_is_refused && self.client.refusal().is_some()
     }
 
-    /// Why hosts turn the token down, if they do. The events then say only that none is reachable.
+    /// Why hosts reject the token, if they do. The events then say only that none is reachable.
     pub fn rejection(&self) -> Option<&str> {
         self.transport.rejection.as_deref()
     }

@@ -15,8 +15,8 @@ use crate::transport::{OpenError, Options, OtherGrant, Renewer, Transport};
 
 /// One client of one session. It follows the session from host to host by itself.
 ///
-/// Every method takes `&self`, so one thread can send while another takes events. Keep taking them:
-/// a session pushes back on a client that leaves its outputs lying.
+/// Every method takes `&self`, so one thread can send while another takes events. Keep taking them: a session
+/// pushes back on a client that does not take its outputs.
 pub struct Session {
     shared: Arc<Shared>,
     waker: Waker,
@@ -114,7 +114,7 @@ impl Session {
         self.shared.state.lock().client.confirm(through);
     }
 
-    /// Goes on with another token for the same client, on the connections that are open. It also ends a refusal that
+    /// Switches to another token for the same client, on the connections that are open. It also ends a refusal that
     /// was due to the old one's expiry.
     pub fn renew(&self, token: Credential) -> Result<(), OtherGrant> {
         self.renewer.renew(token)
@@ -125,7 +125,7 @@ impl Session {
         self.shared.state.lock().client.refusal().cloned()
     }
 
-    /// Why hosts turn the token down, if they do. The refusal then says only that none is reachable.
+    /// Why hosts reject the token, if they do. The refusal then says only that none is reachable.
     pub fn rejection(&self) -> Option<String> {
         self.shared.state.lock().rejection.clone()
     }

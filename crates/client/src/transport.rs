@@ -1,4 +1,4 @@
-//! What joins the protocol's client to the world: a socket, a clock and the ephemeris.
+//! The I/O around the protocol's client: a socket, a clock and the ephemeris.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use crate::updates::{self, Updates};
 
 /// How far ahead the sky is searched for the next rise or set.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
-/// Well within the time that placement leaves for connecting.
+/// Well under the time that placement allows clients for connecting to a successor.
 const LONGEST_CONNECT_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, Default)]
@@ -65,7 +65,7 @@ impl Renewer {
 
 pub(crate) struct Transport {
     pub endpoint: Endpoint,
-    /// Why a host last turned the token down, unless one has spoken since.
+    /// Why a host last rejected the token. It is cleared by the next message from any host.
     pub rejection: Option<String>,
     /// Whether that was because the token has expired or been revoked.
     pub token_is_refused: bool,
@@ -75,8 +75,8 @@ pub(crate) struct Transport {
     site: SiteName,
     origin: Instant,
     sky_changes_at: Instant,
-    /// How long a host that has risen is left alone, if there is another. Otherwise all of a site's
-    /// clients would shake hands at the same instant, and a terminal that drives many would stall.
+    /// A random delay before dialling a host that has just risen, unless no other is in range. Without it all
+    /// of a site's clients would handshake at the same instant, which would stall a terminal that drives many.
     connect_delay: Duration,
     in_range: Vec<HostId>,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
@@ -174,7 +174,7 @@ impl Transport {
         self.endpoint.flush();
     }
 
-    /// When `flush` is next due on account of the client or the sky. The endpoint minds its own timers.
+    /// When `flush` is next due on account of the client or the sky. The endpoint's own timers are not included.
     pub fn deadline(&self, client: &Client) -> Instant {
         let sky = self.sky_changes_at - self.origin;
         self.origin + client.deadline().since(Time::ZERO).min(sky)

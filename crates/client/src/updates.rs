@@ -14,9 +14,9 @@ const SEARCH_AFTER: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
 const CATCH_UP_HOSTS: usize = 16;
 
-/// For a program with an endpoint of its own. What it learns is had from [`Cluster::newest`].
+/// For a program with an endpoint of its own. New versions become available through [`Cluster::newest`].
 pub struct Updates {
-    /// The host that last claimed to have more.
+    /// The host that last reported a newer configuration.
     ahead: Option<(HostId, Stamp)>,
     connected_at: Instant,
 }

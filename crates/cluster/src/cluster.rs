@@ -16,8 +16,8 @@ use crate::wall_clock::WallClock;
 
 const LEAST_ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
-/// One version of the cluster. It is cheap to clone and never changes, but what any clone [learns](Self::learn) can be
-/// had from all of them as the [newest](Self::newest).
+/// One version of the cluster. It is cheap to clone and never changes. When any clone [learns](Self::learn) a
+/// later version, every clone's [`newest`](Self::newest) returns it.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub file: Arc<ClusterFile>,
@@ -70,8 +70,8 @@ impl Cluster {
         Self { file: configuration.file.clone(), sky, configuration, shared: self.shared.clone() }
     }
 
-    /// Merges an offer into the newest version, and returns whether that changed. It may have to build a sky, so a
-    /// thread that serves must leave it to another.
+    /// Merges an offer into the newest version, and returns whether that changed. It may have to build a sky,
+    /// which is slow, so do not call it on a thread that serves clients.
     pub fn learn(&self, offer: &[Signed]) -> Result<bool, Unusable> {
         let _one_at_a_time = self.shared.learning.lock();
         let before = self.newest();
@@ -83,8 +83,8 @@ impl Cluster {
         Ok(has_changed)
     }
 
-    /// Whether it is this clone's turn to ask a host for an offer. A terminal's clients all hear of a change at once, and
-    /// one copy does for all.
+    /// Whether it is this clone's turn to ask a host for an offer. A terminal's clients all hear of a change at
+    /// once, and one request is enough for all of them.
     pub fn take_turn_to_ask(&self, now: Instant) -> bool {
         let mut asked_at = self.shared.asked_at.lock();
         let is_due = asked_at.is_none_or(|at| now >= at + LEAST_ASKING_INTERVAL);

@@ -1,8 +1,9 @@
 //! What a process knows of the cluster's configuration.
 //!
-//! There is no master, so two operators can sign different files with the same version. Everybody then follows the one
-//! with the higher hash, but keeps and passes on the other for as long as that alone revokes something. So merging is
-//! commutative, and processes that have seen the same versions agree, whatever the order.
+//! There is no master, so two operators can sign different files with the same version. Everybody then follows
+//! the one with the higher hash, but keeps and passes on the other for as long as it has a revocation that the
+//! first lacks. So merging is commutative, and processes that have seen the same versions agree, whatever the
+//! order.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,8 +19,8 @@ pub struct Configuration {
     /// The file in force: the newest version, with every known revocation and this machine's local settings.
     pub file: Arc<ClusterFile>,
     pub stamp: Stamp,
-    /// The file that this process was started with, if that is not as it was signed. It counts here alone, until a later
-    /// version replaces it.
+    /// The file that this process was started with, if that is not as it was signed. It applies to this process
+    /// only, until a later version replaces it.
     unsigned: Option<Arc<ClusterFile>>,
     /// The newest, and then any that revoke more.
     signed: Vec<Arc<Version>>,
@@ -44,8 +45,8 @@ struct Version {
 }
 
 impl Stamp {
-    /// Whether a process at `other` may have something to add. One with an earlier version and other revocations is
-    /// asked once it has caught up.
+    /// Whether a process with the stamp `other` may have a version or a revocation that this one lacks. A
+    /// process with an earlier version and different revocations is asked only after it has caught up.
     pub fn may_lack(&self, other: &Self) -> bool {
         let is_rival = !self.is_unsigned && !other.is_unsigned && other.text > self.text;
         other.version > self.version
@@ -78,7 +79,8 @@ impl Configuration {
         self.signed.iter().map(|version| version.signed.clone()).collect()
     }
 
-    /// Adds the versions that a trusted authority has signed. It is an error if there are others and no such one.
+    /// Adds the versions that a trusted authority has signed. Fails if the newest offered version is unusable
+    /// and the others change nothing.
     pub fn merge(&self, offer: &[Signed]) -> Result<Self, Unusable> {
         let (mut merged, mut refusal) = (self.clone(), None);
         // An older version may introduce the authority that signed a newer one.
@@ -92,8 +94,8 @@ impl Configuration {
         refusal.filter(|_| merged.stamp == self.stamp).map_or(Ok(merged), Err)
     }
 
-    /// Adds what this process had learnt before it restarted. Its authority may have replaced the one in its file, so
-    /// the two need only have one in common, present or past.
+    /// Adds what this process had learnt before it restarted. The stored authority may have replaced the one in
+    /// the file, so the two only need to share some authority, current or retired.
     pub fn recall(&self, stored: Vec<Signed>) -> Result<Self, Unusable> {
         let versions: Vec<_> = stored.into_iter().map(Version::open).collect::<Result<_, _>>()?;
         let own = self.file.every_authority();
@@ -101,8 +103,9 @@ impl Configuration {
         if versions.iter().all(is_related) { Ok(self.with(versions)) } else { Err(Unusable::Untrusted) }
     }
 
-    /// What a cluster file has to offer. That is nothing if it is an older version of this cluster's and revokes nothing
-    /// new. Such a file need not be kept current, so it is no error that its authority has since been retired.
+    /// The versions to merge when the cluster file is reloaded. There are none if the file is an older version
+    /// of this cluster's and revokes nothing new. Such a file need not be kept current, so it is not an error
+    /// that its authority has since been retired.
     pub fn offer_from(&self, file: &Self) -> Vec<Signed> {
         let is_superseded = file.stamp.version < self.stamp.version
             && !file.file.every_authority().is_disjoint(&self.file.every_authority())

@@ -24,7 +24,7 @@ pub struct ClusterFile {
     pub version: u64,
     /// The certificate that has signed every credential.
     pub authority: Authority,
-    /// The one that is replacing it. Both are trusted meanwhile.
+    /// The authority that is replacing `authority`. Both are trusted meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_authority: Option<Authority>,
     /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
@@ -80,12 +80,12 @@ impl ClusterFile {
         }
     }
 
-    /// Whatever the file says, signed or not.
+    /// Reads the file without checking its signature.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         read(path).map(|(file, _)| file)
     }
 
-    /// Without a signature.
+    /// Writes the file without a signature.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let text = toml::to_string(self).map_err(|error| wrong(path, error))?;
         fs::write(path, text).map_err(|cause| FileError::Write { path: path.to_owned(), cause })
@@ -112,13 +112,13 @@ impl ClusterFile {
         Config { mtu: self.mtu, ..config }
     }
 
-    /// All but the settings that are one machine's own.
+    /// The file as TOML, without the settings that are local to one machine.
     pub fn shared_text(&self) -> String {
         let shared = Self { bind: None, site_binds: BTreeMap::new(), ..self.clone() };
         toml::to_string(&shared).expect("what was read from TOML can be written to it")
     }
 
-    /// Those settings, as lines that may come before any others.
+    /// The local settings, as TOML lines that may precede all others.
     pub(crate) fn local_text(&self) -> String {
         let site = |(site, bind): (&SiteName, _)| {
             format!("site_binds.{} = \"{bind}\"\n", toml::Value::from(&**site))
@@ -134,7 +134,7 @@ impl ClusterFile {
         Self { bind: other.bind, site_binds: other.site_binds.clone(), ..self.clone() }
     }
 
-    /// Present and past.
+    /// The current authorities and the retired ones.
     pub(crate) fn every_authority(&self) -> BTreeSet<Fingerprint> {
         self.authorities()
             .map(Authority::fingerprint)

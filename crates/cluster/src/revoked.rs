@@ -1,4 +1,4 @@
-//! What a cluster refuses for good.
+//! A cluster's revocations, which are permanent.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ pub struct Revoked {
     pub hosts: BTreeSet<HostId>,
     /// Of hosts, operators or clients, by their keys.
     pub credentials: BTreeSet<Fingerprint>,
-    /// Whichever token they hold.
+    /// These clients are refused whichever token they hold.
     pub clients: BTreeSet<RevokedClient>,
     pub authorities: BTreeSet<Fingerprint>,
 }

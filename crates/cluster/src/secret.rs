@@ -24,7 +24,7 @@ pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError
     Ok(secret)
 }
 
-/// Writes one to a file that only its owner can read, replacing any that was there.
+/// Writes a secret to a file that only its owner can read, replacing any that was there.
 pub fn write_secret(path: &Path, secret: &impl Display) -> Result<(), FileError> {
     create_anew(path, 0o600)
         .and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))

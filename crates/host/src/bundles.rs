@@ -13,7 +13,7 @@ use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
 
-/// One that is damaged counts as missing.
+/// A damaged bundle counts as missing.
 pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
     let read = bundles.get(hash).inspect_err(|error| tracing::warn!(%error, "cannot read a bundle"));
     Bundle::decode(read.ok()??).ok()
@@ -35,12 +35,12 @@ pub(crate) fn find(
             Err(error) => failures += &format!("; {peer}: {error}"),
         }
     }
-    Err(format!("the app's bundle cannot be had, so deploy it again{failures}"))
+    Err(format!("no host could supply the app's bundle; deploy it again{failures}"))
 }
 
 pub(crate) struct BundleManager {
     dependencies: Arc<Dependencies>,
-    /// A member asks for one bundle at a time, and for another only when an operator does.
+    /// Its queue is bounded: a member asks for one bundle at a time, and only when an operator starts an upgrade.
     worker: Worker,
     kept_for: Duration,
     pub sweep_at: Instant,

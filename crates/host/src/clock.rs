@@ -11,7 +11,7 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// Starts now, which is `wall`.
+    /// `wall` is the wall clock's present reading.
     pub fn start(wall: SystemTime) -> Self {
         Self { origin: Instant::now(), wall_at_origin: wall }
     }
@@ -24,7 +24,7 @@ impl Clock {
         self.origin.elapsed()
     }
 
-    /// When `time` comes, if it ever does.
+    /// The instant of `time`, or `None` for `Time::NEVER`.
     pub fn instant(&self, time: Time) -> Option<Instant> {
         self.origin.checked_add(time.since(Time::ZERO)).filter(|_| time != Time::NEVER)
     }

@@ -30,18 +30,19 @@ pub struct HostConfig {
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
     pub base_directory: PathBuf,
-    /// Pool unwanted files with the hosts whose directories lie beside these, in one named `scrapyard`.
-    /// They hold old sessions' bytes, so those hosts must all be of this cluster.
+    /// Share one pool of unwanted files with the hosts whose directories have the same parent as these. The
+    /// pool is a directory there, named `scrapyard`. Its files hold old sessions' bytes, so those hosts must
+    /// all be of this cluster.
     #[serde(default)]
     #[serde(alias = "share_scrap")]
     pub share_file_pool: bool,
-    /// How much of those files is kept to be overwritten, which stalls a disk less than freeing them.
-    /// Hosts that share a pool share this too. Zero keeps none.
+    /// The size limit of the file pool. Overwriting a pooled file stalls a disk less than freeing it. Hosts
+    /// that share a pool share this too. Zero keeps none.
     #[serde(default = "default_file_pool_mib")]
     #[serde(alias = "scrap_mib")]
     pub file_pool_mib: u64,
-    /// The most of apps' memory that is given back to the system in a second. The default is no limit.
-    /// Set it on a virtual machine that stalls when memory is freed.
+    /// The highest rate at which apps' memory is returned to the system. The default is no limit. Set it on a
+    /// virtual machine that stalls when memory is freed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release_mib_s: Option<std::num::NonZeroU32>,
     #[serde(default)]
@@ -107,20 +108,21 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub round_interval: Duration,
-    /// A second voter gets and syncs each entry at once, like the nearest, if its round trip is less than this much
-    /// longer. It then hides the nearest one's stalls. Zero saves processor time, and lets those stalls show.
+    /// The nearest voter gets and syncs each entry immediately. A second voter does too if its round trip is
+    /// longer by less than this, so that commits continue when the nearest one stalls. Zero saves processor
+    /// time, but clients then see those stalls.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub prompt_within: Duration,
-    /// How long entries gather before they are sent to a follower that no client is waiting on.
+    /// How long entries are batched before they are sent to a follower that no client is waiting on.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub gather_interval: Duration,
-    /// How long entries gather before a projection replays them, unless a fence is near.
+    /// How long entries are batched before a projection replays them, unless a fence is near.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub replay_interval: Duration,
-    /// How long a sync that no client is waiting for may wait to be shared.
+    /// How long a sync that no client is waiting for may be delayed, so that it can be combined with others.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     #[serde(alias = "sync_patience")]
@@ -130,10 +132,12 @@ pub struct Tuning {
     pub log_cache_kib: usize,
     /// A log may always grow by this much before a new base is taken.
     pub least_log_mib: u64,
-    /// A new base is taken once a log has grown by an equal share of this, but not before it has grown by
-    /// half its state, and at the latest by all of it. More takes disk, and less takes processor time.
+    /// This is divided equally among the host's logs. A new base is taken once a log has grown by its share,
+    /// but not before it has grown by half the size of its state, and at the latest by the whole size. A larger
+    /// value uses more disk, and a smaller one more processor time.
     pub log_budget_mib: u64,
-    /// Whether bases go by deadline and yield to live traffic. Otherwise they go as fast as they can.
+    /// Whether bases are paced to meet their deadlines, and yield to live traffic. Otherwise they are sent as
+    /// fast as possible.
     pub paced_seeding: bool,
     /// Whether the log is written through io_uring where the system allows it. Otherwise a thread writes it.
     pub io_uring: bool,

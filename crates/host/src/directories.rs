@@ -1,4 +1,4 @@
-//! A process's data directories are its alone, and of one cell for good.
+//! Locks a process's data directories, and ties them permanently to one cell.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -8,11 +8,12 @@ use statite_store::{Disk, RealDisk};
 
 use crate::{HostConfig, HostError};
 
-/// With a cell's number, the name of an empty file. A name cannot be half written.
+/// An empty file, named with this prefix and a cell's number, marks the directory. Unlike contents, a name
+/// cannot be half written.
 const MARK: &str = "cell-";
 
-/// Two processes writing one log would destroy it. The locks end with the process, however it ends.
-/// Also returns the directories' true names, by which the store can tell whether they are one.
+/// Two processes writing one log would destroy it. The locks end with the process, however it ends. Also
+/// returns the canonical paths, so that the store can tell whether the two directories are the same.
 pub(crate) fn claim(config: &HostConfig) -> Result<([PathBuf; 2], Vec<fs::File>), HostError> {
     let failed = |path: &Path, cause| HostError::Lock { path: path.to_owned(), cause };
     let make = |path: &Path| {
@@ -43,7 +44,7 @@ fn lock(path: &Path) -> io::Result<fs::File> {
     Ok(directory)
 }
 
-/// `None` if it has no files. Cell 0 leaves no mark, so files without one are its own.
+/// `None` if it has no files. Cell 0 leaves no mark, so a directory with files and no mark is cell 0's.
 fn cell_of(directory: &Path) -> io::Result<Option<CellId>> {
     let mut found = None;
     for entry in fs::read_dir(directory)? {

@@ -7,14 +7,14 @@ use statite_admin::FeedEvent;
 use statite_protocol::{Notice, SessionId};
 use statite_store::{Disk, RealDisk};
 
-/// The machine under a host. Every method has the answer of a real one as its default.
+/// The machine that a host runs on. The defaults are those of a real machine, and tests and the lab override them.
 pub trait Environment: Send + Sync {
     /// Asked once, at the start.
     fn disk(&self) -> Arc<dyn Disk> {
         Arc::new(RealDisk)
     }
 
-    /// What apps read. The host itself reads it once, to place itself in the sky's schedule, and
+    /// The wall clock that apps read. The host itself reads it once, to place itself in the sky's schedule, and
     /// keeps time monotonically from then on. It is also one of the clocks by which credentials expire.
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
@@ -26,7 +26,7 @@ pub trait Environment: Send + Sync {
         1.0
     }
 
-    /// No turn is over sooner than this, however fast the processor is.
+    /// The minimum duration of a turn, however fast the processor is.
     fn least_turn_time(&self) -> Duration {
         Duration::ZERO
     }
@@ -50,7 +50,7 @@ pub trait Environment: Send + Sync {
     fn app_log(&self, _session: SessionId, _line: &str) {}
 }
 
-/// The machine as it is.
+/// The real machine, with nothing overridden.
 pub struct RealEnvironment;
 
 impl Environment for RealEnvironment {}

@@ -39,7 +39,7 @@ pub enum HostError {
     Store(#[from] StoreError),
     #[error(transparent)]
     TransferManager(#[from] statite_transfer::StartError),
-    /// Going on would leave a gap in the log. Stopping is a fault like any other.
+    /// Continuing would leave a gap in the log. The protocol handles the stop like any other crash.
     #[error("the host had to stop: {0}")]
     Log(#[from] statite_store::Refused),
     #[error("the system refused a thread or a signal handler: {0}")]

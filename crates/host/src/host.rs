@@ -179,7 +179,7 @@ impl Host {
             send_id.send(gettid()).ok();
             Ok(live.run(&tuning)?)
         })?;
-        let live_id = live_id.recv().expect("the thread's first act");
+        let live_id = live_id.recv().expect("the live thread sends its id first");
         Ok(Self { stopper, configurator, live: Some(live), live_id, monitor, _locks: locks })
     }
 
@@ -258,7 +258,7 @@ fn forward_to(mailbox: Mailbox) -> impl Fn(LogEvent) + Send + Sync {
     move |event| match event {
         LogEvent::Synced(ticket) => {
             mailbox.input(Input::Synced(ticket));
-            // This is the thread that writes the log.
+            // This callback runs on the log's writer thread, which clients wait for, so it gets short time slices.
             thread_local!(static SHORT_SLICES: () = prefer(Slices::Short));
             SHORT_SLICES.with(|()| ());
         }

@@ -1,7 +1,7 @@
 //! One host: sockets, disks and threads around the protocol.
 //!
-//! One thread, `live`, owns the protocol's driver and the live socket, and never blocks. Whatever can
-//! take time happens elsewhere and comes back to it as `mail`:
+//! One thread, `live`, owns the protocol's driver and the live socket, and never blocks. Anything slow runs on
+//! another thread, which sends the result back as a message (see `mail`):
 //!
 //! | Thread | Work |
 //! |---|---|

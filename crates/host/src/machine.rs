@@ -1,4 +1,4 @@
-//! What the machine has, which is the most that a host will use unless it is given limits.
+//! The machine's memory, disks and cores. They are a host's limits unless it is configured with others.
 
 use std::path::Path;
 use std::time::Instant;
@@ -8,7 +8,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use statite_protocol::{Cores, Limits};
 use statite_store::Disk;
 
-/// Lowers `limits` to the memory and the disks that there are. Processes that share a machine each see all of it.
+/// Sets each limit that was not configured to what the machine has. Processes that share a machine each see all of it.
 pub(crate) fn cap(limits: &mut Limits, disk: &dyn Disk, [logs, bases]: [&Path; 2]) {
     let memory = rustix::system::sysinfo();
     let memory = (memory.totalram as u64).saturating_mul(memory.mem_unit.into());
@@ -41,7 +41,7 @@ pub(crate) struct CoreCounter {
 }
 
 impl CoreCounter {
-    /// Call it before any thread is kept to some of the cores.
+    /// Call this before any thread's affinity is narrowed.
     pub fn new() -> Self {
         let total = thread::available_parallelism().map_or(f32::INFINITY, |cores| cores.get() as f32);
         Self { allowed: sched_getaffinity(None).unwrap_or_default(), total, last: None }

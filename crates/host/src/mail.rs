@@ -1,4 +1,4 @@
-//! How the other threads reach the live one.
+//! Messages from the other threads to the live thread.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub(crate) enum Mail {
 
     /// The log's disk has begun to refuse writes, or has stopped doing so.
     DiskFailing(bool),
-    /// The same for being nearly full.
+    /// The log's disk has become nearly full, or has room again.
     DiskNearlyFull(bool),
     /// The answer to an operator's call that needed the disk.
     Answer {
@@ -28,9 +28,9 @@ pub(crate) enum Mail {
     },
     /// A new version of the configuration is in force on the sockets.
     Reconfigured,
-    /// A peer's offer of one has been dealt with, whatever came of it.
+    /// A configuration that a peer offered has been applied or rejected.
     OfferHandled,
-    /// This host's offer, for a peer that asked.
+    /// This host's configuration, encoded for a peer that asked for it.
     Offer {
         to: Peer,
         offer: Vec<u8>,
@@ -40,8 +40,8 @@ pub(crate) enum Mail {
     LeaveWithin(Duration),
 }
 
-/// Posting never blocks. The queue is bounded all the same: each mail answers one thing that the
-/// live thread asked for, and the protocol limits how many of those are outstanding.
+/// Posting never blocks. The queue is still bounded in practice: each message answers one request of the live
+/// thread, and the protocol limits how many of those are outstanding.
 #[derive(Clone)]
 pub(crate) struct Mailbox {
     sender: Sender<Mail>,

@@ -14,9 +14,9 @@ use crate::mail::{Mail, Mailbox};
 use crate::telemetry::{LiveStats, Telemetry, health_problem};
 use crate::threads::Spawner;
 
-/// How long a request waits for its turn, and then for the live thread.
+/// How long a request waits for earlier requests, and then for the live thread.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// Few, since they take descriptors that the log needs.
+/// Kept low, because connections use file descriptors that the log needs.
 const MAX_CONNECTIONS: usize = 32;
 const METRICS: &str = "text/plain; version=0.0.4";
 
@@ -38,7 +38,7 @@ impl Monitor {
     pub fn start(address: SocketAddr, sources: Sources, spawner: &Spawner) -> io::Result<Self> {
         let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
         let monitor = Self { address: server.address(), stopper: server.stopper() };
-        // The lock keeps a crowd of callers to one question at a time for the live thread.
+        // With the lock, the live thread gets one request at a time, however many callers there are.
         let served = Mutex::new(sources);
         spawner.spawn("monitor", move || server.serve(move |request| answer(request, &served)));
         Ok(monitor)

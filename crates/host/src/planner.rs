@@ -83,7 +83,7 @@ fn absent(cluster: &Cluster, cell: CellId) -> Vec<HostId> {
     cluster.sky.hosts().filter(|host| !cluster.file.is_usable(host.in_cell(cell))).collect()
 }
 
-/// The hosts that could take over at `fence`, with the facts that placement goes by.
+/// The hosts that could take over at `fence`, with the facts that placement uses.
 fn candidates(sky: &Sky, situation: &Situation, fence: SkyTime) -> Vec<Candidate> {
     let hop = |host: HostId| sky.route(situation.source, host, fence).map(|route| route.delay);
     let overhead = sky.site_named(&situation.site).into_iter().flat_map(|site| sky.in_range(site, fence));

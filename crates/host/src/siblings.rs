@@ -1,4 +1,5 @@
-//! When a process reports to its host's other processes. They share its links, so each passes on the bookings that it knows of.
+//! Schedules a process's reports to its siblings, which are the same host's processes in other cells. They
+//! share the host's links, so each tells the others of the bookings that it knows.
 
 use std::time::{Duration, Instant};
 

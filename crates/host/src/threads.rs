@@ -32,7 +32,7 @@ impl Spawner {
 }
 
 fn spawn_with_retries(name: &'static str, body: Job) {
-    // A failed start drops its closure, so the body waits outside it.
+    // A failed start drops its closure, so the body is kept outside the closure.
     let body = Arc::new(Mutex::new(Some(body)));
     loop {
         let body = body.clone();

@@ -94,15 +94,15 @@ impl Transfers {
         });
     }
 
-    /// Has the base that is being fetched delivered in memory too, for building a copy from.
+    /// Asks for the base that is being fetched to be kept in memory too, so that a copy can be built from it.
     pub fn watch_fetch(&mut self, session: SessionId) -> Receiver<Fetched> {
         self.adjust(session, Transfer::keep);
-        // Were a handle kept here, the live thread could be the one to free the base.
+        // The receiver is given away. If it were kept here, the live thread might have to free the base, which is slow.
         let delivery = self.fetches.get_mut(&session).and_then(|fetching| fetching.delivery.take());
         delivery.unwrap_or_else(|| bounded(0).1)
     }
 
-    /// How far each fetch has got, if it is time to say.
+    /// The progress of each fetch, at most once per `PROGRESS_INTERVAL`.
     pub fn progress(&mut self, now: Instant) -> Vec<Input> {
         if now < self.report_at {
             return Vec::new();

@@ -29,8 +29,8 @@ fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Sess
     Session::open(fleet.operator.cluster(), token, Options::default()).unwrap()
 }
 
-/// There are only three hosts, so every session shares all of its own with the sound one. Were the
-/// fatal input to kill a host, the client would offer it to the next, and the next.
+/// There are only three hosts, so every session shares all of its hosts with the healthy one. If the fatal
+/// input killed a host, the client would resend it to each of the others in turn.
 #[test]
 fn an_app_that_traps_loops_recurses_or_hoards_stops_only_its_own_session() {
     let mut fleet = Fleet::start(still_sky(3));

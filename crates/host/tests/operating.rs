@@ -46,7 +46,7 @@ fn health_is_served_beside_a_request_that_never_ends() {
     slow.write_all(b"GET /health HTTP/1.1\r\n").unwrap();
     assert!(fleet.get(HostId(0), "/health").ends_with("ok\n"));
 
-    // Had the host taken them in turn, it would have given up on this one first.
+    // If the host served requests one at a time, it would have timed this one out first.
     slow.set_nonblocking(true).unwrap();
     assert_eq!(slow.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }

@@ -1,8 +1,8 @@
 //! The HTTP server behind the terminal, the console, hosts' metrics and the lab's sink. The protocol is
 //! `ureq_proto`'s. This crate adds a thread for each connection, and decides which to keep.
 //!
-//! Anybody can open a connection and say nothing, so a limit that turned newcomers away would let
-//! anybody lock the server. Here a newcomer always gets in, and an earlier connection is closed to
+//! Anybody can open a connection and say nothing, so a limit that refused new connections would let anybody
+//! deny service to everyone. Here a new connection is always accepted, and an earlier connection is closed to
 //! make room, unless it has been [protected](Slot::protect).
 
 mod connection;
@@ -23,7 +23,7 @@ pub use self::request::{Request, Response, Upgraded, is_address_or_localhost};
 use self::slots::Slots;
 pub use self::slots::{Protection, Slot};
 
-/// A burst overflows the usual 128, and whoever is left out tries again only after a second.
+/// A burst overflows the usual backlog of 128, and a client whose SYN is dropped retries only after a second.
 const BACKLOG: i32 = 4096;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WAKE_WITHIN: Duration = Duration::from_secs(1);

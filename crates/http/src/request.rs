@@ -25,7 +25,7 @@ pub struct Response {
     body: String,
 }
 
-/// A connection that has left HTTP behind.
+/// A connection that has been upgraded to another protocol.
 pub struct Upgraded {
     pub stream: TcpStream,
     /// What arrived behind the request's head.
@@ -155,8 +155,8 @@ impl Request {
     }
 }
 
-/// Whether a `Host` header is one that DNS has no say in. Any other may be a stranger's site that
-/// has pointed its name at this server, which a browser then takes for that site.
+/// Whether a `Host` header is an IP address or `localhost`. Any other name may be a DNS rebinding attack, in
+/// which a foreign site points its name at this server.
 pub fn is_address_or_localhost(host: &str) -> bool {
     let name = host.rsplit_once(':').filter(|(_, port)| !port.ends_with(']')).map_or(host, |(name, _)| name);
     name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()

@@ -69,7 +69,8 @@ impl Table {
         while self.unprotected().count() > count
             && let Some(connection) = self.victim().and_then(|number| self.open.remove(&number))
         {
-            // This fails whatever its thread is waiting for. An error means that it was closed already.
+            // This makes the connection's thread fail its read or write. An error here means that the socket
+            // was closed already.
             let _ = connection.stream.shutdown(Shutdown::Both);
         }
     }
@@ -85,7 +86,7 @@ impl Table {
 }
 
 impl Slot {
-    /// For a peer that has proved who it is. The caller must limit how many of those there are.
+    /// For an authenticated peer. The caller must limit how many of those there are.
     pub fn protect(&self) -> Protection<'_> {
         self.set_protected(true);
         Protection(self)

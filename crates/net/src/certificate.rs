@@ -18,7 +18,7 @@ const NEVER: Duration = Duration::from_secs(32_503_680_000);
 pub struct Certificate {
     pub(crate) der: CertificateDer<'static>,
     pub identity: Identity,
-    /// Of its holder's key, so it is the same after a renewal.
+    /// The fingerprint of the holder's key, which a renewal does not change.
     pub fingerprint: Fingerprint,
     pub expires: Option<SystemTime>,
 }
@@ -32,7 +32,8 @@ impl Certificate {
         let der = CertificateDer::from(bytes.to_vec());
         let parsed = webpki::EndEntityCert::try_from(&der).ok()?;
         let fingerprint = Fingerprint::of(&parsed.subject_public_key_info());
-        // The library shows a certificate's end only when it complains that the end has passed.
+        // `webpki` exposes the expiry time only in the error for an expired certificate, so verify at a time
+        // far in the future.
         let (never, usage) = (UnixTime::since_unix_epoch(NEVER), webpki::KeyUsage::client_auth());
         let expires = match parsed.verify_for_usage(&[], &[], &[], never, usage, None, None) {
             Err(webpki::Error::CertExpired { not_after, .. }) => {

@@ -1,7 +1,7 @@
-//! The time by which credentials expire.
+//! The time against which credentials' expiry is checked.
 //!
-//! Any one wall clock may be wrong, by any amount and in either direction. So two clocks that agree are
-//! right, and no single one is believed. Each reading is carried forward on the monotonic clock.
+//! Any one wall clock may be wrong, by any amount and in either direction. So a time is trusted only when two
+//! clocks agree on it. Each reading is carried forward on the monotonic clock.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
@@ -33,13 +33,13 @@ pub(crate) struct Report {
     pub host: HostId,
     pub certificate: Certificate,
     pub clock: Reading,
-    /// What it has found two clocks to agree on.
+    /// The time on which that host has seen two clocks agree.
     pub agreed: Option<Reading>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Clocks {
-    /// The newest of each host, newest first.
+    /// Each host's latest report, newest first.
     reports: VecDeque<Report>,
     agreed: Option<Reading>,
     /// A time that was agreed before this process started.
@@ -68,8 +68,9 @@ impl Clocks {
         self.reports.truncate(MOST_READINGS - 1);
         self.reports.push_front(report);
 
-        // Whoever holds an expired credential has reason to say that it is earlier. But if our own clock is far
-        // ahead then every credential looks expired, so those hosts are heard when nothing else settles it.
+        // A host with an expired credential could report an early time to make that credential valid, so its
+        // report is ignored at first. But if our own clock is far ahead, every credential looks expired. So
+        // such reports are the last resort.
         let now = own.at;
         let so_far = self.agreed(now).unwrap_or(own.time);
         let valid = || self.reports.iter().filter(|report| !report.certificate.has_expired(so_far));

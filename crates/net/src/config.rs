@@ -31,7 +31,7 @@ pub struct Config {
     pub trust: Arc<Trust>,
     /// Only an endpoint with a host's credential accepts connections.
     pub credential: Credential,
-    /// Through this the book, the trust and the credential can be replaced later.
+    /// A handle for replacing the book, the trust and the credential while the endpoint runs.
     pub shared: Shared,
     pub versions: Versions,
     /// The largest IP packet that every path carries, at least 1,280. It is not probed, and no
@@ -86,14 +86,15 @@ impl Config {
         self.mtu.min(MAX_MTU) - if self.bind.is_ipv4() { 28 } else { 48 }
     }
 
-    /// A key that the same endpoint derives again after a restart, and nobody else can.
+    /// The key for stateless resets. It comes from the credential, so it is secret and is the same after a restart.
     fn reset_key(&self) -> hmac::Key {
         let context = format!("statite stateless reset {:?}", self.plane);
         hmac::Key::new(hmac::HMAC_SHA256, &blake3::derive_key(&context, &self.credential.seed.0))
     }
 
-    /// A restarted host answers packets of its former life with a reset that their senders believe.
-    /// That takes a lasting key, and identifiers that do not carry a per-process signature.
+    /// A restarted host answers packets of its old connections with a stateless reset, which their senders must
+    /// be able to verify. That needs a key that survives restarts, and connection ids that carry no per-process
+    /// signature.
     pub(crate) fn quic_endpoint(&self) -> Result<EndpointConfig, quinn_proto::ConfigError> {
         let mut config = EndpointConfig::new(Arc::new(self.reset_key()));
         config
@@ -107,7 +108,7 @@ impl Config {
         let is_client = matches!(self.credential.identity(), Identity::Client(_));
         let (window, loss_after_packets): (u32, _) = match self.plane {
             Plane::Live => (8 << 20, 3),
-            // At full rate a fraction of a millisecond of jitter overtakes dozens of packets.
+            // At full rate, a fraction of a millisecond of jitter reorders dozens of packets.
             Plane::Bulk => (32 << 20, 256),
         };
         // A bare acknowledgement costs as much as a packet of inputs, so ask for few.

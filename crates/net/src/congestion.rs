@@ -1,8 +1,8 @@
 //! A congestion controller for links whose capacity is planned and whose loss is mostly noise.
 //!
-//! Rates are set above the transport: by the application for live traffic, by deadline for bases.
-//! The window is a safety net under that. It ignores light loss, and under heavy loss falls to what
-//! the path has just shown that it can deliver.
+//! Rates are set above the transport: by the application for live traffic, by deadline for bases. The
+//! congestion window is only a fallback. It ignores light loss, and under heavy loss falls to what the path has
+//! just shown that it can deliver.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 const HEAVY_LOSS: u64 = 8;
 /// Fewer bytes than this say nothing about a loss rate. It is also the least window.
 const SAMPLE_BYTES: u64 = 128 << 10;
-/// Nothing this large is a bare acknowledgement, which the peer would not answer.
+/// A packet this large is not a bare acknowledgement, so the peer will acknowledge it.
 const ACK_ELICITING_BYTES: u64 = 512;
 
 /// Shared between a connection's controller, which `quinn` owns, and its link. Both are on one thread.
@@ -42,7 +42,7 @@ impl AckState {
         self.unanswered.store(true, Relaxed);
     }
 
-    /// While lifted, neither window nor pacing holds a packet back.
+    /// While this is set, neither the congestion window nor pacing holds a packet back.
     pub fn set_unlimited(&self, unlimited: bool) {
         self.unlimited.store(unlimited, Relaxed);
     }

@@ -16,7 +16,7 @@ const HEADER_BYTES: usize = 29;
 const OVERHEAD: usize = HEADER_BYTES + 16;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-statite-envelope";
 
-/// What is written on the outside. It is authenticated along with the message.
+/// The envelope's plaintext header. It is authenticated along with the message.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Header {
     pub from: HostId,

@@ -9,7 +9,7 @@ use crate::identity::Grant;
 use crate::lanes::Lane;
 use crate::rejection::Rejection;
 
-/// Somebody who has proved who they are.
+/// An authenticated peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Peer {
     /// A host's process in this endpoint's own cell. An operator's is cell 0.
@@ -43,7 +43,7 @@ pub enum Event {
         /// When the kernel received its last packet, if the kernel said.
         stamp: Option<SystemTime>,
     },
-    /// Datagrams to this peer now leave.
+    /// The peer is connected, so datagrams can now be sent to it.
     Connected(Peer),
     /// A connection ended or could not be made, and messages in either direction may have been lost.
     /// Between two of these a lane has no gaps. The next message to a host dials it again.

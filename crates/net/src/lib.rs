@@ -1,6 +1,6 @@
 //! QUIC between hosts and to clients, and the credentials that guard it.
 //!
-//! An [`Endpoint`] has no thread of its own. Its owner turns one loop:
+//! An [`Endpoint`] has no thread of its own. Its owner runs one loop:
 //!
 //! ```no_run
 //! # fn turn(endpoint: &mut statite_net::Endpoint) {

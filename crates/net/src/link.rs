@@ -21,7 +21,7 @@ use crate::socket::Socket;
 /// QUIC doubles its wait after every unanswered probe, so a peer that was away for two seconds would
 /// go unnoticed for up to two more. These probes come at a fixed interval instead.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// Probes are counted, not timed, so that waking from a freeze does not condemn every peer.
+/// Probes are counted, not timed, so that a process which resumes after a freeze does not give up on every peer.
 const MAX_PROBES: u32 = 60;
 /// QUIC's least packet, less the overhead of one that holds a single datagram.
 const LEAST_DATAGRAM_ROOM: usize = 1100;
@@ -44,19 +44,19 @@ pub struct PathStats {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Stage {
-    /// We are calling a host, which may have begun to answer.
+    /// We are dialling a host. `heard` is set once any packet has come back.
     Dialling {
         host: ProcessId,
         heard: bool,
     },
-    /// Somebody is calling us, and has not been admitted yet.
+    /// An incoming connection that has not been admitted yet.
     Accepting,
     Open(Peer),
 }
 
 /// What is known of the peer once the handshake is over.
 pub(crate) struct PeerInfo {
-    /// The newest that it has shown.
+    /// The newest certificate that the peer has presented.
     pub certificate: Certificate,
     pub version: u16,
     pub has_told_time: bool,
@@ -79,7 +79,7 @@ pub(crate) struct Link {
     pub dirty: bool,
     pub flows: Flows,
     envelope_keys: Option<Box<EnvelopeKeys>>,
-    /// By lane, as far as any has been used.
+    /// Indexed by lane, up to the highest lane that has been used.
     merges: Vec<Merge>,
     /// Where the peer was at the last flush.
     address: SocketAddr,
@@ -286,7 +286,8 @@ impl Link {
         }
     }
 
-    /// Starts, restarts or ends the watch after a flush, and says when the link next needs attention.
+    /// Starts, restarts or ends the wait for an acknowledgement after a flush, and says when the link next
+    /// needs attention.
     pub fn next_deadline(&mut self, now: Instant) -> Option<Instant> {
         let acks = self.ack_state.acks();
         if !self.ack_state.is_unanswered() || !matches!(self.stage, Stage::Open(_)) {

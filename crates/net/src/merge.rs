@@ -1,20 +1,20 @@
 //! One lane's messages, of which some also arrive as copies by a second route.
 //!
-//! The lane brings every message, in order. A copy may come sooner, or late, twice or never. Each message is
-//! delivered once, by whichever comes first, and never before the message that its copy names.
+//! Every message arrives on the lane, in order. A copy may come sooner, or late, twice or never. Each message
+//! is delivered once, by whichever comes first, and never before the message that its copy names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-/// Copies beyond this are dropped, and the lane brings their messages.
+/// Copies beyond this are dropped, and their messages still arrive on the lane.
 const MOST_WAITING_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Merge {
-    /// How many messages the lane has brought.
+    /// How many messages have arrived on the lane.
     received: u64,
-    /// Later ones that have been delivered from copies.
+    /// Later messages that have already been delivered from copies.
     ahead: BTreeSet<u64>,
     /// Copies and their numbers, by the message that each waits for.
     waiting: BTreeMap<u64, (u64, Bytes)>,

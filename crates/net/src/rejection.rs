@@ -1,4 +1,4 @@
-//! Why two ends that can hear each other have no connection, and how the one that decided tells the other.
+//! Why a reachable peer was refused a connection, and how the refusing end tells the other.
 
 use quinn_proto::{ConnectionError, VarInt};
 
@@ -42,7 +42,7 @@ impl Rejection {
             _ => return None,
         };
         match u64::from(code) {
-            // Every later version finishes the handshake.
+            // Only version 1 fails the handshake over ALPN. Later versions complete it, and then close the connection.
             NO_APPLICATION_PROTOCOL => Some(Self::Version { theirs: "1".into(), ours }),
             code => TLS_ALERTS.contains(&code).then(|| Self::Handshake(error.to_string())),
         }

@@ -14,13 +14,13 @@ use crate::keys::Credential;
 use crate::trust::Trust;
 use crate::waker::Waker;
 
-/// A handle that any thread may use. Each endpoint that was bound with it follows at its next flush.
+/// A handle that any thread may use. Each endpoint that was bound with it applies a change at its next flush.
 #[derive(Clone)]
 pub struct Shared(Arc<Inner>);
 
 struct Inner {
     wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
-    /// Rises with each change, so that a flush finds out that there was none without a lock.
+    /// Incremented by each change, so that a flush can check for changes without taking the lock.
     changes: AtomicU64,
     state: Mutex<State>,
 }
@@ -73,7 +73,7 @@ impl Shared {
         self.0.state.lock().clocks.estimate(own)
     }
 
-    /// Until clocks agree, it is taken to be no earlier than `time`.
+    /// Until two clocks agree, the time is assumed to be no earlier than `time`.
     pub fn recall_time(&self, time: SystemTime) {
         self.0.state.lock().clocks.set_floor(Reading { time, at: Instant::now() });
     }

@@ -4,11 +4,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Offered last by everybody. A handshake that fails cannot say what the other end speaks, so ends with no version in
-/// common finish theirs under this name, and the host then says which it has.
+/// Every endpoint offers this name last. A failed handshake cannot report the other end's versions. So two ends
+/// with no version in common complete the handshake under this name, and the host then reports its versions as
+/// it closes.
 pub(crate) const NONE_IN_COMMON: &[u8] = b"statite/none";
 
-/// A range of protocol versions, with both ends.
+/// An inclusive range of protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     pub oldest: u16,

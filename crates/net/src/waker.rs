@@ -32,12 +32,12 @@ impl Waker {
 
     pub fn wake(&self) {
         if self.0.state.swap(WOKEN, AcqRel) == ASLEEP {
-            // Fails only if the counter is full, and then the bell is ringing already.
+            // Fails only if the counter is full, and then the descriptor is readable already.
             let _ = self.0.event_fd.write(1);
         }
     }
 
-    /// Announces sleep. False if a wake came first, and the thread must stay up.
+    /// Marks the thread as asleep. Returns false if it has been woken already, and so must not sleep.
     pub(crate) fn begin_wait(&self) -> bool {
         self.0.state.swap(ASLEEP, AcqRel) != WOKEN
     }

@@ -1,4 +1,4 @@
-//! Who gets in, and as whom.
+//! Which peers are admitted, and under which identity.
 
 mod common;
 
@@ -14,7 +14,7 @@ fn rejected(party: &Party) -> bool {
     party.events.iter().any(|event| matches!(event, Event::Rejected { .. }))
 }
 
-/// Calls `B` with everything it has, and shows that the host heard none of it.
+/// Sends `B` messages and datagrams, and checks that the host received none of them.
 fn assert_gets_nothing(mut intruder: Party, host: &mut Party) {
     run([&mut intruder, host], |[intruder, _]| {
         let _ = intruder.endpoint.send(B, Lane(0), numbered(0, 10));

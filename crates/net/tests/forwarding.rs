@@ -62,7 +62,7 @@ impl Site {
         self.parties[party].messages(LANE)
     }
 
-    /// Mends the mesh, and returns all that has been received once its messages have arrived too.
+    /// Heals the mesh, and returns all that has been received once its messages have arrived too.
     fn heal(&mut self, to: HostId, party: usize) -> Vec<Bytes> {
         self.mesh.iter().for_each(|path| path.lose(0));
         run(self.parties.each_mut(), |[a, ..]| a.endpoint.is_settled(to));

@@ -69,8 +69,9 @@ impl Bundles {
         Ok(self.disk.list(&self.directory)?.iter().filter_map(hash).collect())
     }
 
-    /// Deletes the bundles that have been out of `in_use`, and neither read nor stored, for `kept_for`. That is counted
-    /// between calls in this process, so no wall clock can make it early. Returns those that it deleted.
+    /// Deletes the bundles that have been out of `in_use`, and neither read nor stored, for `kept_for`. That
+    /// time is measured on the monotonic clock, so a wrong wall clock cannot cause an early deletion. Returns
+    /// those that it deleted.
     pub fn sweep(
         &self,
         now: Instant,

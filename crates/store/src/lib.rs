@@ -70,7 +70,7 @@ impl Store {
     }
 }
 
-/// Opening a file does that. The log opens all of its own, and files that are not the store's are left alone.
+/// Opening a file makes it private. The log opens its own files, and files that are not the store's are left alone.
 fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     let is_ours = |path: &PathBuf| {
         path.extension().is_some_and(|it| ["base", "bundle", "draft", "scrap"].iter().any(|ours| it == *ours))

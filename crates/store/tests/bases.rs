@@ -299,7 +299,7 @@ proptest! {
         let offset = offset % stream.len();
         prop_assert!(BaseReader::begin(&stream[..offset]).and_then(decode).is_err());
         stream[offset] ^= flip;
-        // LZ4 has more than one way to say the same thing.
+        // Different LZ4 encodings can decode to the same bytes.
         prop_assert!(BaseReader::begin(&stream[..]).and_then(decode).ok().is_none_or(|found| found == base));
     }
 }

@@ -17,8 +17,8 @@ const PURGE_DELAY: (mi_option_t, libc::c_long) = (15, 1000);
 const NEVER_MS: libc::c_long = 24 * 60 * 60 * 1000;
 const SWEEP_EVERY: Duration = Duration::from_secs(3);
 
-/// Has a thread of its own give free memory back to the system. Left alone, the allocator does that
-/// on whichever thread next allocates, and it can take 20 ms. Call this before starting any other thread.
+/// Starts a thread that returns free memory to the system. Otherwise the allocator does that on whichever
+/// thread next allocates, which can take 20 ms. Call this before starting any other thread.
 pub fn sweep_heap_in_background() -> io::Result<()> {
     let (option, usual) = PURGE_DELAY;
     // SAFETY: options may be read and set at any time, so long as only one thread does it.

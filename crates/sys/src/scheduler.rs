@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 /// For how long a thread runs at a time. It changes nothing about the thread's share of the processor.
 #[derive(Clone, Copy, Debug)]
 pub enum Slices {
-    /// On waking, the thread does not wait milliseconds for one with long slices to finish its turn.
+    /// On waking, the thread does not wait milliseconds for one with long slices to finish its slice.
     Short,
     Long,
 }
 
-/// Lets a waiting thread have this core, unless that was offered a moment ago. Call it often in
-/// work that no client is waiting for.
+/// Lets a waiting thread have this core, at most once every 100 µs. Call it often in work that no client is
+/// waiting for.
 ///
 /// Short slices are not enough. A thread that has lately had more than its share may not preempt
 /// on waking, and Linux then looks again only at its next tick, up to 4 ms later.

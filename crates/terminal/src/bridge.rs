@@ -19,8 +19,8 @@ use crate::Shared;
 use crate::messages::{self, Code, Fault, FromHeadset, Resume, ToHeadset};
 use crate::registry::Registration;
 
-/// How much unacknowledged input a headset may have here. The limit is the headset's to keep, because
-/// ceasing to read would also hold back the confirmations that a congested session may be waiting for.
+/// How much unacknowledged input a headset may have here. The headset must enforce this itself, because if the
+/// terminal stopped reading it would also block the confirmations that a congested session may be waiting for.
 const WINDOW: usize = 8 << 20;
 const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ const MESSAGES_PER_STEP: usize = 256;
 type Socket = WebSocket<TcpStream>;
 
 enum End {
-    /// The connection is gone, or the headset has been told all there is.
+    /// The connection is gone, or the headset has been sent its final message.
     Over,
     Fault(Fault),
 }
@@ -148,7 +148,7 @@ impl<'a> Bridge<'a> {
             return Err(Code::BadToken.because(rejection).into());
         }
         if let Some(rejection) = self.driver.rejection().filter(|_| !self.warned) {
-            tracing::warn!(rejection, "a host has turned a connection down");
+            tracing::warn!(rejection, "a host has rejected a connection");
             self.warned = true;
         }
         self.keep_alive()?;
@@ -231,7 +231,8 @@ impl<'a> Bridge<'a> {
     }
 }
 
-/// Hosts check it too, but while none can be reached a forgery would hold a headset's place.
+/// Hosts check it too, but while none can be reached a forged token would occupy one of the terminal's limited
+/// connections.
 fn check_token(text: &str, shared: &Shared) -> Result<Credential, Fault> {
     let token = text.parse().map_err(|error| Code::BadToken.because(error))?;
     let checked = shared.cluster.newest().file.trust().check(&token);
@@ -248,7 +249,7 @@ fn blocked<T>(result: tungstenite::Result<T>) -> Result<Option<T>, End> {
     }
 }
 
-/// Waits for a message while there is no client to wait with.
+/// Waits for a message while there is no `Driver`, whose wait is otherwise used.
 fn read_by(socket: &mut Socket, deadline: Instant) -> Result<Message, End> {
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         if let Some(message) = blocked(socket.read())? {

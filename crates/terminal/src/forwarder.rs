@@ -1,7 +1,7 @@
 //! The forwarder: a second route between the hosts that are in range of one site.
 //!
-//! It calls them as a client would, so it needs no address of its own, and passes on envelopes that it can neither
-//! read nor forge. Hosts send every message over the mesh as well, so killing it costs only time.
+//! It dials them as a client would, so it needs no address of its own, and passes on envelopes that it can
+//! neither read nor forge. Hosts send every message over the mesh as well, so killing it costs only time.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -109,7 +109,7 @@ impl Forwarder {
         for &set in self.in_range.iter().filter(|host| !in_range.contains(host)) {
             self.endpoint.disconnect(set);
         }
-        // An empty datagram calls a host that is not connected, and finds out one that has restarted.
+        // An empty datagram dials a host that is not connected, and detects one that has restarted.
         in_range.iter().for_each(|&host| _ = self.endpoint.send_datagram(host, &[]));
         self.in_range = in_range;
     }

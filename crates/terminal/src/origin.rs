@@ -35,8 +35,8 @@ impl FromStr for Origin {
 
 /// Judges an upgrade by its `Origin` and `Host` headers. A client that sends no origin is not a browser.
 ///
-/// The terminal's own page is recognised only at an address. At a name, the two headers also match for
-/// a stranger's page whose name has since been pointed here, so names must be listed.
+/// The terminal's own page is recognised only when it is served from an IP address or `localhost`. With a DNS
+/// name, the two headers also match in a DNS rebinding attack, so names must be listed.
 pub(crate) fn is_allowed(origin: Option<&str>, host: Option<&str>, listed: &[Origin]) -> bool {
     let Some(origin) = origin else { return true };
     let served_from = origin.strip_prefix("http://").or_else(|| origin.strip_prefix("https://"));

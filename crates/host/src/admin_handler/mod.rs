@@ -1,5 +1,5 @@
-//! Operators' calls. Those that are not for the driver go to a thread that may wait for the disk, and are answered by
-//! mail.
+//! Handles operators' calls. The live thread answers those that need no disk. The others go to a worker thread,
+//! which sends its reply back as `Mail`.
 
 mod upload;
 
@@ -21,9 +21,9 @@ use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
 
 const MOST_WAITING: usize = 64;
-/// Larger calls are not even decoded on the live thread.
+/// Larger calls are decoded on the worker thread, so that they cannot stall the live thread.
 const LARGEST_QUICK_CALL: usize = 256 << 10;
-/// An export takes one part for each round trip, which keeps it from crowding live traffic out.
+/// A base or a log is read one part per round trip, so that an export does not crowd out live traffic.
 const PART_BYTES: usize = 1 << 20;
 
 pub(crate) struct AdminHandler {
@@ -57,7 +57,7 @@ impl AdminHandler {
         Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
     }
 
-    /// Returns the reply, unless that will come by mail.
+    /// Returns `None` if the call went to the worker, which posts the reply later.
     pub fn serve(
         &mut self,
         operator: Peer,

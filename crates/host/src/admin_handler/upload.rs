@@ -1,4 +1,4 @@
-//! The first base of a restored session, on its way from an operator to this host's disk.
+//! Receives the first base of a restored session from an operator, and writes it to disk.
 //!
 //! It is written as it arrives and stays a draft until the session is founded, so an operator who
 //! gives up halfway leaves nothing behind.
@@ -37,7 +37,7 @@ impl Uploads {
         Self { bases, spawner, running: Mutex::default() }
     }
 
-    /// Waits until the disk has taken the part before. A part that is repeated is ignored.
+    /// Blocks until the previous part has been written. A repeated part is ignored.
     pub fn add(&self, session: SessionId, offset: u64, part: Bytes) -> Result<(), String> {
         let mut uploads = self.running.lock();
         if offset == 0 {
@@ -59,7 +59,7 @@ impl Uploads {
     /// Succeeds once the base is verified and durable.
     pub fn finish(&self, session: SessionId) -> Result<(), String> {
         let Some(upload) = self.running.lock().remove(&session) else {
-            // The call is a repeat, if the base is there.
+            // If the base is on disk, this is a retry of a call that succeeded.
             let stored = self.bases.load(session, Position::RESTORED);
             return stored.map(drop).map_err(|_| "it has not been given the session's base".into());
         };

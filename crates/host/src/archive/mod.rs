@@ -18,7 +18,8 @@ use statite_protocol::{BundleHash, Divergence, HostId, Position, SessionSpec, wi
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
 
-/// The version that the base is of. Each that the log upgrades to has [a file of its own](upgrade_file).
+/// The version of the app that the base belongs to. Each version that the log upgrades to has [its own
+/// file](upgrade_file).
 const BUNDLE: &str = "app.bundle";
 const BASE: &str = "state.base";
 const LOG: &str = "turns.log";
@@ -57,8 +58,8 @@ pub struct Saved {
     pub host: HostId,
     pub base: Position,
     pub through: Position,
-    /// A source had committed all of it, and had acknowledged nothing more when the save began.
-    /// Otherwise it may be old, and its last entries may never have been committed.
+    /// True if a source had committed the whole log, and had acknowledged nothing beyond it when the save
+    /// began. Otherwise the save may be stale, and its last entries may never have been committed.
     pub confirmed: bool,
 }
 

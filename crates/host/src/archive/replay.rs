@@ -1,4 +1,4 @@
-//! Running a saved session again, with nothing bound.
+//! Replays a saved session, with no capabilities bound.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
@@ -32,14 +32,14 @@ pub struct Replayed {
 pub struct FailedTurn {
     pub entry: Position,
     pub failure: Failure,
-    /// If not, the fault may have been the host's, and the event was left for another to try.
+    /// If false, the host may have been at fault, and the event was left for another host to retry.
     pub discarded: bool,
     pub suspends: bool,
     /// Why it failed here. `None` if it finished.
     pub here: Option<String>,
 }
 
-/// A copy that has been brought as far as a save goes.
+/// A copy that has replayed a save, to its end or to a divergence.
 pub(super) struct Run {
     pub machine: Machine<Wasm>,
     pub turns: u64,
@@ -70,7 +70,7 @@ impl Archive {
         mut on_failure: impl FnMut(&Wasm, FailedTurn) -> Result<(), ArchiveError>,
     ) -> Result<Run, ArchiveError> {
         let mut machine = self.load(saved, engine)?;
-        // A suspended session goes on moving, so its base may be newer than the failure. No turn has run since.
+        // A suspended session is still handed over, so its base may be newer than the failure. No turn has run since.
         if let Some(Suspension { position, failure }) = machine.base_metadata.ledger.suspension.clone() {
             let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here: None };
             on_failure(&machine.app, turn)?;
@@ -140,7 +140,7 @@ impl Archive {
     }
 }
 
-/// Replay asks its bindings for nothing else.
+/// Bindings that supply only bundles, which is all that replay asks for.
 struct SavedBundles(Archive);
 
 impl Bindings for SavedBundles {
@@ -170,7 +170,7 @@ fn failed_turn(outcome: &Outcome) -> Option<FailedTurn> {
     })
 }
 
-/// A failed turn spoils the instance that runs it, so it gets one of its own.
+/// A failed turn leaves its instance unusable, so it is rerun on a separate one.
 fn run_again(app: &Wasm, turn: &FailedTurn) -> Result<Option<String>, ArchiveError> {
     let (image, bindings) = (app.image().map_err(app_error)?, Box::new(SystemBindings::default()));
     let mut copy = Wasm::restore(app.program(), image, bindings).map_err(app_error)?;

@@ -1,4 +1,4 @@
-//! From a save to a new session. The log is replayed here, so hosts get nothing but a base.
+//! Restores a save as a new session. The log is replayed here, so hosts get nothing but a base.
 
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};

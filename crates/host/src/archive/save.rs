@@ -1,4 +1,4 @@
-//! Copying a session from its hosts' disks. No host needs a live copy or a vote for that.
+//! Copies a session from its hosts' disks. This works even if no host has a live copy or a vote.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ use statite_store::BaseReader;
 
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, upgrade_file};
 
-/// Bases are replaced and crews move while a save is made, and each attempt starts from a fresh look.
+/// Bases are replaced and crews move while a save is made, and each attempt asks the hosts again.
 const ATTEMPTS: usize = 4;
 /// A source that has not committed its log's end after this long has lost its majority.
 const COMMIT_TIME: Duration = Duration::from_secs(2);
@@ -126,8 +126,9 @@ impl Archive {
         verified.map(drop).map_err(|problem| self.damaged(BASE, problem))
     }
 
-    /// A position names a whole history. So if the log has the base's position and ends at the
-    /// planned one, all that lies between is right. Returns the versions that it upgrades to.
+    /// A position identifies the whole log up to it (Raft's log matching property). So if the log has the
+    /// base's position and ends at the planned one, all that lies between is right. Returns the versions that
+    /// it upgrades to.
     fn copy_log(&self, operator: &mut Operator, plan: Plan) -> Result<BTreeSet<BundleHash>, ArchiveError> {
         let (mut file, mut last, mut upgrades) = (self.create(LOG)?, plan.base, BTreeSet::new());
         let is_foreign = plan.base_host != plan.log_host && plan.base.index > plan.log_start;
@@ -156,18 +157,18 @@ impl Archive {
     }
 }
 
-/// The end of the most advanced log, and whether a source has committed it. Anything short of that
-/// end could lack an acknowledged input, since news of a commit comes later than the entry.
+/// The end of the most advanced log, and whether a source has committed it. A shorter log could lack an
+/// acknowledged input, because members learn of a commit only after they have the entry.
 fn newest_end(operator: &mut Operator, session: &mut Sighting) -> (Position, bool) {
     let (mut asked, give_up) = (session.status().clone(), Instant::now() + COMMIT_TIME);
     let had_source = session.source().is_some();
     while had_source && Instant::now() < give_up {
-        // After a handover, only the next source can tell.
+        // After a handover, only the new source knows what is committed.
         if session.status().term != asked.term {
             asked = session.status().clone();
         }
         if let Some(source) = session.source().filter(|_| session.status().committed >= asked.log_end.index) {
-            // A log that was recovered from disks may be old, however firmly it is committed.
+            // A log that was recovered from disks may be stale, even though it is committed.
             let trace = operator.inspect(source, session.id());
             return (asked.log_end, matches!(trace, Ok(Trace::Held { confirmed: true, .. })));
         }
@@ -180,10 +181,11 @@ fn newest_end(operator: &mut Operator, session: &mut Sighting) -> (Position, boo
     (ends.max().expect("a sighting has a holder"), false)
 }
 
-/// The ways to get a base and the log from there to `through`, best first. They spare the source.
+/// The ways to get a base and the log from there to `through`, best first. Plans that put no load on the source
+/// are preferred.
 fn plans(sighting: &Sighting, through: Position, confirmed: bool) -> Vec<Plan> {
     let has_log = |held: &SessionStatus| {
-        // One term has one author, and a later term has all that was committed.
+        // Only one source writes in each term, and a log that ends in a later term has every committed entry.
         let (same_term, later_term) = (held.log_end.term == through.term, held.log_end.term > through.term);
         held.log_end.index >= through.index && (same_term || (later_term && confirmed))
     };

@@ -1,9 +1,10 @@
-//! Finding out which peers have a newer configuration, and whether this host may admit anybody yet.
+//! Finds the peers that have a newer configuration, and decides when a restarted host may admit clients and operators.
 //!
-//! A host that has just started may have missed a revocation. It cannot wait until it is sure, since it may be the only
-//! one left. So it asks its neighbours, and waits a second for those that do not answer. If it is then alone it admits
-//! everybody, which lets an operator save what it holds. But alone it can serve no client: that takes a majority, and so
-//! a peer. So it ignores clients again from its first connection to a peer until it has what that peer has.
+//! A host that has just started may have missed a revocation. It cannot wait until it is sure, because it may
+//! be the only host left. So it asks its neighbours for their versions, and waits up to a second for answers.
+//! If it has no peer by then, it admits everybody, which lets an operator save its sessions. That is safe,
+//! because serving a client takes a majority, and therefore a peer. Once the first peer connects, the host
+//! ignores clients until it has caught up with that peer's configuration.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,19 +27,19 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Gossip {
-    /// The version that the live thread goes by.
+    /// The version that the live thread uses.
     pub cluster: Cluster,
     own: ProcessId,
     configurator: Arc<Configurator>,
     mailbox: Mailbox,
     worker: Worker,
-    /// The hosts that may have something that this one lacks, and have not been asked.
+    /// Hosts that may have a newer configuration, and have not been asked for it yet.
     ahead: BTreeMap<Peer, Stamp>,
     fetch: Option<Fetch>,
-    /// Those that have had an offer of this version on their present connection. Nobody gets two.
+    /// Peers that have been sent this version on their current connection. It is sent only once.
     offered: BTreeSet<Peer>,
     progress: Progress,
-    /// At the start, the neighbours that have not said what they have, and until when they are waited for.
+    /// During startup: the neighbours that have not reported their version, and the deadline for them.
     awaited: Option<(Vec<ProcessId>, Instant)>,
     /// The neighbours that have not been told of this version, and when they are next dialled.
     to_notify: Vec<ProcessId>,
@@ -53,7 +54,7 @@ enum Fetch {
     Learning,
 }
 
-/// Since the start.
+/// How far this host has got, since it started, in catching up with a peer's configuration.
 #[derive(Clone, Copy, PartialEq)]
 enum Progress {
     Alone,
@@ -106,7 +107,7 @@ impl Gossip {
         self.offered.remove(&peer);
         self.fetch.take_if(|fetch| matches!(*fetch, Fetch::Asked { peer: asked, .. } if asked == peer));
         if endpoint.is_connected(peer) {
-            // It had two connections, and what was queued for the other is lost.
+            // The peer had two connections, and whatever was queued on the closed one is lost.
             self.tell(peer, endpoint);
         } else {
             self.ahead.remove(&peer);
@@ -135,7 +136,7 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            // One that comes after its timeout is still welcome, so a slow link only takes longer.
+            // An offer is accepted even after its timeout, so a slow link only delays the update.
             Message::Offer(offer) if is_host && self.worker.backlog() < 4 => {
                 self.fetch = Some(Fetch::Learning);
                 let (configurator, mailbox) = (self.configurator.clone(), self.mailbox.clone());
@@ -200,7 +201,7 @@ impl Gossip {
         [offer, dial, store, self.awaited.as_ref().map(|it| it.1)].into_iter().flatten().min()
     }
 
-    /// Hosts of this cell are always told, since one that is starting waits to hear it.
+    /// Sends this host's stamp. Hosts of this cell always get it, because a host that is starting waits for it.
     fn tell(&self, peer: Peer, endpoint: &mut Endpoint) {
         let is_concerned = match peer {
             Peer::Host(_) => true,
@@ -217,8 +218,9 @@ impl Gossip {
     }
 }
 
-/// The processes that this one compares itself with when it starts or learns something, so that news reaches those that
-/// have no session and so no connection: the host before it, the two after it, and its own next cell.
+/// The processes that this one compares stamps with, at startup and after each change: the previous host, the
+/// next two hosts, and this host's next cell. Updates thus reach hosts that have no session, and so no other
+/// connection.
 fn neighbours(file: &ClusterFile, own: ProcessId) -> Vec<ProcessId> {
     let mut ring = file.book.host_ids();
     let after_own = ring.partition_point(|&host| host <= own.host);

@@ -1,7 +1,7 @@
 //! The cluster's configuration and this host's credential, as they change while it runs.
 //!
-//! [`Configurator`] does what can take time: it checks an offer, puts it into force and stores it. [`Gossip`] is the live
-//! thread's part, which finds out who has something newer.
+//! [`Configurator`] does the slow work: it verifies an offered version, applies it and stores it. [`Gossip`]
+//! runs on the live thread, and finds the peers that have a newer version.
 
 mod gossip;
 mod stored;
@@ -59,12 +59,12 @@ impl Configurator {
         Ok(stored.save(&configuration)?)
     }
 
-    /// Reads the cluster file and the credential again. What is wrong with one does not hold up the other.
+    /// Reads the cluster file and the credential again. A problem with one does not prevent reloading the other.
     pub fn reload(&self) {
         for problem in
             [self.reload_cluster_file(), self.reload_credential()].into_iter().filter_map(Result::err)
         {
-            tracing::error!(%problem, "cannot reload, and carries on as before");
+            tracing::error!(%problem, "cannot reload; the previous version stays in use");
         }
     }
 
@@ -94,7 +94,7 @@ impl Configurator {
     pub fn check_clock(&self) {
         if self.cluster.check_clock(&self.net) {
             tracing::warn!(
-                "this machine's wall clock is wrong, so the host goes by the time that others agree on"
+                "this machine's wall clock is wrong, so the host uses the time that others agree on"
             );
         }
     }

@@ -1,5 +1,5 @@
-//! What a host remembers of the configuration and the time. Either can be had again from any peer, so a file that cannot
-//! be read is only reported.
+//! The configuration and the agreed time, as stored on a host's disk. Any peer can supply both again, so an
+//! unreadable file only causes a warning.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -13,7 +13,7 @@ const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
     directory: PathBuf,
-    /// What need not be written again.
+    /// What was last written, so that it is not written twice.
     saved: Vec<Signed>,
 }
 

@@ -1,4 +1,4 @@
-//! How a copy comes by its state: afresh, from a base, or by a delta sync to a donor's.
+//! How a copy gets its state: as a fresh instance, from a base, or by a delta sync from a donor.
 
 use std::sync::Arc;
 
@@ -55,7 +55,7 @@ impl Instance {
             .map_err(|error| error.to_string())
     }
 
-    /// `loaded` spares reading the bundle, if the base is of that version.
+    /// `loaded` is reused if it is the version that the base needs. Otherwise the bundle is read.
     fn restore(&self, base: Base, loaded: Option<Arc<Program>>) -> Result<Machine<Wasm>, String> {
         let find = |bundle| match loaded.filter(|program| program.bundle().hash() == bundle) {
             Some(program) => Ok(program),
@@ -79,7 +79,7 @@ impl Instance {
     }
 }
 
-/// The version of the app that a base is of, given the session's first.
+/// The version of the app that a base belongs to. `first` is the version that the session started with.
 pub(crate) fn bundle_of(base_metadata: &BaseMetadata, first: BundleHash) -> BundleHash {
     base_metadata.ledger.upgrades.bundle().unwrap_or(first)
 }

@@ -1,5 +1,5 @@
-//! Cutting a base from a copy that keeps running. The caller's thread does the copying, and the
-//! copy only looks in between two orders.
+//! Cuts a base (a snapshot) from a copy that keeps running. The caller's thread copies the memory. The copy
+//! only begins and finishes the cut, each between two of its jobs.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -56,8 +56,8 @@ impl Cutter {
         let (reply, answer) = crossbeam_channel::bounded(1);
         let copy = self.0.upgrade().ok_or("the copy was discarded")?;
         copy.clone().submit(job(reply));
-        // A cut must not wait for a copy that is fetching: the transfer manager takes only a few cuts at a
-        // time, and the host being fetched from may be waiting for one of them.
+        // A cut must not wait for a copy that is fetching: the transfer manager runs only a few cuts at a time,
+        // and the donor may itself be waiting for one of them, which would deadlock.
         while !copy.is_fetching() {
             match answer.recv_timeout(POLL_EVERY) {
                 Ok(answer) => return Ok(answer),
@@ -76,7 +76,7 @@ mod tests {
 
     use super::*;
 
-    /// A copy that never gets to its jobs.
+    /// A copy that never runs its jobs.
     struct Stuck {
         jobs: Sender<Work>,
         fetching: AtomicBool,
@@ -96,7 +96,7 @@ mod tests {
         }
     }
 
-    /// Two hosts that delta-synced from each other's sessions once filled each other's cutting slots for ever.
+    /// Otherwise two hosts that delta-sync from each other can fill each other's slots for cuts, and deadlock.
     #[test]
     fn a_cut_that_is_queued_behind_a_delta_sync_gives_up() {
         let (jobs, queue) = crossbeam_channel::unbounded();

@@ -1,4 +1,4 @@
-//! A copy's instance of the app, on whichever thread has its next piece of work.
+//! A copy's instance of the app. Each of its jobs may run on a different pool thread.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -68,7 +68,7 @@ impl Instance {
         let metrics = &telemetry.metrics;
         let counter =
             if matches!(order, Order::Run(_)) { &metrics.turns_run } else { &metrics.turns_replayed };
-        // Measured on the clock, so that a host whose processors are overbooked counts as slow.
+        // This is elapsed time and not processor time, so that a host whose cores are oversubscribed counts as slow.
         let measure = |app: &Wasm, turns: u32| {
             let least = environment.least_turn_time() * turns;
             environment.wait_for_core(work.began, least);

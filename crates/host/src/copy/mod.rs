@@ -33,7 +33,7 @@ use crate::dependencies::Dependencies;
 use crate::mail::Mailbox;
 use crate::threads::Spawner;
 
-/// What is expected of a job that waits for a disk or another host.
+/// The expected duration of a job that waits for a disk or for another host.
 const BLOCKING_JOB_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Copies {
@@ -84,7 +84,7 @@ impl Copies {
         self.live.get(&session).map(LiveCopy::cutter)
     }
 
-    /// Nothing that was asked above begins until this is called.
+    /// Queued work does not start until this is called.
     pub fn wake(&self) {
         self.pools.wake();
     }
@@ -112,7 +112,7 @@ impl Pools {
         Self { urgent: Pool::new(urgent, spawner), background: Pool::new(background, spawner) }
     }
 
-    /// Sees to it that the work given so far is done. Work that overran is made up for here too.
+    /// Wakes enough threads for the queued work, including one in place of any whose job has overrun.
     fn wake(&self) {
         self.urgent.wake();
         self.background.wake();
@@ -178,7 +178,7 @@ impl Task for LiveCopy {
 
         let mut queue = self.queue.lock();
         if let Some((kind, count)) = size {
-            // One long turn, such as the first, must not be expected again for long.
+            // The cap makes the average forget one long turn, such as the first, quickly.
             let latest = took / count;
             queue.time_per_item[kind] = ((queue.time_per_item[kind] * 3 + latest) / 4).min(latest * 2);
         }

@@ -1,8 +1,8 @@
 //! The threads that do the copies' work.
 //!
-//! Waking a thread can cost more than a batch of turns, so one thread takes many copies' jobs in a
-//! row, and another is woken only when the queue would otherwise wait too long. A job may block or
-//! run for ever, so there is no limit on threads: one that overstays is simply no longer counted on.
+//! Waking a thread can cost more than a batch of turns, so one thread takes many copies' jobs in a row, and
+//! another is woken only when the queue would otherwise wait too long. A job may block or run for ever, so
+//! there is no limit on threads. A thread whose job overruns its estimate stops counting as available.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub(crate) struct Pool {
     settings: PoolSettings,
     spawner: Spawner,
     state: Mutex<State>,
-    /// Spares every round of the live thread the lock.
+    /// Lets the live thread skip the lock when nothing is queued.
     has_work: AtomicBool,
 }
 
@@ -43,7 +43,7 @@ struct State {
     /// Each task is here at most once, so the copies on this host bound it.
     queue: VecDeque<(Arc<dyn Task>, Duration)>,
     queued: Duration,
-    /// Threads that will look at the queue in a moment: starting, or just woken.
+    /// Threads that are starting or have just been woken, and will check the queue shortly.
     waking: u32,
     /// Threads at work, with the time by which each should have finished.
     working: Vec<(ThreadId, Instant)>,
@@ -113,7 +113,7 @@ impl Pool {
         }
     }
 
-    /// Returns whether the thread was woken, rather than left until it should retire.
+    /// Returns true if the thread was woken, and false if it timed out and should exit.
     fn sleep(state: &mut MutexGuard<State>, me: &Thread) -> bool {
         state.asleep.push(me.clone());
         let retire_at = Instant::now() + RETIRE_AFTER;

@@ -1,19 +1,19 @@
-//! Holds a copy to the share of the processor that the environment gives it.
+//! Slows a copy down to the speed that the environment sets.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use statite_sys::thread_time;
 
-/// A shorter sleep costs as much processor time as it gives up, so those are saved up.
+/// A shorter sleep costs as much processor time as it frees, so short sleeps are accumulated.
 const LEAST_SLEEP: f64 = 200e-6;
-/// The most overshoot that is made up for by sleeping less later.
+/// Oversleeping by up to this much is deducted from later sleeps.
 const MOST_CREDIT: f64 = 1e-3;
 const LEAST_SPEED: f64 = 1e-3;
 
 #[derive(Default)]
 pub(super) struct Governor {
-    /// Seconds of sleep.
+    /// Seconds of sleep that are still due.
     owed: f64,
 }
 
@@ -31,8 +31,8 @@ impl Stopwatch {
 }
 
 impl Governor {
-    /// Waits until the work would have been done at `speed`, and has taken at least `least`. Time that
-    /// the thread spent waiting for a core would be no longer on a slower one, and is not stretched.
+    /// Waits until the work would have been done at `speed`, and has taken at least `least`. Time spent waiting
+    /// for a core is not stretched, because a slower processor would not lengthen it.
     ///
     /// Returns how long the work would have taken with a core to itself.
     pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) -> Duration {

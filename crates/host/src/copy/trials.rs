@@ -1,4 +1,4 @@
-//! Measures this host's speed, with the clock and the governor that its copies have.
+//! Measures this host's speed with a short benchmark, which is timed and slowed down exactly as copies are.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +15,9 @@ use crate::threads::Spawner;
 
 const EMPTY_TURNS: u32 = 16;
 const LONG_TURNS: u32 = 4;
-/// A host this slow is not made to run any more of a trial.
+/// The trial ends early if a long turn takes more than this.
 const LONGEST_TRIAL_TURN: Duration = Duration::from_millis(5);
-/// An instance keeps a thread ticking, so an idle host lets it go.
+/// An instance keeps a timer thread running, so an idle host drops it after this long.
 const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Trials {
@@ -89,7 +89,7 @@ fn measure(Dependencies { environment, engine, .. }: &Dependencies, trial: &mut 
     (0..EMPTY_TURNS).for_each(|_| trial.empty_turn());
     let empty = governor.stretch(work, environment.speed(), environment.least_turn_time() * EMPTY_TURNS);
 
-    // The shortest is the one that no interrupt was charged to. A floor on each turn's time is in `empty` already.
+    // The shortest run is the one least disturbed by interrupts. `empty` already includes any minimum time per turn.
     let mut long = Duration::MAX;
     for _ in 0..LONG_TURNS {
         let work = Stopwatch::start();

@@ -7,7 +7,7 @@ use statite_membrane::{Cut, Image};
 use statite_protocol::{BaseMetadata, CopySpec, Job, Order, Position};
 use statite_transfer::Fetched;
 
-/// What a copy does, one at a time and in order: the driver's jobs, and what only this host knows of.
+/// A copy does these one at a time and in order. `Job` comes from the driver, and the others from the host itself.
 pub(crate) enum Work {
     Build(CopySpec, InitialState),
     Job(Job),
@@ -48,7 +48,7 @@ pub(crate) enum CutProgress {
     Failed,
 }
 
-/// What can be known of a copy without waiting for the job that it is doing.
+/// The part of a copy's state that can be read while a job is running.
 #[derive(Default)]
 pub(super) struct CopyStatus {
     /// The copy is waiting for another host's state.

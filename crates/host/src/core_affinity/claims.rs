@@ -1,12 +1,12 @@
-//! Which host has which core. A claim is a name that all processes on the machine can see.
+//! Which host has which core. A claim is an abstract Unix socket name, which every process on the machine can see.
 
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-/// The share of the time that a live thread must be running to keep its claim. Making one takes twice that.
+/// The share of the time that a live thread must run to keep its claim. Making a claim takes twice this.
 const LEAST_BUSY: f32 = 0.06;
-/// The same for how much of the time the cores that cannot be claimed must be idle.
+/// The share of the time that the unclaimable cores must be idle for a claim to be kept. Making one takes twice this.
 const LEAST_IDLE: f32 = 0.1;
 
 pub(super) struct Claims<'a> {

@@ -1,9 +1,9 @@
 //! Gives a busy live thread a core of its own, while the machine has room.
 //!
-//! Linux often wakes a thread onto a busy core though others are idle, and every input waits for a live
-//! thread five times over. So the affinity thread [`claims`] a core for it, keeps the process's other threads off
-//! every core that is claimed, and starts a [`stall_watchdog`] for intruders. All of this is a hint to the
-//! scheduler, and whatever fails is left undone.
+//! Linux often wakes a thread on a busy core while others are idle, and each input waits for a live thread five
+//! times on its way. So the affinity thread [`claims`] a core for the live thread, keeps the process's other
+//! threads off all claimed cores, and runs a [`stall_watchdog`] in case other work takes the core. This is only
+//! an optimisation, so errors are ignored.
 
 mod claims;
 mod cpu_set;
@@ -20,20 +20,20 @@ use self::cpu_set::{confine, given_cores};
 use self::stall_watchdog::StallWatchdog;
 use crate::machine::idle_ticks;
 
-/// With fewer, none can be spared.
+/// On a machine with fewer cores, none is claimed.
 const LEAST_CORES: usize = 8;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// The same on a host that has nothing to do.
+/// The interval between reviews on an idle host.
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
-/// A live thread that runs for less of the time than this has nothing to do.
+/// A live thread that runs for less than this share of the time counts as idle.
 const IDLE_BELOW: f32 = 0.003;
 
-/// Keeps the calling thread off the cores that hosts which were given the same ones may claim.
+/// Keeps the calling thread off the cores that hosts with the same CPU affinity may claim.
 pub fn keep_off_live_cores() {
     confine(None, divide(&given_cores()).1);
 }
 
-/// The process must be one host's alone.
+/// This changes the affinity of every thread, so the process must run one host and nothing else.
 pub(crate) fn start(live: Pid) -> io::Result<()> {
     let cores = given_cores();
     if !divide(&cores).0.is_empty() {
@@ -90,7 +90,7 @@ impl Affinity {
     }
 }
 
-/// Into those that may be claimed, and the others.
+/// Splits the cores into those that may be claimed and the rest.
 fn divide(cores: &[usize]) -> (&[usize], &[usize]) {
     cores.split_at(if cores.len() < LEAST_CORES { 0 } else { cores.len() / 3 })
 }

@@ -1,8 +1,8 @@
-//! Gets the live thread out from behind whatever takes its core.
+//! Moves the live thread to another core when other work is occupying its own.
 //!
-//! A claim keeps off only hosts' own threads. Anything else may still run there, some of the kernel's
-//! chores for over 10 ms on end. A thread that may use no other core can only wait, and one that may is
-//! not moved before the next tick.
+//! A claim excludes only hosts' own threads. Anything else may still run on the core, and some kernel tasks run
+//! for over 10 ms at a time. A thread that is pinned to that core can only wait, and even an unpinned thread is
+//! not moved before the next scheduler tick.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -17,7 +17,7 @@ use super::cpu_set::confine;
 const POLL_EVERY: Duration = Duration::from_micros(800);
 /// A thread that has only just been woken is running after this long.
 const WAKE_UP_TIME: Duration = Duration::from_micros(250);
-/// How long the intruder is given to finish.
+/// How long the other work is given to finish, before the live thread moves back.
 const RETURN_AFTER: Duration = Duration::from_millis(15);
 
 pub(super) struct StallWatchdog {
@@ -38,7 +38,7 @@ impl StallWatchdog {
         while began.elapsed() < span {
             sleep(POLL_EVERY);
             if self.is_kept_waiting() {
-                // This core is known to be working, and is about to be free.
+                // Move it to the watchdog's own core, which is running and is free as soon as the watchdog sleeps.
                 confine(Some(self.live), &[sched_getcpu()]);
                 confine(Some(self.live), open);
                 moved_at = Some(Instant::now());
@@ -57,7 +57,7 @@ impl StallWatchdog {
         !self.has_run()
     }
 
-    /// Since this was last asked.
+    /// Whether the live thread has run since the previous call.
     fn has_run(&mut self) -> bool {
         let time = time_run_by(self.live.as_raw_nonzero().get());
         std::mem::replace(&mut self.had_run, time) != time || time.is_none()

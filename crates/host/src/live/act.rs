@@ -18,7 +18,8 @@ impl Live {
         match action {
             Action::Send { to, message } => self.send(to, &message, None),
             Action::SendViaSite { to, message, route: SiteRoute { site, via, opened } } => {
-                // A route that opens again begins a new flow, since messages in between had no copies.
+                // A route that reopens starts a new flow, because the messages sent while it was closed had no
+                // forwarded copies.
                 let flow = u128::from_le_bytes(message.session.0) ^ opened.since(Time::ZERO).as_micros();
                 self.send(to, &message, Some(Forwarding { site, via, flow }))
             }
@@ -73,7 +74,8 @@ impl Live {
         if matches!(message.body, PeerBody::Member { message: MemberMessage::Fence(_), .. }) {
             // This term's last outputs leave before the next term can begin.
             self.endpoint.flush();
-            // A datagram waits for no lost packet before it. The lane is for when it is lost itself.
+            // A datagram is not held up by earlier lost packets. The fence is also sent on the lane, in case
+            // the datagram is lost.
             let _ = self.endpoint.send_datagram(to, &bytes);
         }
         let lane = Lane(message.session.0[0] % LANES);
@@ -98,8 +100,8 @@ impl Live {
         }
     }
 
-    /// This begins with the first copy, so that the handshakes are over before any fence. Each takes
-    /// this thread's time, so only one sibling is dialled at once.
+    /// Reports start with this host's first copy, so that the handshakes finish before any fence. A handshake
+    /// takes the live thread's time, so only one sibling is dialled per call.
     fn report_to_siblings(&mut self, now: Instant) {
         if !self.siblings.is_due(now) {
             return;
@@ -112,7 +114,7 @@ impl Live {
                 let _ = self.endpoint.send_datagram(peer, &report);
             }
         }
-        // Or one that is down would keep the others from being dialled.
+        // Otherwise a sibling that is down would keep the others from being dialled.
         self.siblings.processes.rotate_left(1);
     }
 

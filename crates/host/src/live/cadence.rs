@@ -1,26 +1,26 @@
-//! How far apart the live thread's rounds are.
+//! Adapts the interval between the rounds (iterations) of the live thread's loop.
 //!
-//! A round costs much the same whatever is in it, and wakes other threads here and on other hosts. With
-//! cores to spare, each starts as soon as it can. Without, that only lengthens the queue for a core, and
-//! waiting a little for more to do gets everything done sooner.
+//! A round has a nearly fixed cost, and wakes other threads here and on other hosts. With idle cores, each
+//! round starts as soon as there is work. With none, that only lengthens the run queue, and batching more work
+//! into fewer rounds gives lower latency.
 
 use std::time::{Duration, Instant};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(200);
 const STEP: Duration = Duration::from_micros(100);
 const LONGEST: Duration = Duration::from_micros(1200);
-/// How long the thread may wait for a core for each second that it runs, before rounds are spread out, and
-/// how little it must wait before they close up again.
+/// Thresholds on the ratio of time spent waiting for a core to time spent running. Above the first the interval
+/// grows, and below the second it shrinks.
 const WIDEN_ABOVE: f32 = 0.8;
 const NARROW_BELOW: f32 = 0.4;
-/// Less waiting than this between two looks is chance, however little work there was.
+/// Less waiting than this between two samples is noise, whatever the ratio.
 const LEAST_WAIT: Duration = Duration::from_millis(15);
 
 pub(super) struct Cadence {
     least: Duration,
     interval: Duration,
     sample_at: Instant,
-    /// How long the thread had run, and waited to, at the last look.
+    /// The thread's total running time and run-queue time at the last sample.
     times: [Duration; 2],
 }
 
@@ -29,7 +29,7 @@ impl Cadence {
         Self { least, interval: least, sample_at: Instant::now(), times: Default::default() }
     }
 
-    /// Ends a round. Nothing can wake this sleep, which also saves every sender the cost of trying.
+    /// This sleep cannot be interrupted, so senders make no system call to wake the thread meanwhile.
     pub fn sleep_until_next_round(&mut self, began: Instant) {
         if began >= self.sample_at {
             self.sample_at = began + SAMPLE_EVERY;

@@ -1,7 +1,7 @@
 //! The live thread. It runs the protocol's driver and the live socket, and never waits for anything else.
 //!
-//! One round takes in packets ([`receive`]) and mail, polls the driver, and carries out what it
-//! asks for ([`act`]), mostly by passing it to the part of the host whose work it is.
+//! One round reads packets ([`receive`]) and messages from other threads, polls the driver, and carries out the
+//! driver's actions ([`act`]), mostly by passing them to other threads.
 
 mod act;
 mod cadence;
@@ -79,10 +79,11 @@ impl Live {
             let began = Instant::now();
 
             self.endpoint.receive(&mut events);
-            // A promise runs from when its message was handled, so that may not be earlier than it came.
+            // Lease promises count from the time at which a message is handled, so that time must not precede
+            // its arrival.
             let now = clock.now();
             events.drain(..).for_each(|event| self.receive(now, event));
-            // What is posted from here on has woken the endpoint, and waits for the next round.
+            // Mail that is posted during this loop wakes the endpoint, and is handled in the next round.
             for _ in 0..self.inbox.len() {
                 let Ok(mail) = self.inbox.try_recv() else { break };
                 self.on_mail(clock.now(), mail);
@@ -96,7 +97,7 @@ impl Live {
                 self.driver.handle(now, progress);
             }
 
-            // Leases are judged by this reading, so it is taken last.
+            // Leases are checked against this time, so it is read as late as possible.
             self.driver.poll(clock.now(), &mut actions);
             actions.drain(..).try_for_each(|action| self.act(action))?;
             self.copies.wake();
@@ -124,7 +125,7 @@ impl Live {
             Mail::Input(input) => self.driver.handle(now, input),
             Mail::DiskFailing(failing) => self.driver.set_disk_failing(failing),
             Mail::DiskNearlyFull(nearly_full) => self.driver.set_disk_cramped(nearly_full),
-            // An operator that has gone no longer cares.
+            // Sending fails only if the operator has gone or is not reading, so the error is ignored.
             Mail::Answer { to, reply } => _ = self.endpoint.send(to, LANE, reply),
             Mail::Uploaded { by, spec } => {
                 let reply = Reply::Node(self.driver.found_from_base(now, *spec));

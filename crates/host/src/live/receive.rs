@@ -1,4 +1,4 @@
-//! From packets to the driver's inputs. Who a sender is comes from its certificate, never from its message.
+//! Turns packets into the driver's inputs. A sender is identified by its certificate, never by its message.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -30,7 +30,7 @@ impl Live {
         }
     }
 
-    /// The session forgets that a client is there, until it is heard again.
+    /// The session treats the client as disconnected until its next message.
     pub(super) fn drop_client(&mut self, now: Time, grant: Grant) {
         let (session, client) = named_by(grant);
         self.clients.remove(&(session, client));
@@ -56,7 +56,7 @@ impl Live {
                 .decode(from, bytes)
                 .inspect(|_| _ = self.telemetry.metrics.sibling_reports.inc())
                 .map(Input::OtherCell),
-            // What it carries arrives in its sender's name, and it has nothing to say itself.
+            // A forwarded message arrives as the original sender's. The forwarder sends none of its own.
             Peer::Forwarder(_) => None,
             Peer::Operator(_) if !self.gossip.admits_operators() => return self.defer_call(from, bytes),
             Peer::Operator(_) => {

@@ -16,7 +16,7 @@ impl Live {
     pub(super) fn follow_configuration(&mut self, now: Instant) {
         self.gossip.poll(now, &mut self.endpoint);
         if !self.gossip.admits_clients() {
-            // These were heard while the host was alone.
+            // These clients were admitted while the host had no peer.
             Vec::from_iter(self.clients.values().copied())
                 .into_iter()
                 .for_each(|it| self.drop_client(self.clock.now(), it));
@@ -50,7 +50,8 @@ impl Live {
         self.driver.status(now).sessions.iter().for_each(|held| self.log_revocations(now, held.session));
     }
 
-    /// Has a session's source bar its revoked clients. It then frees their outputs, and refuses them on any host.
+    /// Asks the session's source to bar its revoked clients in the log. Their outputs are then freed, and every
+    /// host refuses them.
     pub(super) fn log_revocations(&mut self, now: Time, session: SessionId) {
         let of = |client| RevokedClient { session: session.0, client };
         for revoked in self.gossip.cluster.file.revoked.clients.range(of(0)..=of(u32::MAX)) {
@@ -58,7 +59,7 @@ impl Live {
         }
     }
 
-    /// Any host can say this, since no later version takes a revocation back.
+    /// Any host may refuse a revoked client, because revocations are permanent.
     pub(super) fn refuse_revoked(&mut self, client: Peer, message: &[u8]) {
         if let Ok(ClientMessage::Hello(hello)) = wire::decode(message) {
             let refusal =

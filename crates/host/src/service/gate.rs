@@ -1,7 +1,7 @@
-//! Holds the HTTP client to the lease: no byte of a request leaves after it has ended.
+//! Enforces the lease on the HTTP client: no byte of a request is sent after the lease has ended.
 //!
-//! A timeout would not do. Connecting to a distant service can take longer than a whole lease, so
-//! a connection that is ready too late is kept for the next attempt.
+//! A timeout is not enough. Connecting to a distant service can take longer than a whole lease, so a connection
+//! that is ready too late is kept for the next attempt.
 
 use std::io;
 use std::sync::Arc;

@@ -18,8 +18,8 @@ use super::gate::LeaseGate;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
-/// An effect that another session made is sent under this term, the largest that any JSON reader holds
-/// exactly. Nobody knows how far that session's own terms rose after it was saved.
+/// An effect that was inherited from an ancestor session is sent under this term, the largest that any JSON
+/// reader holds exactly. That session's own terms may have risen by any amount after it was saved.
 const INHERITED_TERM: Term = Term((1 << 53) - 1);
 
 /// These say that the request was not handled, so it is made again and the app never sees them.
@@ -92,7 +92,7 @@ impl ServiceClient {
     }
 
     fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<(StatusCode, Bytes), Unanswered> {
-        // What can never succeed gets an answer, or it would hold up every later effect.
+        // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
         let Some(target) = self.target(&effect.path) else {
             return Ok((StatusCode::FORBIDDEN, "the path leads outside the granted service".into()));
         };

@@ -72,7 +72,7 @@ impl ServiceCallers {
             let was_failing = caller.failing.swap(outcome.is_err(), Ordering::Relaxed);
             let answer = outcome.unwrap_or_else(|why| {
                 if !was_failing {
-                    tracing::warn!(%session, %term, why, "calling the app's service until it answers");
+                    tracing::warn!(%session, %term, why, "a call to the app's service failed, and is retried until it is answered");
                 }
                 telemetry.metrics.failed_calls.inc();
                 ServiceAnswer::Failed

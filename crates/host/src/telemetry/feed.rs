@@ -1,4 +1,4 @@
-//! The host's recent past, kept for operators to read at their own pace.
+//! The host's recent events, in ring buffers that operators read at their own pace.
 
 use std::collections::VecDeque;
 use std::time::SystemTime;
@@ -12,9 +12,9 @@ const KEPT: usize = 4096;
 const PAGE: usize = 256;
 const LONGEST_LINE: usize = 1024;
 
-/// Each topic has its own ring, so a talkative app cannot push the story of a handover out.
+/// Each topic has its own ring, so an app that logs heavily cannot evict the notices of a handover.
 pub(crate) struct Feed {
-    /// Tells this process's cursors from those of an earlier one.
+    /// Distinguishes this process's cursors from those issued before a restart.
     run: u64,
     notices: Mutex<Ring>,
     app_logs: Mutex<Ring>,

@@ -13,7 +13,7 @@ pub(crate) struct LiveStats {
     pub disk_failing: bool,
     pub damage: Damage,
     pub connections: usize,
-    /// Of the configuration.
+    /// The version of the cluster's configuration.
     pub version: u64,
     pub credential_expires: Option<SystemTime>,
     pub credential_problem: Option<Invalid>,

@@ -137,7 +137,8 @@ impl Metrics {
     }
 }
 
-/// Each starts at zero. One that first appeared at 1 would never be seen to rise.
+/// Each counter is exported from the start, at zero. Prometheus would miss the increase of one that first
+/// appeared at 1.
 fn counters(label: &'static str, values: &[&'static str]) -> Labelled<Counter> {
     let family = Labelled::default();
     values.iter().for_each(|&value| drop(family.get_or_create(&[(label, value)])));

@@ -1,4 +1,4 @@
-//! What a host says of itself: its log, its metrics, the feed that operators read, and its health.
+//! What a host reports about itself: its log, its metrics, the feed that operators read, and its health.
 
 mod feed;
 mod health;

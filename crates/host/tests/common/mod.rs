@@ -27,7 +27,7 @@ use tempfile::TempDir;
 use self::sink::Sink;
 pub use self::technician::Technician;
 
-/// Long enough that only a system which is stuck runs out of it, however busy the machine.
+/// Long enough that only a stuck system exceeds it, however busy the machine is.
 pub const TIMEOUT: Duration = Duration::from_secs(40);
 
 pub struct Fleet {
@@ -86,7 +86,7 @@ impl Fleet {
     pub fn start_with(sky: SkyConfig, adjust: impl Fn(&mut HostConfig)) -> Self {
         let (directory, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
         let count = sky.build().unwrap().host_count();
-        // Addresses of its own let a host come back on the same ports.
+        // Each fleet has its own loopback addresses, so that a host can restart on the same ports.
         let base = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), 1);
         let live_port = rand::random_range(10_000..30_000);
         let book = AddressBook::following(AddressRule {

@@ -80,7 +80,7 @@ impl Technician {
         }
     }
 
-    /// Waits until a host for which `wanted` holds has served a good many inputs, and returns it.
+    /// Waits until a host for which `wanted` holds has sent 200 more outputs, and returns it.
     #[track_caller]
     pub fn served_by(&mut self, wanted: impl Fn(HostId) -> bool) -> HostId {
         self.work_until("the wanted host takes over", |me| me.hosts.last().is_some_and(|&host| wanted(host)));

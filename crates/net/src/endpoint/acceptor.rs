@@ -1,8 +1,8 @@
-//! Letting strangers begin a handshake.
+//! Admission control for incoming handshakes.
 //!
-//! Signatures are made and checked on the owner's thread. When a host rises, all the clients of a site
-//! call it in the same instant, and answering them together would stall the sessions that it already
-//! has. So callers queue, and one is let in at a time. That also caps what a flood can cost.
+//! Signatures are made and checked on the owner's thread. When a host rises, all the clients of a site call it
+//! in the same instant, and answering them together would stall the sessions that it already has. So callers
+//! queue, and one is admitted at a time. That also caps what a flood can cost.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ impl Endpoint {
         let unauthenticated = self.handshakes + acceptor.waiting.len();
         let is_same_caller = |earlier: &&mut Incoming| earlier.remote_address() == incoming.remote_address();
         if let Some(earlier) = acceptor.waiting.iter_mut().find(is_same_caller) {
-            // It has tired of waiting and called afresh. The new call takes the old one's place.
+            // The caller timed out and dialled again. The new attempt takes the old one's place in the queue.
             self.quic.ignore(std::mem::replace(earlier, incoming));
         } else if unauthenticated >= self.config.max_handshakes
             || self.quic.open_connections() + acceptor.waiting.len() >= self.config.max_connections

@@ -1,5 +1,5 @@
-//! What two endpoints say to each other about credentials. These are datagrams, so a question is repeated until it
-//! has been answered.
+//! Control messages between endpoints, for comparing clocks and renewing credentials. They are datagrams, so a
+//! request is repeated until it is answered.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +14,7 @@ use crate::tls;
 
 /// An answer that took longer may have waited in a frozen process, and says too little about the time.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// A renewal takes two signature checks on the owner's thread, so a peer gets only so many.
+/// A renewal takes two signature checks on the owner's thread, so each peer is rate-limited.
 const LEAST_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -96,7 +96,7 @@ impl Endpoint {
         });
     }
 
-    /// The host that holds a certificate, unless that shares our clock. Nobody else's clock counts.
+    /// The host that holds this certificate, if its clock is independent of ours. Only other hosts' clocks count.
     pub(super) fn other_clock(&self, certificate: &Certificate) -> Option<statite_sky::HostId> {
         match (self.config.credential.identity(), certificate.identity) {
             (Identity::Host(own), Identity::Host(other)) if own.host == other.host => None,
@@ -125,7 +125,7 @@ impl Endpoint {
     }
 
     fn send_control(&mut self, handle: ConnectionHandle, message: &Control) {
-        // Only a clock that is set before 1970 cannot be encoded, and it is no loss.
+        // Encoding fails only for a clock that is set before 1970, and such a reading is useless anyway.
         if let Ok(bytes) = postcard::to_stdvec(message) {
             self.links.touch(handle).send_control(&bytes);
         }

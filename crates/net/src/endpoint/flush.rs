@@ -1,4 +1,4 @@
-//! From queues and timers to packets.
+//! Runs timers, and turns queued messages into packets.
 
 use std::time::Instant;
 

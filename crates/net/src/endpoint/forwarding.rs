@@ -1,9 +1,9 @@
 //! A second route between two hosts, through the forwarder at a site that both are in range of.
 //!
-//! A message always takes its lane on the hosts' own connection. A sealed copy may also go through the forwarder,
-//! and the receiver takes whichever comes first. So there is no failure to detect and nothing to switch back:
-//! a forwarder can only make a message arrive sooner. Each of the connections keeps to one path, and so to one
-//! round trip and one congestion window.
+//! A message is always sent on its lane of the two hosts' direct connection. A sealed copy may also go through
+//! the forwarder, and the receiver takes whichever comes first. So there is no failure to detect and nothing to
+//! switch back: a forwarder can only make a message arrive sooner. Each of the connections keeps to one path,
+//! and so to one round trip and one congestion window.
 
 use std::time::Instant;
 
@@ -47,7 +47,7 @@ impl Endpoint {
     fn seal_last(&mut self, to: HostId, lane: Lane, message: &[u8], way: Forwarding) -> Option<Bytes> {
         let Identity::Host(own) = self.config.credential.identity() else { return None };
         let route = self.routes.get_mut(&to.into())?;
-        // A queue feeds one connection from its start, so the receiver's count is the same.
+        // A queue lives exactly as long as its connection, so the receiver numbers the messages in the same way.
         let (number, link) = (route.queue(lane).pushed() - 1, self.links.get_mut(route.current()?));
         let after = link.flows.advance(lane, way.flow, number, Instant::now())?;
         link.envelope_keys()?.seal(Header { from: own.host, to, via: way.via, lane, number, after }, message)
@@ -61,7 +61,7 @@ impl Endpoint {
     }
 
     /// Replaces the envelopes among the events from `first` on with their messages. Those go ahead of the other
-    /// events, since a host passes on what it was sent before it acts on that itself.
+    /// events, because a host relays a copy before it handles its own messages.
     pub(super) fn open_envelopes(&mut self, first: usize) {
         let is_envelope = |event: &Event| {
             matches!(

@@ -1,8 +1,8 @@
 //! How connections begin and end.
 //!
-//! A handshake backs off exponentially, and one that succeeds late starts with a wrong idea of the
-//! round trip. So a host that does not answer is called afresh at a fixed interval, with the earlier
-//! calls left open in case the path is merely long. The first to be answered wins.
+//! A handshake backs off exponentially, and one that succeeds late starts with a wrong idea of the round trip.
+//! So a host that does not answer is dialled again at a fixed interval, and the earlier attempts stay open in
+//! case the path is merely long. The first attempt that is answered is used.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -25,14 +25,14 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// The longest round trip over which a connection can be made.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a host is called after the owner last asked for it.
+/// How long dialling continues after the owner last asked for a host.
 const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
-/// A host that calls this soon after we connected was dialling at the same time; later, it has lost
-/// the connection that we still hold.
+/// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
+/// later has lost the connection that we still hold.
 const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
-/// The hosts being called, which `flush` visits when `due` has come.
+/// The hosts that are being dialled. `flush` checks them at `due`.
 #[derive(Default)]
 pub(super) struct PendingDials {
     hosts: Vec<ProcessId>,
@@ -68,7 +68,7 @@ pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
 }
 
 impl Endpoint {
-    /// The way to a peer. If it is a host and not connected, the next flush calls it.
+    /// The route to a peer. If the peer is a host and is not connected, the next flush dials it.
     pub(super) fn route(&mut self, peer: Peer) -> Result<&mut Route, SendError> {
         let process = self.process_of(peer);
         let route = match (self.routes.entry(peer), process) {
@@ -94,7 +94,7 @@ impl Endpoint {
         }
     }
 
-    /// Dials if that is due. Returns when to look again, unless the host is connected or given up.
+    /// Dials if that is due. Returns when to check again, unless the host is connected or given up.
     fn dial_if_due(&mut self, host: ProcessId, now: Instant) -> Option<Instant> {
         let peer = self.peer_for(host);
         let route = self.routes.get_mut(&peer).filter(|route| route.current().is_none())?;
@@ -186,7 +186,7 @@ impl Endpoint {
         }
     }
 
-    /// Discards a connection, and tells the owner if that can have cost it anything.
+    /// Discards a connection, and tells the owner if messages may have been lost.
     pub(super) fn end(&mut self, handle: ConnectionHandle, why: CloseReason, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
         if let CloseReason::Rejected(reason) = &why
@@ -211,14 +211,15 @@ impl Endpoint {
         if at == 0 {
             route.drop_queues();
         }
-        // A client's other connections are other processes, or its own past; the newest is still there.
+        // A client's other connections belong to other processes or are stale. It stays connected while any of
+        // them is open.
         let carries_on = matches!(peer, Peer::Client(_)) && !route.open.is_empty();
         if (used || at == 0) && !carries_on {
             self.events.push(Event::Disconnected(peer));
         }
         match process {
             _ if !route.open.is_empty() => {}
-            // The route remembers the last call, so that a host that rejects us is not called in a loop.
+            // The route remembers the last attempt, so that a host that rejects us is not dialled in a tight loop.
             Some(host) if now < route.dial_after => {
                 self.pending_dials.add(host, route.dial_after);
             }
@@ -226,7 +227,7 @@ impl Endpoint {
         }
     }
 
-    /// Says goodbye once and forgets the connection. If that packet is lost, the peer's next one is
+    /// Sends one close frame and forgets the connection. If that packet is lost, the peer's next one is
     /// answered by a stateless reset, so there is no need to linger.
     pub(super) fn discard(&mut self, handle: ConnectionHandle, now: Instant) {
         let mut link = self.links.remove(handle);

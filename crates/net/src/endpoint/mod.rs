@@ -1,4 +1,4 @@
-//! The endpoint as its owner sees it. The files beside this one are the steps of its loop.
+//! The endpoint's public interface. The files beside this one are the steps of its loop.
 
 mod acceptor;
 mod control;
@@ -172,7 +172,7 @@ impl Endpoint {
         self.config.credential.identity().cell().unwrap_or_default()
     }
 
-    /// Dials `host` ahead of need, unless it is connected. Calling goes on for about a second.
+    /// Dials `host` ahead of need, unless it is connected. Dialling continues for about a second.
     pub fn connect(&mut self, host: HostId) -> Result<(), SendError> {
         self.route(host.into()).map(drop)
     }
@@ -204,8 +204,9 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Sends a message in the next flush or never. A host that is not connected is dialled, and the
-    /// message is dropped. Neither window nor pacing applies, so the caller must bound its own rate.
+    /// Sends an unreliable message in the next flush. It is never held back or retransmitted. A host that is
+    /// not connected is dialled, and the message is dropped. Neither window nor pacing applies, so the caller
+    /// must bound its own rate.
     pub fn send_datagram(&mut self, to: impl Into<Peer>, bytes: &[u8]) -> Result<(), SendError> {
         if bytes.len() > MAX_DATAGRAM {
             return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_DATAGRAM });
@@ -272,7 +273,7 @@ impl Endpoint {
         peers.map(|peer_info| &peer_info.certificate)
     }
 
-    /// How many connections exist, those still shaking hands included.
+    /// How many connections exist, including those that are still in their handshake.
     pub fn connections(&self) -> usize {
         self.quic.open_connections()
     }

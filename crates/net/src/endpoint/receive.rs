@@ -1,4 +1,4 @@
-//! From packets to events.
+//! Turns received packets into events.
 
 use std::time::{Instant, UNIX_EPOCH};
 
@@ -63,7 +63,7 @@ impl Endpoint {
         }
     }
 
-    /// Acts on all that a connection has to say. Returns whether it still exists.
+    /// Handles all of a connection's pending events. Returns whether it still exists.
     pub(super) fn poll_link(&mut self, handle: ConnectionHandle, now: Instant) -> bool {
         let first = self.events.len();
         let drained = self.drain_link(handle, now);

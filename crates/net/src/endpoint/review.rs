@@ -1,7 +1,7 @@
 //! Whether the peer of a connection may use it.
 //!
-//! TLS shows only that an authority issued the peer's certificate. The rest is checked here: when the handshake ends,
-//! when the certificate does, and whenever the time, the trust or a credential changes.
+//! TLS shows only that an authority issued the peer's certificate. The rest is checked here: when the handshake
+//! ends, when the certificate expires, and whenever the time, the trust or a credential changes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,13 +18,13 @@ use crate::tls;
 use crate::trust::Invalid;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// How long a verdict waits for clocks to agree. After that a host is taken to be alone, and goes by its estimate.
+/// How long a verdict waits for clocks to agree. After that a host assumes that it is alone, and uses its own estimate.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq)]
 enum Verdict {
     Admit,
-    /// The connection stays, but carries nothing of its owner's.
+    /// The connection stays open, but carries only control messages.
     Wait,
 }
 
@@ -34,14 +34,14 @@ impl Endpoint {
         let certificate = tls::peer_certificate(&link.quic).ok_or(CloseReason::Lost)?;
         let Some(version) = tls::agreed_version(&link.quic) else {
             let mismatch = Rejection::Version { theirs: String::new(), ours: self.config.versions };
-            // A caller waits to be told what the host speaks.
+            // The accepting end closes the connection and names its versions. The dialling end waits for that.
             return if link.stage == Stage::Accepting {
                 Err(CloseReason::Rejected(mismatch))
             } else {
                 Ok(())
             };
         };
-        // The handshake was checked against the authorities of its beginning.
+        // TLS used the authorities that were trusted when the handshake began, and one may have been removed since.
         if link.since <= self.authority_removed_at && !self.config.trust.has_issued(&certificate) {
             return Err(invalid(Invalid::UnknownAuthority));
         }
@@ -103,7 +103,7 @@ impl Endpoint {
         }
     }
 
-    /// A host asks every host once, so that it knows the time before the first token that expires comes.
+    /// A host asks every host once, so that it knows the time before it has to check a token's expiry.
     fn wants_time_from(&self, peer_info: &PeerInfo) -> bool {
         let (is_host, expires) = (self.acceptor.is_some(), peer_info.certificate.expires.is_some());
         let is_unsure = || self.config.shared.agreed_time().is_none();

@@ -10,7 +10,7 @@ use crate::link::Link;
 pub(super) struct Route {
     /// Authenticated connections. All are read; only the first is written, which keeps lanes in order.
     pub open: Vec<ConnectionHandle>,
-    /// Our calls that have not been answered in full.
+    /// Our outgoing connections whose handshakes have not finished.
     pub attempts: Vec<ConnectionHandle>,
     /// When the owner last asked for this peer while it was not connected.
     pub wanted_at: Instant,

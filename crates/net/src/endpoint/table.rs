@@ -1,4 +1,4 @@
-//! The connections, kept so that a turn of the loop touches only those with something to do.
+//! The connections, kept so that an iteration of the loop touches only those with something to do.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! Endpoints on one thread, and a path between two of them that can be harmed.
+//! Endpoints on one thread, and a path between two of them that can delay and drop packets.
 #![allow(dead_code, reason = "each test uses its own part")]
 
 use std::collections::VecDeque;
@@ -71,7 +71,7 @@ impl Party {
     }
 }
 
-/// Turns the parties' loops until `step` returns true.
+/// Runs the parties' loops until `step` returns true.
 #[track_caller]
 pub fn run<const N: usize>(mut parties: [&mut Party; N], mut step: impl FnMut(&mut [&mut Party; N]) -> bool) {
     let give_up = Instant::now() + Duration::from_secs(25);
@@ -211,7 +211,7 @@ impl Pair {
         [&mut self.caller, &mut self.host]
     }
 
-    /// Kills the host, whose goodbye is lost, and starts it again. The path is left cut.
+    /// Kills the host, whose close frame is lost, and starts it again. The path is left cut.
     pub fn restart_host(&mut self) {
         self.path.lose(100);
         let dropped = self.path.dropped();

@@ -1,6 +1,6 @@
 //! A base as a stream of bytes, the same in a file and on the wire. See `docs/formats.md`.
 //!
-//! The hash covers the pages before compression. It names the state, however that was packed.
+//! The hash covers the pages before compression, so it identifies the state however that was compressed.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -99,7 +99,7 @@ impl<W: Write> BaseWriter<W> {
     }
 }
 
-/// Gives up unless it saves an eighth, which one sample page is usually enough to tell.
+/// Returns `None` unless compression saves an eighth. One sample page is tried first, which usually settles that.
 fn compress<'a>(plain: &[u8], packed: &'a mut [u8]) -> Option<&'a [u8]> {
     let mut pack = |bytes: &[u8]| {
         let len = lz4_flex::block::compress_into(bytes, packed).ok()?;
@@ -146,7 +146,7 @@ impl<R: Read> BaseReader<R> {
         &self.preamble
     }
 
-    /// Carries on from an input that is made of the present one.
+    /// Wraps the input, and continues reading from the wrapper.
     pub(super) fn map_input<S>(self, change: impl FnOnce(R) -> io::Result<S>) -> io::Result<BaseReader<S>> {
         Ok(BaseReader { input: change(self.input)?, hasher: self.hasher, preamble: self.preamble })
     }
@@ -206,7 +206,7 @@ impl<R: Read> BaseReader<R> {
     }
 }
 
-/// The pages are hashed apart because BLAKE3 is fastest on input that starts at its own zero.
+/// The pages are hashed separately, because BLAKE3 is fastest on input that starts at offset zero of a hash.
 fn hash_chunk(hasher: &mut blake3::Hasher, number: u32, mask: u64, plain: &[u8]) {
     hasher.update(&number.to_le_bytes()).update(&mask.to_le_bytes());
     hasher.update(blake3::hash(plain).as_bytes());

@@ -26,7 +26,7 @@ impl Bases {
         pacer: WritePacer,
         file_pool: FilePool,
     ) -> io::Result<Self> {
-        // A killed process can leave a base that has its name, but not yet durably.
+        // A killed process can leave a base whose rename is not yet durable.
         disk.sync_directory(directory)?;
         Ok(Self { disk, directory: directory.to_owned(), pacer, file_pool })
     }
@@ -49,7 +49,7 @@ impl Bases {
         writer.finish()?.publish(preamble.session, preamble.position)
     }
 
-    /// Starts on a base that another host sends. It is stored as it arrives, without recoding.
+    /// Begins to receive a base from another host. It is stored as it arrives, without recoding.
     pub fn receive<R: Read>(&self, input: R, haste: Haste) -> io::Result<Arrival<R>> {
         let reader = BaseReader::begin(Tee { input, copy: Vec::new() })?;
         let mut draft = self.draft(reader.preamble(), haste)?;
@@ -80,7 +80,8 @@ impl Bases {
     ) -> io::Result<Vec<u8>> {
         let (path, mut part) = (self.path(session, position), vec![0; len]);
         let read = self.disk.open(&path)?.read_at(offset, &mut part)?;
-        // Were the base deleted meanwhile, its file might already hold another session's.
+        // Check that the base still exists. If it was deleted during the read, its file may already hold
+        // another session's base.
         self.disk.open(&path)?;
         part.truncate(read);
         Ok(part)
@@ -123,7 +124,7 @@ fn parse_name(path: &Path) -> Option<(SessionId, Position)> {
     Some((session.parse().ok()?, Position { term, index }))
 }
 
-/// A base on its way in. Dropping it leaves no base on the disk.
+/// A base that is being received. Dropping it leaves no base on the disk.
 pub struct Arrival<R>(BaseReader<Tee<R, BaseDraft>>);
 
 impl<R: Read> Arrival<R> {
@@ -193,7 +194,7 @@ impl Write for BaseDraft {
 impl Drop for BaseDraft {
     fn drop(&mut self) {
         if !self.published {
-            // What cannot be put away now is found again at the next start.
+            // If this fails, the draft is found and pooled at the next start.
             self.bases.file_pool.put(&self.draft.path).ok();
         }
     }

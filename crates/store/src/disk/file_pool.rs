@@ -1,10 +1,10 @@
 //! Files that are no longer needed, kept to be overwritten.
 //!
-//! Freeing blocks holds up every sync on the disk, far more than writing them does. So a new base or
-//! segment takes over an old one's file. Hosts that share a disk can share a pool too, which suits the sky:
-//! one lets its sessions go as the next takes them on. A file belongs to whoever renames it first.
+//! Freeing blocks delays every sync on the disk far more than writing them does. So a new base or segment
+//! reuses an old file. Hosts that share a disk can also share a pool: a departing satellite frees files just
+//! when the arriving one needs them. A file belongs to the host that renames it first.
 //!
-//! A pool has a capacity. Without one it would keep all that its hosts once needed at the same time.
+//! A pool has a size limit. Without one, it would stay as large as its hosts' peak use.
 
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
@@ -22,20 +22,20 @@ use crate::Settings;
 const EXTENSION: &str = "scrap";
 /// The name of a shared pool, which lies beside its hosts' directories.
 const SHARED: &str = "scrapyard";
-/// How long a file waits to be overwritten. A host's busy minutes come round once in an orbit.
+/// How long a file waits to be overwritten. A host is busy once per orbit, so this is longer than an orbit.
 const KEEP_FOR: Duration = Duration::from_secs(2 * 3600);
-/// How often a pool with files in it is looked at, since others may be filling the disk.
+/// How often a pool that has files is checked, because other processes may be filling the disk.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
-/// The same for an empty one, to which a neighbour may add.
+/// How often an empty pool is checked, because another host may add to it.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// With less room than this on the disk, nothing is kept.
 const KEEP_ABOVE_ROOM: u64 = 12 << 30;
-/// With less than this, freeing no longer waits for a quiet disk.
+/// With less room than this, freeing no longer backs off when the disk is busy.
 const YIELD_ABOVE_ROOM: u64 = 8 << 30;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
 
-/// Takes the unwanted files of one directory, and finds it others to overwrite.
+/// Takes one directory's unwanted files, and supplies it with files to overwrite.
 #[derive(Clone)]
 pub struct FilePool {
     pool: Arc<Pool>,
@@ -50,7 +50,7 @@ struct Pool {
     capacity: u64,
 }
 
-/// A file in the pool. Its name says all this.
+/// A file in the pool. Its age and size are encoded in its name.
 struct PooledFile {
     path: PathBuf,
     since: SystemTime,
@@ -79,7 +79,7 @@ impl FilePool {
         home.with_file_name(SHARED)
     }
 
-    /// Frees the file's name at once, and its space when that is wanted.
+    /// Removes the file's name at once. Its blocks are reused or freed later.
     pub fn put(&self, path: &Path) -> io::Result<()> {
         let (disk, draft) = (&self.pool.disk, self.pool.home.join(Draft::fresh_name()));
         match disk.rename(path, &draft) {
@@ -90,7 +90,8 @@ impl FilePool {
         }
     }
 
-    /// A file of about the largest of these sizes, under a draft's name. The newest is likeliest to be in a cache.
+    /// Takes one of the largest files within `sizes`, and gives it a draft's name. Among files of similar size
+    /// it takes the newest, which is likeliest to be cached.
     pub(crate) fn take(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>)> {
         let mut fitting: Vec<_> = self.pool.list().filter(|pooled| sizes.contains(&pooled.bytes)).collect();
         fitting.sort_by_key(|pooled| Reverse((pooled.bytes.checked_ilog2(), pooled.since)));
@@ -99,7 +100,8 @@ impl FilePool {
 }
 
 impl Pool {
-    /// Files what arrives. Deletes the oldest file if it has waited too long, or the pool or the disk is too full.
+    /// Adds incoming files to the pool. Deletes the oldest file if it has waited too long, or the pool or the
+    /// disk is too full.
     fn maintain(&self, arrived: &Receiver<PathBuf>) {
         loop {
             let room = self.disk.room(&self.directory).unwrap_or(0);
@@ -135,7 +137,7 @@ impl Pool {
     }
 
     fn admit(&self, draft: &Path) -> io::Result<()> {
-        // Otherwise power loss could bring its old name back, on other contents.
+        // Otherwise the old name could reappear after power loss, on a file that has since been overwritten.
         self.disk.sync_directory(&self.home)?;
         let bytes = self.disk.open(draft)?.size()?;
         let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
@@ -144,7 +146,8 @@ impl Pool {
         self.disk.sync_directory(&self.home)
     }
 
-    /// Makes the file this host's to change, unless it has gone or must not be changed.
+    /// Takes the file for this host to overwrite. Fails if another host has taken it, or if it is locked or has
+    /// a second link.
     fn claim(&self, pooled: &PooledFile) -> io::Result<(PathBuf, Box<dyn File>)> {
         let draft = self.home.join(Draft::fresh_name());
         self.disk.rename(&pooled.path, &draft)?;
@@ -156,17 +159,18 @@ impl Pool {
         Ok((draft, file))
     }
 
-    /// Takes seconds for a base. Returns whether it has gone.
+    /// Deletes a file in slices, which takes seconds for a base. Returns whether the file is gone.
     fn free(&self, pooled: &PooledFile, room: u64) -> bool {
         let mut quickest = Duration::MAX;
         let back_off = |took: Duration| {
-            // The quickest slice met an idle disk. The longer the queue that others meet, the more they yield.
+            // The quickest slice shows what an idle disk takes. The longer a slice queued beyond that, the
+            // longer the backoff.
             quickest = quickest.min(took).max(Duration::from_micros(1));
             let queued = if room > YIELD_ABOVE_ROOM { took.saturating_sub(quickest) } else { Duration::ZERO };
             let back_off = 4 * (took + queued.mul_f64(queued.div_duration_f64(quickest)));
             std::thread::sleep(back_off.min(LONGEST_BACKOFF));
         };
-        // Should either step fail, the file goes in one piece.
+        // If either step fails, the file is deleted all at once.
         let claimed = self.claim(pooled).inspect(|(_, file)| drop(shorten(&**file, 0, back_off)));
         let removed = self.disk.remove(claimed.as_ref().map_or(&pooled.path, |(draft, _)| draft));
         removed.err().is_none_or(|error| error.kind() == ErrorKind::NotFound)

@@ -1,4 +1,4 @@
-//! A disk in memory that is as treacherous as the [`Disk`] contract permits, for tests.
+//! A disk in memory for tests. It loses and tears writes in every way that the [`Disk`] contract permits.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -67,7 +67,7 @@ impl Contents {
 }
 
 impl MemoryDisk {
-    /// Lets so many more changes through, then fails every one until [`heal`](Self::heal).
+    /// Allows this many more changes, then fails every one until [`heal`](Self::heal).
     pub fn fail_after(&self, changes: u64) {
         self.0.lock().changes_until_failure = Some(changes);
     }
@@ -86,7 +86,7 @@ impl MemoryDisk {
         self.0.lock().holds_allocations = hold;
     }
 
-    /// Says that it has this much space left, whatever is written.
+    /// Makes the disk report this much free space, whatever is written.
     pub fn claim_room(&self, bytes: u64) {
         self.0.lock().room = Some(bytes);
     }

@@ -1,5 +1,5 @@
-//! Everything that the store asks of a disk. It is small so that a slow, full or forgetful disk
-//! can be put in the place of the real one.
+//! Everything that the store asks of a disk. It is small so that tests can substitute a disk that is slow, is
+//! full or loses writes.
 
 mod aligned;
 mod file_pool;
@@ -67,13 +67,13 @@ pub trait File: Send + Sync {
     /// failure, so a file must have one writer at a time.
     fn sync(&self) -> io::Result<()>;
 
-    /// The operating system's descriptor, if a write to it with a sync is just what `write_at` and `sync` would do now.
+    /// The file descriptor, if a synced write to it is currently equivalent to `write_at` followed by `sync`.
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }
 
-    /// Waits until no write through another handle's descriptor is under way. One can outlive its process, and a frame
-    /// that arrived after the log had been recovered would cut off everything written since.
+    /// Waits until no write through another handle's descriptor is under way. Such a write can outlive its
+    /// process. If its frame landed after recovery, the next recovery would drop everything written since.
     fn wait_for_writes(&self) -> io::Result<()> {
         Ok(())
     }

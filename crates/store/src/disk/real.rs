@@ -64,7 +64,7 @@ impl Disk for RealDisk {
     }
 }
 
-/// Takes away what an earlier build, a restored backup or the umask gave to the group and to others.
+/// Removes any permissions that an earlier build, a restored backup or the umask gave to the group and to others.
 fn make_private(file: &fs::File, path: &Path) -> io::Result<()> {
     /// It marks a directory such as `/tmp`, which is meant to be shared.
     const STICKY: u32 = 0o1000;

@@ -14,16 +14,17 @@ use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
 pub(crate) const PIECE: usize = 256 << 10;
-/// Pieces that are left in the disk's own cache leave it all at once, ahead of some log's sync. So each is
-/// synced, unless syncs are slow: then one more may wait for each such span that a sync takes, up to a limit.
+/// The disk flushes unsynced pieces from its cache all at once, which delays some log's sync. So every piece is
+/// synced, unless syncs are slow: then one sync covers one piece for each `SYNC_PER_PIECE` that it takes, up to
+/// `MOST_UNSYNCED`.
 const SYNC_PER_PIECE: Duration = Duration::from_micros(400);
 const MOST_UNSYNCED: u32 = 8;
 /// How much is freed at a time.
 const SLICE: u64 = 512 << 10;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(20);
 
-/// Does a chore that has no deadline, and then leaves the disk alone for several times as long. The
-/// busier the disk is, with whichever host's work, the less of it such chores ask for.
+/// Does disk work that has no deadline, and then sleeps for four times as long as that took. So background work
+/// uses less of a disk that is busy, whichever host is loading it.
 pub(crate) fn with_backoff<T>(work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let outcome = work();
@@ -34,8 +35,8 @@ pub(crate) fn with_backoff<T>(work: impl FnOnce() -> T) -> T {
 /// Spreads the pieces of all a host's bases evenly over time, and gives the disk one at a time. If they
 /// could pile up whenever it was slow, each step of a log's sync would wait behind them all.
 ///
-/// Others may share the disk. A piece that takes much longer than the quickest has met their queue, and
-/// then only pressing ones follow it at once.
+/// Other processes may share the disk. A write that takes much longer than the quickest shows that the disk is
+/// busy, so writes that are not urgent are delayed after it.
 #[derive(Clone)]
 pub(crate) struct WritePacer {
     per_piece: Duration,
@@ -44,16 +45,16 @@ pub(crate) struct WritePacer {
 
 struct Turns {
     next: Instant,
-    /// The same for a piece that can wait.
+    /// The earliest time for a piece that is not urgent.
     next_unless_urgent: Instant,
     quickest: Duration,
 }
 
 impl Turns {
-    /// How long to leave the disk to others after a piece that `took` so long.
+    /// How long to delay writes that are not urgent, after a write that `took` this long.
     fn backoff_after(&mut self, took: Duration) -> Duration {
         const MOST: Duration = Duration::from_millis(4);
-        // It creeps up, so that a disk which has become slower is not taken for a busy one for ever.
+        // The minimum rises slowly, so that a disk which has become slower does not count as busy for ever.
         self.quickest = took.min(self.quickest + self.quickest / 4096);
         (2 * took.saturating_sub(2 * self.quickest)).min(MOST)
     }
@@ -71,7 +72,7 @@ impl WritePacer {
 
     fn in_turn<T>(&self, haste: &Haste, bytes: usize, piece: impl FnOnce() -> T) -> T {
         let mut turns = self.turns.lock();
-        // Only once, or pressing pieces could keep this one waiting for ever.
+        // It waits only once. Otherwise urgent pieces could starve this one.
         if !haste.is_urgent()
             && let Some(back_off) = turns.next_unless_urgent.checked_duration_since(Instant::now())
         {
@@ -92,7 +93,7 @@ impl WritePacer {
     }
 }
 
-/// Whether a file that is being written can still give way to others. Clones share one answer.
+/// Whether the writing of a file has become urgent, and so no longer backs off. Clones share one flag.
 #[derive(Clone, Debug, Default)]
 pub struct Haste(Arc<AtomicBool>);
 
@@ -106,7 +107,7 @@ impl Haste {
     }
 }
 
-/// A file being written under a name that nobody looks for. Its end is padded with zeros.
+/// A file that is being written under a temporary name. Its end is padded with zeros.
 pub(crate) struct Draft {
     pub path: PathBuf,
     file: Box<dyn File>,
@@ -149,7 +150,8 @@ impl Draft {
     pub fn publish(&mut self, disk: &dyn Disk, path: &Path) -> io::Result<()> {
         self.piece.resize(self.piece.len().next_multiple_of(self.file.sector()));
         self.write_piece()?;
-        // Whatever lies beyond is left from another session. A copy may be waiting, so there is no rest.
+        // Anything beyond this is left over from the file's previous use. A copy may be waiting, so there is no
+        // backoff.
         shorten(&*self.file, self.written, drop)?;
         self.file.sync()?;
         disk.rename(&self.path, path)?;
@@ -220,11 +222,12 @@ impl Read for FileReader {
     }
 }
 
-/// Makes a draft safe to change. A thread can outlive its store, and the next store recycles every draft
-/// that it finds, so the name alone does not do that.
+/// Locks a draft for writing. Having its name is not enough: a thread can outlive its store, and the next store
+/// recycles every draft that it finds.
 pub(super) fn lock_draft(disk: &dyn Disk, draft: &Path, file: Box<dyn File>) -> io::Result<Box<dyn File>> {
     file.reserve()?;
-    // It may have changed hands since it was opened. Drafts' names are never used twice.
+    // The file may have been recycled since it was opened. Draft names are never reused, so check that this one
+    // still exists.
     disk.open(draft).map(|_| file)
 }
 

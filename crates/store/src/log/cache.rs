@@ -1,7 +1,7 @@
 //! Segments that were read a moment ago, sorted by session.
 //!
-//! Sessions are interleaved in the log, so reading one's entries means reading everybody's. When
-//! one session needs old entries, as after a restart, the others usually need theirs too.
+//! Sessions are interleaved in the log, so reading one session's entries means reading them all. When one
+//! session needs old entries, as after a restart, the others usually need theirs too.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;

@@ -1,4 +1,4 @@
-//! What the durable records add up to. The writer and a reopening host build it the same way.
+//! The in-memory index of the durable records. The writer and recovery build it in the same way.
 //!
 //! Segments are reclaimed strictly oldest first. A record that cancels something therefore always
 //! outlives what it cancels, and only facts that still hold need carrying to a newer segment.
@@ -19,7 +19,7 @@ pub(super) struct Catalog {
     pub segments: VecDeque<Segment>,
 }
 
-/// Each fact comes with the segment that it pins.
+/// What the log holds for one session. Each fact is stored with the segment that its record is in, and so pins.
 #[derive(Default)]
 pub(super) struct SessionState {
     metadata: Option<(Bytes, SegmentNumber)>,

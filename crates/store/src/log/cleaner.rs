@@ -1,4 +1,4 @@
-//! Gives space back and keeps a spare ready, away from the writer's thread.
+//! The cleaner's thread. It reclaims old segments, and keeps the reserve and a spare segment ready.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -41,7 +41,7 @@ pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>) {
 
 fn run_pass(shared: &Shared, in_use: bool) -> io::Result<()> {
     let reserved = maintain_reserve(shared, in_use);
-    // Segments that are recycled can keep the reserve whole on a disk that has no room at all.
+    // Segments that are recycled can refill the reserve even on a disk that has no room at all.
     let is_full = reserved.is_err()
         || shared.disk.room(&shared.directory).is_some_and(|room| room < shared.settings.segment_bytes);
     let reclaimed = reclaim(shared, is_full);
@@ -76,7 +76,7 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
     let Some((_head, sealed)) = numbers.split_last() else {
         return Ok(());
     };
-    // A sealed segment only ever loses pins, so a count taken piecemeal errs on the safe side.
+    // A sealed segment only ever loses pins, so counting one session at a time can only overestimate.
     let mut pinned = BTreeMap::<SegmentNumber, Pins>::new();
     visit(shared, |_, state| {
         state.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
@@ -133,13 +133,13 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
         .try_for_each(|sessions| carry(shared, from, Payload::Facts(sessions.to_vec())))
 }
 
-/// Empty if the disk refuses, which [`damage::assess`] then looks into.
+/// Returns an empty buffer if the read fails. [`damage::assess`] then finds out what is damaged.
 fn read_whole(shared: &Shared, segment: &Segment) -> io::Result<Aligned> {
     let (file, mut contents) = (shared.disk.open(&segment.path)?, Aligned::default());
     Ok(segment::read(&*file, 0..segment.end, &mut contents).map(|()| contents).unwrap_or_default())
 }
 
-/// Carries the segment's entries, out of what `read` returns. Stops and returns false at one that is not there.
+/// Carries the segment's entries, out of what `read` returns. Returns false if an entry is missing from that.
 fn carry_entries(
     shared: &Shared,
     segment: &Segment,

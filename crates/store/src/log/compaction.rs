@@ -2,7 +2,7 @@
 
 use crate::disk::ALIGNMENT;
 
-/// What still lives in a segment.
+/// The live data in a segment.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pins {
     pub bytes: u64,
@@ -12,15 +12,16 @@ pub(super) struct Pins {
 /// On a full disk, entries are carried in frames of at most this share of a segment, so that few bytes are wasted at its end.
 pub(super) const CARRIES_PER_SEGMENT: u64 = 16;
 
-/// With room on the disk: those that cost next to nothing, and more while the log is mostly garbage. `live` is
-/// all that the log holds.
+/// How many segments to reclaim when the disk has room: those that are nearly empty, and more while the log is
+/// mostly garbage. `live` is the live bytes of the whole log.
 pub(super) fn with_room(sealed: &[Pins], live: u64, size: u64) -> usize {
     // Twice the live data bounds the copying at about one byte for each byte logged.
     let excess = sealed.len().saturating_sub((2 * live / size + 2) as usize);
     excess + sealed[excess..].iter().take_while(|pins| pins.bytes <= size / 16).count()
 }
 
-/// On a full disk: as many as gain most. Copying that gained nothing would use up the room that a trim needs.
+/// How many segments to reclaim on a full disk: the count that frees most space. Copying that freed nothing
+/// would use up the room that a trim needs.
 pub(super) fn without_room(sealed: &[Pins], size: u64) -> usize {
     let (mut gain, mut best) = (0, (0, 0));
     for (&pins, count) in sealed.iter().zip(1..) {
@@ -32,13 +33,14 @@ pub(super) fn without_room(sealed: &[Pins], size: u64) -> usize {
     if best.0 >= size as i64 / 2 { best.1 } else { 0 }
 }
 
-/// Whether the pins can be carried into `available` empty segments. The last is kept for a sure gain, because a
-/// restart cannot continue the one that was being written.
+/// Whether the pins can be carried into `available` empty segments. At most half of that space may be used,
+/// because a restart abandons the rest of the segment that was being written.
 pub(super) fn is_affordable(pins: Pins, available: usize, size: u64) -> bool {
     cost(pins, size) <= available.max(1) as u64 * size / 2
 }
 
-/// A little more than the pins will take once carried, in padded frames. They did fit into one segment.
+/// A little more than the pins will take once carried, in padded frames. It is capped at one segment, since
+/// they came from one.
 fn cost(Pins { bytes, extents }: Pins, size: u64) -> u64 {
     let frame = size / CARRIES_PER_SEGMENT;
     size.min(bytes + (extents + bytes.div_ceil(frame)) * frame.min(ALIGNMENT as u64))

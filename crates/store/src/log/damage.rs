@@ -117,8 +117,8 @@ pub(super) fn report(shared: &Shared, session: SessionId) {
     }
 }
 
-/// Leaves zeros for the sectors that the disk refuses. If it refuses them all, the fault is probably not in
-/// the medium, and nothing is given up on.
+/// Leaves zeros for the sectors that the disk refuses. If it refuses them all, the fault is probably not in the
+/// medium, so it returns the error and no entry is marked as lost.
 fn read_what_is_readable(file: &dyn File, end: u64) -> io::Result<Aligned> {
     let mut contents = Aligned::default();
     let Err(error) = segment::read(file, 0..end, &mut contents) else { return Ok(contents) };

@@ -9,7 +9,7 @@ use statite_protocol::{Index, Position, StoredLog, Term};
 use super::record::Run;
 use super::segment::{SegmentNumber, Span};
 
-/// An extent takes in no more frames once it stretches over this much of its segment.
+/// An extent stops growing once it spans this much of its segment.
 const LONGEST_SPAN: u64 = 512 << 10;
 
 /// Consecutive entries of one term. Each is the *last* entry with its index that the session has

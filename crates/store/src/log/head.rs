@@ -99,8 +99,8 @@ impl<'a> Appender<'a> {
         }
     }
 
-    /// Gives up the head, if the next frames need nothing but a write and a sync. While the reserve is short,
-    /// each must be checked against what its priority may use.
+    /// Lends the head to the submitter, if the next frames need only a write and a sync. While the reserve is
+    /// short it is not lent, because each frame must then be checked against its priority's limit.
     pub fn lend(&mut self) -> Option<Head> {
         let is_plain = !self.stalled && !self.shared.reserve.is_in_use();
         self.head.take_if(|head| is_plain && head.origin == Origin::Spare && head.file.descriptor().is_some())
@@ -110,7 +110,8 @@ impl<'a> Appender<'a> {
         self.head = Some(head);
     }
 
-    /// Repeats a sealed frame whose write failed. It may be on the disk all the same, so nothing else may take its place.
+    /// Repeats a sealed frame whose write failed. It may have reached the disk anyway, so no other frame may be
+    /// written at that offset.
     pub fn rewrite(&mut self, mut head: Head, frame: &[u8]) -> Option<Span> {
         let span = self.write(&mut head, frame).ok()?;
         self.head = Some(head);
@@ -139,7 +140,8 @@ impl<'a> Appender<'a> {
         !self.shared.damage.reaches(head.header.number) && is_allowed()
     }
 
-    /// While the reserve is short, spares make up for it, or ordinary frames would take all that carrying frees.
+    /// While the reserve is short, spares count as part of it. Otherwise ordinary frames would use all the
+    /// space that the cleaner frees.
     fn may_use_spare(&self, taken: usize, bytes: u64, priority: Priority) -> bool {
         let Shared { reserve, spares, .. } = self.shared;
         !reserve.is_in_use()
@@ -216,8 +218,8 @@ impl<'a> Appender<'a> {
         Ok(head.advance(frame.len()))
     }
 
-    /// A write that failed may be on the disk all the same. If a restart found it, the next segment would
-    /// not follow on from this one, and would be dropped.
+    /// Truncates a failed write, which may have reached the disk anyway. If recovery found it, the next
+    /// segment's header would not match this segment's end, and that segment would be dropped.
     fn take_back(&mut self, head: &Head, offset: u64) -> Result<(), Unwritten> {
         self.retry(|| head.file.truncate(offset).and_then(|()| head.file.sync()), |_| false)?;
         if offset == 0 {
@@ -226,7 +228,7 @@ impl<'a> Appender<'a> {
         Ok(())
     }
 
-    /// Repeats `attempt` until it succeeds, or fails for want of room, or the log is closed.
+    /// Repeats `attempt` until it succeeds, or the disk is full, or the log is closed.
     fn retry<T>(
         &mut self,
         mut attempt: impl FnMut() -> io::Result<T>,

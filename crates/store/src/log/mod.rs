@@ -6,7 +6,16 @@
 //!
 //! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
 //!
-//! On a full disk the [`releases`] go first, into the [`reserve`]. Frames that rot are dealt with in [`damage`].
+//! On a full disk, the writes that free space ([`releases`]) go first, into the [`reserve`]. [`damage`] handles
+//! frames that become corrupt while the log is open.
+//!
+//! | Term | Meaning |
+//! |---|---|
+//! | head | The segment that is being filled |
+//! | spare | A file that is ready to become the next head |
+//! | fact | A session's record other than an entry: its metadata, its tombstone, where its log starts, or a mark of damage |
+//! | pin | An entry or a fact that is still needed. It keeps its segment from being reclaimed |
+//! | carry | To write a pin again at the head, as compaction does in any log-structured store |
 
 mod batch;
 mod cache;
@@ -66,7 +75,7 @@ pub enum LogEvent {
         from: Index,
         entries: Vec<Entry>,
     },
-    /// Some of the session's entries cannot be read, and this is the last of them. It may be said again.
+    /// Some of the session's entries cannot be read, and this is the last of them. It may be reported more than once.
     Damaged {
         session: SessionId,
         through: Position,
@@ -175,8 +184,9 @@ impl Log {
     /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception
     /// is that on a full disk, writes that free space go ahead of their batch.
     ///
-    /// Its sync starts within `longest_delay`, or as soon as the disk is free. A sync costs far more
-    /// than the bytes in it, so allow as long a delay as possible. An empty batch hurries the others.
+    /// Its sync starts within `longest_delay`, or as soon as the disk is free. A sync costs far more than the
+    /// bytes in it, so allow as long a delay as possible. An empty batch with a short delay brings the sync of
+    /// earlier batches forward.
     pub fn submit(
         &self,
         ticket: Ticket,

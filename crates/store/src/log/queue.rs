@@ -13,11 +13,11 @@ use super::segment::SegmentNumber;
 use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, releases};
 use crate::disk::Aligned;
 
-/// Asks for things that pin a segment to be written again.
+/// A request from the cleaner to rewrite a segment's live records at the end of the log.
 pub(super) struct Carry {
     pub from: SegmentNumber,
     pub payload: Payload,
-    /// Dropped without a word if they were not.
+    /// Signalled once they are written, and dropped if they could not be.
     pub written: Sender<()>,
 }
 
@@ -66,7 +66,7 @@ struct State {
     batches: VecDeque<Batch>,
     carry: Option<Carry>,
     bytes: usize,
-    /// False only if no batch frees space, which spares a search of a long backlog.
+    /// False only if no batch frees space, which avoids searching a long backlog.
     may_free_space: bool,
     due: Option<Instant>,
     last_taken: Option<Instant>,
@@ -122,7 +122,8 @@ impl Queue {
         state.may_free_space |= batch.frees_space();
         state.batches.push_back(batch);
         state.bytes += bytes;
-        // Waking a thread costs more than the rest of this function, so only news does it.
+        // Waking a thread costs more than the rest of this function, so the writer is woken only if its
+        // deadline moves earlier.
         if state.due.is_none_or(|earlier| due < earlier) {
             state.due = Some(due);
             self.wake_writer(state);
@@ -167,7 +168,8 @@ impl Queue {
         self.state.lock().lending
     }
 
-    /// Takes the head and one frame's worth, if they are due. A backlog that is larger recalls the writer instead.
+    /// Takes the head and one frame's worth, if they are due. If more than that is waiting, the head goes back
+    /// to the writer.
     pub fn borrow_head(&self, now: Instant, most_bytes: usize) -> Option<(Head, Vec<Batch>)> {
         let mut state = self.state.lock();
         state.due.filter(|&due| due <= now && state.is_lent())?;

@@ -1,4 +1,4 @@
-//! What the log says about a session. The order of variants and fields is part of the format.
+//! The records in a frame. Each is about one session. The order of variants and fields is part of the format.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

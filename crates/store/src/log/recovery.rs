@@ -13,13 +13,13 @@ use crate::StoreError;
 use crate::disk::{Aligned, Disk, File};
 use crate::error::At;
 
-/// One read at a time leaves most of a disk's speed unused, and a host serves nobody until it is done.
+/// One read at a time leaves most of a disk's speed unused, and a host serves nobody until recovery is done.
 const READERS: usize = 4;
 
 pub(super) struct Recovered {
     pub catalog: Catalog,
     pub reserve: Vec<PathBuf>,
-    /// Whether anything was dropped that no crash explains.
+    /// Whether anything was dropped because of corruption, as opposed to an ordinary crash.
     pub damaged: bool,
 }
 

@@ -18,7 +18,8 @@ pub(super) const SEGMENTS: usize = 8;
 /// What a frame is for, which decides how much of the reserve it may use.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Priority {
-    /// Batches in their order. They get a share because a crew must commit before a member can leave it.
+    /// Batches in their order. They may use part of the reserve, because a member can leave its crew only
+    /// through a committed entry.
     Ordinary,
     /// What pins the oldest segment.
     Carry,
@@ -55,7 +56,7 @@ impl Reserve {
         SEGMENTS.saturating_sub(self.len())
     }
 
-    /// Whether the log has had to take from it, and it has not been whole since.
+    /// Whether the log has had to take from it, and it has not been refilled since.
     pub fn is_in_use(&self) -> bool {
         self.in_use.load(Relaxed)
     }

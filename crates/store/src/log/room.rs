@@ -1,14 +1,14 @@
 //! Warns the host that the log's disk is running short, while sessions can still commit and leave.
 //!
-//! The writer raises the warning, because it is what uses space up. One pass of the cleaner rests between its steps, and
-//! can last longer than the disk takes to fill. Only the cleaner ends the warning, once a pass is complete.
+//! The writer raises the warning, because it is what uses space up. One pass of the cleaner sleeps between its
+//! steps, and can last longer than the disk takes to fill. Only the cleaner ends the warning, once a pass is
+//! complete.
 
 use parking_lot::Mutex;
 
 use super::{LogEvent, Shared};
 
-/// The host is warned while this much is left, which is ten seconds of a busy one's log, or an eighth of a
-/// small disk.
+/// The host is warned while this much is left, or an eighth of a small disk. It is ten seconds of a busy host's log.
 const LEAST_ROOM: u64 = 256 << 20;
 
 /// What the host was last told. It is locked while the host is told, so that reports stay in order.
@@ -38,7 +38,7 @@ fn report(shared: &Shared, warned: &mut bool, short: bool) {
     }
 }
 
-/// Spares count as room. It takes twice as much to end a warning as to avoid one.
+/// Spares count as room. A warning ends only at twice the threshold, so that it does not flap.
 fn is_short(shared: &Shared, warned: bool) -> bool {
     let least = shared.disk.capacity(&shared.directory).map_or(LEAST_ROOM, |all| LEAST_ROOM.min(all / 8));
     let spare = shared.spares.len() as u64 * shared.settings.segment_bytes;

@@ -75,7 +75,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
         }
         io::Result::Ok(true)
     };
-    // A full disk may refuse the write, and is better off with the space anyway.
+    // If a full disk refuses the write, the file is given up, which frees space.
     if keep().unwrap_or(false) {
         return Ok(());
     }
@@ -94,7 +94,8 @@ pub(super) fn discard(shared: &Shared, path: &Path) -> io::Result<()> {
 }
 
 fn blank(file: &dyn File) -> io::Result<()> {
-    // The header's sector alone. A write that tore could otherwise leave it standing over broken frames.
+    // Only the header's sector is written. If a longer write were torn, the header could survive while frames
+    // behind it were destroyed.
     file.write_at(0, &Aligned::zeroed(file.sector()))?;
     file.sync()
 }

@@ -18,7 +18,8 @@ use super::queue::Returned;
 use super::{LogEvent, Shared, record, segment};
 use crate::disk::Aligned;
 
-/// A write that nobody is waiting for wakes the thread only after this long. It is usually up by then anyway.
+/// A write that nobody is waiting for wakes the thread only after this long. The thread has usually woken by
+/// then anyway.
 const POLL_AFTER: Duration = Duration::from_millis(1);
 /// The cleaner can hold the catalog for longer than the thread may wait.
 const CATALOG_RETRY: Duration = Duration::from_micros(200);
@@ -105,7 +106,7 @@ impl Submitter {
         last_ticket(&batches)
     }
 
-    /// The thread must be up by this time, or when this descriptor can be read.
+    /// The thread must wake by this time, or when this descriptor becomes readable.
     pub fn wakes(&self, now: Instant) -> (Option<Instant>, Option<BorrowedFd<'_>>) {
         let due = self.shared.queue.due_for_borrower();
         let Some(in_flight) = &self.in_flight else { return (due, None) };
@@ -118,7 +119,7 @@ impl Submitter {
     }
 }
 
-/// A frame that is on its way is left to the writer, which writes the same bytes to the same place.
+/// A frame in flight is handed to the writer, which writes the same bytes to the same offset.
 impl Drop for Submitter {
     fn drop(&mut self) {
         self.shared.queue.set_lending(false);

@@ -107,7 +107,7 @@ impl<'a> Writer<'a> {
 
     /// Writes one frame. Returns whether there was room for it, or `None` if the log is closed.
     fn write(&mut self, carry: Option<&Carry>, batches: &[Batch], priority: Priority) -> Option<bool> {
-        // A carry goes first in its frame, where the catalog is exactly the state it meets.
+        // A carry goes first in its frame, so that it applies to exactly the state that the catalog has now.
         if let Some(carry) = carry {
             encode_carry(carry, &self.shared.catalog.lock(), &mut self.frame);
         }

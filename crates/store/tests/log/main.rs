@@ -1,4 +1,4 @@
-//! The log, on a disk that tears, forgets, fills up and rots.
+//! The log, on a disk that tears writes, loses them, fills up and corrupts data.
 
 mod crashes;
 mod full;

@@ -76,7 +76,7 @@ impl Model {
                 Write::Append(new.collect())
             }
             RandomWrite::Restart(index) => {
-                // Only the start of all logs has index zero, and it has no term.
+                // Only `Position::GENESIS` has index zero, and it has no term.
                 let position = if *index == 0 { Position::GENESIS } else { at(stamp, *index) };
                 (*start, *entries) = (position, Vec::new());
                 Write::Restart(*start)

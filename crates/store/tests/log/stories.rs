@@ -52,8 +52,8 @@ fn a_batch_that_may_wait_does_so_until_an_urgent_one_takes_it_along() {
     assert_eq!(host.entries(session(0), 1).len(), 1);
 }
 
-/// Blanking a segment once wrote over its first frames too. If those sectors arrived and the header's did not,
-/// the chain broke at its oldest link, and the whole log was dropped.
+/// Blanking a segment must not overwrite its first frames too. If those sectors reached the disk and the
+/// header's did not, recovery would stop in the oldest segment and drop the whole log.
 #[test]
 fn power_loss_while_a_segment_is_being_recycled_loses_nothing() {
     let mut host = host_with_sessions(1);
