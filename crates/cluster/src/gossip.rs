@@ -9,6 +9,8 @@ use crate::{Signed, Stamp};
 
 /// After every lane of the log, so that an offer never holds up an entry. Clients have no lanes, and send datagrams.
 pub const LANE: Lane = Lane(Lane::COUNT - 1);
+// The log uses the lanes below `RELAY`.
+const _: () = assert!(LANE.0 > Lane::RELAY.0);
 /// The first byte of each message. That of the protocol's own messages is their format's version.
 const TAG: u8 = 0xC0;
 

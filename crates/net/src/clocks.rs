@@ -11,7 +11,7 @@ use statite_sky::HostId;
 use crate::certificate::Certificate;
 
 /// Clocks this close agree. It covers the longest round trip over which a reading is accepted.
-const TOLERANCE: Duration = Duration::from_secs(2);
+pub(crate) const TOLERANCE: Duration = Duration::from_secs(2);
 const MOST_READINGS: usize = 8;
 
 /// What a clock said at some instant.

@@ -11,10 +11,14 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 pub const MAX_DATAGRAM: usize = 128 << 10;
 
 const FRAGMENT_HEADER: usize = 6;
+/// QUIC's least packet, less the overhead of one that holds a single datagram.
+pub(crate) const LEAST_DATAGRAM_ROOM: usize = 1100;
+// The number of fragments is sent in one byte.
+const _: () = assert!(MAX_DATAGRAM.div_ceil(LEAST_DATAGRAM_ROOM - FRAGMENT_HEADER) <= u8::MAX as usize);
 /// Messages that lost a fragment are pushed out by newer ones.
 const MAX_PARTIAL: usize = 16;
 
-/// Cuts `message` into datagrams of at most `room` bytes. QUIC guarantees `room` over 1,000.
+/// Cuts `message` into datagrams of at most `room` bytes. `room` must be at least [`LEAST_DATAGRAM_ROOM`].
 pub(crate) fn split(message: &[u8], number: u32, room: usize, mut emit: impl FnMut(Bytes)) {
     if message.len() < room {
         return emit([&[1], message].concat().into());

@@ -16,6 +16,8 @@ const COPY_BELOW: usize = 16 << 10;
 /// A paced sender wakes about this often, and may make up for sleeping a few times as long.
 const PACING_STEP: Duration = Duration::from_micros(500);
 const PACING_BURST: Duration = Duration::from_millis(2);
+// Otherwise the bucket would overflow between wake-ups, and the sender would never reach its rate.
+const _: () = assert!(PACING_STEP.as_micros() < PACING_BURST.as_micros());
 const LEAST_STEP_BYTES: f64 = 16_384.0;
 
 /// Messages in one lane arrive in order, and loss in one lane does not hold up another.

@@ -13,7 +13,7 @@ use crate::congestion::AckState;
 use crate::envelope::{EnvelopeKeys, Header};
 use crate::event::{Event, Peer};
 use crate::flows::Flows;
-use crate::fragments::{self, Reassembly};
+use crate::fragments::{self, LEAST_DATAGRAM_ROOM, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
 use crate::merge::Merge;
 use crate::socket::Socket;
@@ -23,8 +23,6 @@ use crate::socket::Socket;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Probes are counted, not timed, so that a process which resumes after a freeze does not give up on every peer.
 const MAX_PROBES: u32 = 60;
-/// QUIC's least packet, less the overhead of one that holds a single datagram.
-const LEAST_DATAGRAM_ROOM: usize = 1100;
 /// Begins a datagram that is for the endpoint itself. No message has this many fragments.
 const CONTROL: u8 = 0;
 const MOST_CONTROL_WAITING: usize = 8;

@@ -22,8 +22,12 @@ use crate::registry::Registration;
 /// How much unacknowledged input a headset may have here. The headset must enforce this itself, because if the
 /// terminal stopped reading it would also block the confirmations that a congested session may be waiting for.
 const WINDOW: usize = 8 << 20;
+// The largest input must fit in an empty window.
+const _: () = assert!(MAX_PAYLOAD <= WINDOW);
 const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+// An idle headset is heard only when it answers a ping.
+const _: () = assert!(ALIVE_INTERVAL.as_micros() < SILENCE_LIMIT.as_micros());
 const OPEN_WITHIN: Duration = Duration::from_secs(5);
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A headset with a backlog must not keep the client from its timers.

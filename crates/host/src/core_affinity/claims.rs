@@ -5,7 +5,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 /// The share of the time that a live thread must run to keep its claim. Making a claim takes twice this.
-const LEAST_BUSY: f32 = 0.06;
+pub(super) const LEAST_BUSY: f32 = 0.06;
 /// The share of the time that the unclaimable cores must be idle for a claim to be kept. Making one takes twice this.
 const LEAST_IDLE: f32 = 0.1;
 

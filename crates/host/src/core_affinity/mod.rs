@@ -27,6 +27,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A live thread that runs for less than this share of the time counts as idle.
 const IDLE_BELOW: f32 = 0.003;
+// An idle host is not considered for a claim, so a thread that is busy enough for one must not count as idle.
+const _: () = assert!(IDLE_BELOW < claims::LEAST_BUSY);
 
 /// Keeps the calling thread off the cores that hosts with the same CPU affinity may claim.
 pub fn keep_off_live_cores() {

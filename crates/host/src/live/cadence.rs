@@ -13,6 +13,8 @@ const LONGEST: Duration = Duration::from_micros(1200);
 /// grows, and below the second it shrinks.
 const WIDEN_ABOVE: f32 = 0.8;
 const NARROW_BELOW: f32 = 0.4;
+// Without a gap between them, the interval would change at every sample.
+const _: () = assert!(NARROW_BELOW < WIDEN_ABOVE);
 /// Less waiting than this between two samples is noise, whatever the ratio.
 const LEAST_WAIT: Duration = Duration::from_millis(15);
 

@@ -18,6 +18,8 @@ use super::gate::LeaseGate;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+// `ANSWER_TIME` covers the whole call, so it must leave time after connecting.
+const _: () = assert!(CONNECT_TIME.as_micros() < ANSWER_TIME.as_micros());
 /// An effect that was inherited from an ancestor session is sent under this term, the largest that any JSON
 /// reader holds exactly. That session's own terms may have risen by any amount after it was saved.
 const INHERITED_TERM: Term = Term((1 << 53) - 1);

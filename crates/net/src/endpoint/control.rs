@@ -7,15 +7,11 @@ use quinn_proto::ConnectionHandle;
 use serde::{Deserialize, Serialize};
 
 use super::Endpoint;
+use super::timing::{LEAST_RENEWAL_INTERVAL, LONGEST_ROUND_TRIP};
 use crate::certificate::Certificate;
 use crate::clocks::{Reading, Report};
 use crate::identity::Identity;
 use crate::tls;
-
-/// An answer that took longer may have waited in a frozen process, and says too little about the time.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// A renewal takes two signature checks on the owner's thread, so each peer is rate-limited.
-const LEAST_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 enum Control {

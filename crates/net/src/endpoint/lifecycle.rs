@@ -6,12 +6,15 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, VarInt};
 use statite_sky::ProcessId;
 
 use super::route::Route;
+use super::timing::{
+    ANSWER_TIMEOUT, DIAL_INTERVAL, HANDSHAKE_TIMEOUT, KEEP_DIALLING_FOR, SIMULTANEOUS_DIAL_TIME,
+};
 use super::{Endpoint, SendError};
 use crate::address::Plane;
 use crate::congestion::AckState;
@@ -21,15 +24,6 @@ use crate::lanes::Malformed;
 use crate::link::{Link, Stage};
 use crate::rejection::Rejection;
 
-const DIAL_INTERVAL: Duration = Duration::from_millis(150);
-/// The longest round trip over which a connection can be made.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long dialling continues after the owner last asked for a host.
-const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
-/// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
-/// later has lost the connection that we still hold.
-const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
 /// The hosts that are being dialled. `flush` checks them at `due`.

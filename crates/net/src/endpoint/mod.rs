@@ -9,6 +9,7 @@ mod receive;
 mod review;
 mod route;
 mod table;
+mod timing;
 mod wait;
 
 use std::io;

@@ -4,22 +4,19 @@
 //! ends, when the certificate expires, and whenever the time, the trust or a credential changes.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quinn_proto::ConnectionHandle;
 
 use super::Endpoint;
 use super::lifecycle::CloseReason;
+use super::timing::{AGREEMENT_TIMEOUT, ASK_AGAIN_AFTER};
 use crate::address::Plane;
 use crate::config::Config;
 use crate::link::{Link, PeerInfo, Stage};
 use crate::rejection::Rejection;
 use crate::tls;
 use crate::trust::Invalid;
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// How long a verdict waits for clocks to agree. After that a host assumes that it is alone, and uses its own estimate.
-const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq)]
 enum Verdict {

@@ -32,6 +32,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const KEEP_ABOVE_ROOM: u64 = 12 << 30;
 /// With less room than this, freeing no longer backs off when the disk is busy.
 const YIELD_ABOVE_ROOM: u64 = 8 << 30;
+// As a disk fills, freeing must start with backoff before it has to go at full speed.
+const _: () = assert!(YIELD_ABOVE_ROOM < KEEP_ABOVE_ROOM);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
 

@@ -14,6 +14,8 @@ use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
 pub(crate) const PIECE: usize = 256 << 10;
+// Direct I/O needs every piece to start on a sector boundary.
+const _: () = assert!(PIECE.is_multiple_of(super::ALIGNMENT));
 /// The disk flushes unsynced pieces from its cache all at once, which delays some log's sync. So every piece is
 /// synced, unless syncs are slow: then one sync covers one piece for each `SYNC_PER_PIECE` that it takes, up to
 /// `MOST_UNSYNCED`.

@@ -62,6 +62,12 @@ use writer::Writer;
 
 pub const MAX_BATCH_BYTES: usize = 128 << 20;
 pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
+/// The largest `Settings::segment_bytes`.
+const MAX_SEGMENT_SETTING: u64 = segment::MAX_BYTES / 4;
+// Otherwise even an empty queue would refuse a batch of the largest size.
+const _: () = assert!(MAX_BATCH_BYTES <= MAX_BACKLOG_BYTES);
+// Recovery reads at most `MAX_BYTES` of a segment, and one large batch can overrun the configured size.
+const _: () = assert!(MAX_SEGMENT_SETTING + MAX_BATCH_BYTES as u64 <= segment::MAX_BYTES);
 const MAX_WAITING_READS: usize = 1024;
 
 /// What the log reports, from its own threads.
@@ -140,7 +146,7 @@ impl Log {
         file_pool: FilePool,
         report: Box<dyn Fn(LogEvent) + Send + Sync>,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, segment::MAX_BYTES / 4);
+        let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, MAX_SEGMENT_SETTING);
         settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
 
         let Recovered { catalog, reserve, damaged } =

@@ -14,6 +14,10 @@ use parking_lot::Mutex;
 use super::{Shared, segment};
 
 pub(super) const SEGMENTS: usize = 8;
+/// How many of them ordinary frames must leave for the frames that free space.
+const KEPT_FOR_FREEING: u64 = 4;
+// Ordinary frames need a share too; see `Priority::Ordinary`.
+const _: () = assert!(KEPT_FOR_FREEING < SEGMENTS as u64);
 
 /// What a frame is for, which decides how much of the reserve it may use.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,7 +35,7 @@ impl Priority {
     /// How many bytes of the reserve must be left for frames of a higher priority.
     pub fn floor(self, segment_bytes: u64) -> u64 {
         match self {
-            Self::Ordinary => 4 * segment_bytes,
+            Self::Ordinary => KEPT_FOR_FREEING * segment_bytes,
             Self::Carry => segment_bytes / 8,
             Self::Release => 0,
         }
