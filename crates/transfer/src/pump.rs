@@ -1,6 +1,6 @@
 //! The thread that owns the socket. It sleeps for as long as no transfer needs it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
@@ -13,6 +13,9 @@ use crate::payload::DonorData;
 use crate::shipments::Shipments;
 use crate::transport::{Packer, Socket};
 use crate::wire::{Message, ToDonor, TransferId};
+
+/// A datagram that seems to have waited longer than this was stamped before the wall clock was set.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) enum Command {
     Fetch(TransferId, Fetch),
@@ -70,9 +73,9 @@ impl Pump {
 
     fn handle(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Message { from: Peer::Host(from), bytes, .. }
-            | Event::Datagram { from: Peer::Host(from), bytes, .. } => {
-                self.receive(from, &bytes, now);
+            Event::Message { from: Peer::Host(from), bytes, .. } => self.receive(from, &bytes, None, now),
+            Event::Datagram { from: Peer::Host(from), bytes, stamp } => {
+                self.receive(from, &bytes, stamp, now)
             }
             Event::Disconnected(Peer::Host(host)) => self.fetches.disconnected(host, &mut self.endpoint, now),
             Event::Rejected { host, reason } => {
@@ -84,9 +87,14 @@ impl Pump {
         }
     }
 
-    fn receive(&mut self, from: HostId, bytes: &Bytes, now: Instant) {
+    fn receive(&mut self, from: HostId, bytes: &Bytes, stamp: Option<SystemTime>, now: Instant) {
         let endpoint = &mut self.endpoint;
         match Message::decode(bytes) {
+            Some((Message::Donor(ToDonor::LinkEcho(number)), payload)) => {
+                let echo = ToDonor::LinkEcho(without_wait(number, stamp));
+                let socket = &mut Socket { endpoint, donor_data: &self.donor_data };
+                self.shipments.handle(from, echo, payload, socket, Instant::now());
+            }
             Some((Message::Donor(message), payload)) => self.shipments.handle(
                 from,
                 message,
@@ -112,12 +120,32 @@ impl Pump {
                 }
             }
             Some((Message::LinkProbe(number), _)) => {
-                Message::Donor(ToDonor::LinkEcho(number)).send(endpoint, from)
+                Message::Donor(ToDonor::LinkEcho(without_wait(number, stamp))).send(endpoint, from)
             }
             Some((Message::Probe(number), _)) => Message::Donor(ToDonor::Echo(number)).send(endpoint, from),
             None => {
                 tracing::debug!(host = from.0, "dropping a message that is malformed or of another version")
             }
+        }
+    }
+}
+
+/// A probe's number is the microsecond at which it left. This makes that later by as long as the probe, or its echo, has
+/// waited for this thread since the kernel received it: on a busy host that wait would look like a queue on the link.
+fn without_wait(probe: u64, stamp: Option<SystemTime>) -> u64 {
+    let waited = stamp.and_then(|stamp| stamp.elapsed().ok()).filter(|&waited| waited < LONGEST_WAIT);
+    probe.saturating_add(waited.unwrap_or_default().as_micros() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stamp_from_before_the_clock_was_set_is_ignored() {
+        let (now, hour) = (SystemTime::now(), Duration::from_secs(3600));
+        for stamp in [None, Some(now - hour), Some(now + hour)] {
+            assert_eq!(without_wait(7, stamp), 7);
         }
     }
 }
