@@ -24,7 +24,7 @@ const MOST_BOOKINGS: usize = 4096;
 
 /// Nearer is fresher.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Origin {
+pub(crate) enum BookingOrigin {
     Own,
     Peer,
     OtherCell,
@@ -32,7 +32,7 @@ pub(crate) enum Origin {
 
 struct Held {
     booking: Arc<Booking>,
-    origin: Origin,
+    origin: BookingOrigin,
     until: Time,
 }
 
@@ -50,11 +50,11 @@ impl KnownBookings {
         self.listeners.extend(crew.into_iter().chain(booking.also_tell.iter().copied()));
         self.held.insert(
             booking.session,
-            Held { booking: Arc::new(booking), origin: Origin::Own, until: now + OWN_LIFE },
+            Held { booking: Arc::new(booking), origin: BookingOrigin::Own, until: now + OWN_LIFE },
         );
     }
 
-    pub fn hear(&mut self, now: Time, origin: Origin, bookings: Vec<Booking>) {
+    pub fn hear(&mut self, now: Time, origin: BookingOrigin, bookings: Vec<Booking>) {
         self.held.retain(|_, held| now < held.until);
         for booking in bookings {
             let has_room = self.held.len() < MOST_BOOKINGS;
@@ -77,7 +77,7 @@ impl KnownBookings {
     }
 
     /// Those that came from no farther than `origin`.
-    pub fn within(&self, now: Time, origin: Origin) -> Vec<Booking> {
+    pub fn within(&self, now: Time, origin: BookingOrigin) -> Vec<Booking> {
         let held = self.held.values().filter(|held| held.origin <= origin && now < held.until);
         held.map(|held| Booking::clone(&held.booking)).collect()
     }
@@ -88,7 +88,7 @@ impl KnownBookings {
             return;
         }
         self.tell_at = now + TELL_INTERVAL;
-        let own = self.within(now, Origin::Own);
+        let own = self.within(now, BookingOrigin::Own);
         for to in std::mem::take(&mut self.listeners).into_iter().filter(|&to| to != me) {
             let message = PeerMessage { session: SessionId([0; 16]), body: PeerBody::Bookings(own.clone()) };
             actions.push(Action::Send { to, message });
@@ -108,13 +108,13 @@ mod tests {
     fn a_booking_is_passed_on_once_and_never_replaced_by_its_own_echo() {
         let (mut bookings, now) = (KnownBookings::default(), Time::ZERO);
         bookings.book(now, booking(1, 10), [HostId(0), HostId(5)]);
-        bookings.hear(now, Origin::Peer, vec![booking(1, 9), booking(2, 20)]);
-        bookings.hear(now, Origin::OtherCell, vec![booking(2, 19), booking(3, 30)]);
+        bookings.hear(now, BookingOrigin::Peer, vec![booking(1, 9), booking(2, 20)]);
+        bookings.hear(now, BookingOrigin::OtherCell, vec![booking(2, 19), booking(3, 30)]);
         assert_eq!(
             *bookings.view(now),
             [booking(1, 10), booking(2, 20), booking(3, 30)].map(Arc::new).into_iter().collect()
         );
-        assert_eq!(bookings.within(now, Origin::Peer), [booking(1, 10), booking(2, 20)]);
+        assert_eq!(bookings.within(now, BookingOrigin::Peer), [booking(1, 10), booking(2, 20)]);
 
         let mut actions = Vec::new();
         bookings.tell_if_due(now, HostId(0), &mut actions);

@@ -15,7 +15,7 @@ pub(crate) struct SyncTimes {
     /// Each unsynced batch, and when it was submitted. Members bound how much they leave unsynced.
     pending: VecDeque<(Ticket, Time)>,
     /// When the first slow sync of the latest spell began, and when the last ended.
-    spell: Option<(Time, Time)>,
+    slow_period: Option<(Time, Time)>,
 }
 
 impl SyncTimes {
@@ -26,17 +26,17 @@ impl SyncTimes {
     pub fn synced(&mut self, now: Time, through: Ticket) {
         while let Some((_, began)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= through) {
             if now.since(began) > SLOW {
-                self.spell = Some((self.spell_at(began).map_or(began, |(first, _)| first), now));
+                self.slow_period = Some((self.slow_period_at(began).map_or(began, |(first, _)| first), now));
             }
         }
     }
 
     /// For how long syncs have been slow; zero if they are not.
     pub fn slow_for(&self, now: Time) -> Duration {
-        self.spell_at(now).map_or(Duration::ZERO, |(first, last)| last.since(first))
+        self.slow_period_at(now).map_or(Duration::ZERO, |(first, last)| last.since(first))
     }
 
-    fn spell_at(&self, time: Time) -> Option<(Time, Time)> {
-        self.spell.filter(|&(_, last)| time.since(last) < GAP)
+    fn slow_period_at(&self, time: Time) -> Option<(Time, Time)> {
+        self.slow_period.filter(|&(_, last)| time.since(last) < GAP)
     }
 }

@@ -8,19 +8,19 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
-use crate::dice::ms;
+use crate::rng::ms;
 
 /// Each input's last byte says what it asks for.
 pub const ORDINARY: u8 = 0;
 pub const POISON: u8 = 1;
 /// Half a megabyte of output, for the sender or for everyone.
-pub const LOUD: u8 = 2;
-pub const LOUD_TO_ALL: u8 = 3;
+pub const LARGE: u8 = 2;
+pub const LARGE_TO_ALL: u8 = 3;
 /// This and above are ordinary too. They keep apart the inputs of processes that share a token.
 pub const ANOTHER: u8 = 16;
 
-const LOUD_OUTPUTS: usize = 8;
-const LOUD_BYTES: usize = 60_000;
+const LARGE_OUTPUTS: usize = 8;
+const LARGE_BYTES: usize = 60_000;
 /// Bits of the tape, above those of the clock, by which a host call makes its turn fail.
 const TRAPS: u128 = 1 << 63;
 const STALLS: u128 = 1 << 62;
@@ -63,16 +63,16 @@ pub struct State {
 
 /// What a host binds. A projection never looks at it.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Surroundings {
+pub struct Environment {
     pub monotonic: Duration,
     /// The wall clock, randomness and the host's probe in one: it differs by host and by call.
     pub noise: u64,
-    pub hazard: Option<Hazard>,
+    pub turn_fault: Option<TurnFault>,
 }
 
 /// Makes the next turn of one kind fail.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Hazard {
+pub struct TurnFault {
     pub target: Target,
     /// It runs out of time, where it would otherwise trap.
     pub depends_on_host: bool,
@@ -86,7 +86,7 @@ pub enum Target {
     Join,
 }
 
-impl Hazard {
+impl TurnFault {
     fn bits(self, event: &Event) -> u128 {
         match (self.target, event) {
             (Target::Input, Event::Input { .. })
@@ -105,9 +105,9 @@ impl Hazard {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Mixer {
+pub struct SimulatedApp {
     pub state: State,
-    pub surroundings: Surroundings,
+    pub environment: Environment,
     /// The host's clock at the last turn, from which the app's clock runs on.
     anchor: Duration,
     /// An injected fault: the next replayed turn goes wrong.
@@ -118,13 +118,13 @@ pub struct Mixer {
     pub copies_made: u32,
 }
 
-impl Mixer {
-    pub fn restore(state: State, surroundings: Surroundings, policy: Policy) -> Self {
-        Self { state, surroundings, anchor: surroundings.monotonic, policy, ..Self::default() }
+impl SimulatedApp {
+    pub fn restore(state: State, environment: Environment, policy: Policy) -> Self {
+        Self { state, environment, anchor: environment.monotonic, policy, ..Self::default() }
     }
 
     fn clock(&self) -> Duration {
-        self.state.clock + self.surroundings.monotonic.saturating_sub(self.anchor)
+        self.state.clock + self.environment.monotonic.saturating_sub(self.anchor)
     }
 
     fn turn(&mut self, event: &Event, tape: [u8; 16], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
@@ -132,7 +132,7 @@ impl Mixer {
             return Err(Trap::new("the new version could not take the data"));
         }
         let state = &mut self.state;
-        self.anchor = self.surroundings.monotonic;
+        self.anchor = self.environment.monotonic;
         let calls = u128::from_le_bytes(tape);
         state.clock = Duration::from_micros((calls & !(TRAPS | STALLS)) as u64);
         state.digest = state.digest.chain(&tape);
@@ -151,9 +151,9 @@ impl Mixer {
             Event::Input { client, payload } => {
                 state.digest = state.digest.chain(&client.0.to_le_bytes()).chain(payload);
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(payload.len() / 2) });
-                if let Some(&kind @ (LOUD | LOUD_TO_ALL)) = payload.last() {
-                    let (to, payload) = ((kind == LOUD).then_some(*client), state.show(LOUD_BYTES));
-                    emitted.extend(std::iter::repeat_n(Emission::Output { to, payload }, LOUD_OUTPUTS));
+                if let Some(&kind @ (LARGE | LARGE_TO_ALL)) = payload.last() {
+                    let (to, payload) = ((kind == LARGE).then_some(*client), state.show(LARGE_BYTES));
+                    emitted.extend(std::iter::repeat_n(Emission::Output { to, payload }, LARGE_OUTPUTS));
                 }
                 // The timer is gone if the app failed on it.
                 state.timers.entry(OVERLAY_TIMER).or_insert(now);
@@ -198,12 +198,12 @@ impl State {
     }
 }
 
-impl App for Mixer {
+impl App for SimulatedApp {
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
-        self.surroundings.noise = Digest(self.surroundings.noise).chain(&[]).0;
-        let hazard = self.surroundings.hazard.map_or(0, |hazard| hazard.bits(event));
+        self.environment.noise = Digest(self.environment.noise).chain(&[]).0;
+        let turn_fault = self.environment.turn_fault.map_or(0, |turn_fault| turn_fault.bits(event));
         let calls =
-            (u128::from(self.surroundings.noise) << 64 | hazard | self.clock().as_micros()).to_le_bytes();
+            (u128::from(self.environment.noise) << 64 | turn_fault | self.clock().as_micros()).to_le_bytes();
         tape.extend(calls);
         self.turn(event, calls, emitted)
     }

@@ -10,10 +10,10 @@ use crate::host::Base;
 use crate::incidents::Incident;
 
 pub(crate) enum Event {
-    /// With a `life`, the event is for that process only.
+    /// With a `boot`, the event is for that process only.
     Host {
         host: HostId,
-        life: Option<u32>,
+        boot: Option<u32>,
         event: HostEvent,
     },
     Terminal {
@@ -48,7 +48,7 @@ pub enum PendingOperation {
     Store(TransferId, Option<Base>),
     Restore { copy: CopyId, base: Option<Base> },
     CutForDeltaSync { copy: CopyId, donor: HostId },
-    Land { copy: CopyId, donor: HostId, base: Option<Base> },
+    FinishDeltaSync { copy: CopyId, donor: HostId, base: Option<Base> },
 }
 
 #[derive(Debug)]
@@ -62,7 +62,7 @@ pub enum TerminalEvent {
 #[derive(Clone, Debug)]
 pub struct SinkRequest {
     pub host: HostId,
-    pub life: u32,
+    pub boot: u32,
     pub session: SessionId,
     pub term: Term,
     pub call: Call,
@@ -75,7 +75,7 @@ pub struct SinkRequest {
 #[derive(Debug)]
 pub enum FaultEvent {
     Arm(Fault),
-    Expire { trap: u64 },
+    Expire { trigger: u64 },
     Strike { fault: Fault, reporter: Option<HostId> },
     Restart(HostId),
     Undrain(HostId),

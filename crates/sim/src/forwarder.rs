@@ -9,22 +9,22 @@ use std::time::Duration;
 use statite_protocol::HostId;
 use statite_sky::{FarHandovers, SkyConfig, WrittenLink};
 
-use crate::dice::{Dice, ms};
+use crate::rng::{Rng, ms};
 
 /// Apart from the seed's other draws, which so stay what they are without far handovers.
-const DICE: u64 = 0xf0a7;
+const SEED_MASK: u64 = 0xf0a7;
 
 /// For one seed in four, puts hosts in groups of near neighbours that are 20 to 80 ms from each other.
 pub(crate) fn with_far_hops(seed: u64, sky: SkyConfig) -> SkyConfig {
-    let (mut dice, Some(train)) = (Dice::new(seed ^ DICE), &sky.train) else { return sky };
-    if !dice.percent(25) {
+    let (mut rng, Some(train)) = (Rng::new(seed ^ SEED_MASK), &sky.train) else { return sky };
+    if !rng.percent(25) {
         return sky;
     }
-    let (group, delay_ms) = (dice.pick(&[2, 3]), Some(dice.pick(&[20.0, 40.0, 80.0])));
+    let (group, delay_ms) = (rng.pick(&[2, 3]), Some(rng.pick(&[20.0, 40.0, 80.0])));
     let pairs = (0..train.hosts).flat_map(|a| (0..a).map(move |b| [a, b]));
     let far = pairs.filter(|[a, b]| a / group != b / group);
     let links = far.map(|between| WrittenLink { between, delay_ms, mbit: None }).collect();
-    let far_handovers = if dice.percent(85) { FarHandovers::Forwarded } else { FarHandovers::Prepared };
+    let far_handovers = if rng.percent(85) { FarHandovers::Forwarded } else { FarHandovers::Prepared };
     SkyConfig { links, far_handovers, ..sky }
 }
 
@@ -37,7 +37,7 @@ enum State {
 }
 
 pub(crate) struct Forwarder {
-    dice: Dice,
+    rng: Rng,
     /// What it may be doing, and until when it does what it does now.
     states: &'static [State],
     state: (State, Duration),
@@ -48,9 +48,9 @@ pub(crate) struct Forwarder {
 impl Forwarder {
     pub fn new(seed: u64) -> Self {
         use State::{Dead, Erratic, Working};
-        let mut dice = Dice::new(!seed ^ DICE);
-        let states = dice.pick(&[&[Working][..], &[Working, Dead], &[Working, Working, Dead, Erratic]]);
-        Self { dice, states, state: (Working, Duration::ZERO), last: BTreeMap::new() }
+        let mut rng = Rng::new(!seed ^ SEED_MASK);
+        let states = rng.pick(&[&[Working][..], &[Working, Dead], &[Working, Working, Dead, Erratic]]);
+        Self { rng, states, state: (Working, Duration::ZERO), last: BTreeMap::new() }
     }
 
     /// When a message is delivered, and when it is delivered again. It arrives at `by_mesh`, and its copy would
@@ -63,15 +63,15 @@ impl Forwarder {
     ) -> (Duration, Option<Duration>, &'static str) {
         // Changes come so often that most fall within a handover.
         if now >= self.state.1 {
-            self.state = (self.dice.pick(self.states), now + self.dice.span(ms(5), ms(600)));
+            self.state = (self.rng.pick(self.states), now + self.rng.span(ms(5), ms(600)));
         }
         let earlier = self.last.get(&pair).filter(|&&(sent, _)| now < sent + ms(1_000));
         let in_order = earlier.map_or(by_mesh, |&(_, delivered)| by_site.max(delivered).min(by_mesh));
-        let fate = match (self.state.0, self.dice.below(4)) {
+        let fate = match (self.state.0, self.rng.below(4)) {
             (State::Dead, _) | (State::Erratic, 0) => (by_mesh, None, "copies lost"),
             (State::Erratic, 1) => (in_order, Some(by_mesh), "copies repeated"),
             (State::Erratic, 2) => {
-                (by_mesh, Some(by_site + self.dice.span(ms(0), ms(3_000))), "copies delayed")
+                (by_mesh, Some(by_site + self.rng.span(ms(0), ms(3_000))), "copies delayed")
             }
             _ => (in_order, None, "copies forwarded"),
         };

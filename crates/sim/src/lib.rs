@@ -9,7 +9,6 @@
 
 mod agenda;
 mod app;
-mod dice;
 mod event;
 mod faults;
 mod forger;
@@ -23,6 +22,7 @@ mod oracle;
 mod phase;
 mod plan;
 mod report;
+mod rng;
 mod sink;
 mod sweep;
 mod terminal;
@@ -38,7 +38,7 @@ pub use plan::Plan;
 pub use report::{Promise, Report, Tally, Violation};
 pub use sweep::{Sweep, sweep, sweep_plans};
 pub use trace::{Detail, Trace};
-pub use world::{Footprint, World};
+pub use world::{ResourceUse, World};
 
 /// Runs one seed to its end.
 pub fn run(seed: u64, trace: Trace) -> Report {

@@ -7,9 +7,9 @@ use statite_protocol::wire::{MemberMessage, PeerBody};
 use statite_protocol::{HostId, SiteId};
 use statite_sky::Sky;
 
-use crate::dice::{Dice, ms};
 use crate::forwarder::Forwarder;
 use crate::plan::Plan;
+use crate::rng::{Rng, ms};
 
 pub const SITE: SiteId = SiteId(0);
 /// The sink is on the ground, and any host can reach it through the mesh.
@@ -50,7 +50,7 @@ impl Ends {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Meddling {
+pub enum PacketFault {
     Cut,
     Lose,
     Duplicate,
@@ -104,13 +104,13 @@ impl Topic {
 pub struct Rule {
     pub from: Ends,
     pub to: Ends,
-    pub meddling: Meddling,
+    pub packet_fault: PacketFault,
     pub only: Option<Topic>,
     pub until: Duration,
 }
 
 pub struct Network {
-    dice: Dice,
+    rng: Rng,
     rules: Vec<Rule>,
     jitter: Duration,
     ground_loss_percent: u64,
@@ -127,9 +127,9 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(plan: &Plan, dice: Dice) -> Self {
+    pub fn new(plan: &Plan, rng: Rng) -> Self {
         Self {
-            dice,
+            rng,
             rules: Vec::new(),
             jitter: plan.jitter,
             ground_loss_percent: plan.ground_loss_percent,
@@ -178,7 +178,7 @@ impl Network {
         let mut rules = [(a, b), (b, a)]
             .into_iter()
             .flat_map(|(from, to)| applying(&self.rules, from, to, Topic::Other, now));
-        rules.all(|rule| !matches!(rule.meddling, Meddling::Cut | Meddling::Hold))
+        rules.all(|rule| !matches!(rule.packet_fault, PacketFault::Cut | PacketFault::Hold))
     }
 
     /// When a packet sent now arrives, and when its double does. The second needs the first.
@@ -196,10 +196,10 @@ impl Network {
             }
             _ => (SINK_DELAY, 0),
         };
-        if self.dice.percent(loss_percent) {
+        if self.rng.percent(loss_percent) {
             return None;
         }
-        let mut arrival = now + delay + self.dice.span(Duration::ZERO, self.jitter);
+        let mut arrival = now + delay + self.rng.span(Duration::ZERO, self.jitter);
         if let (End::Host(from), End::Host(to)) = (from, to) {
             let last = self.last_arrival.entry((from, to)).or_default();
             arrival = arrival.max(*last);
@@ -207,18 +207,20 @@ impl Network {
         }
         let mut double = None;
         for rule in applying(&self.rules, from, to, topic, now) {
-            match rule.meddling {
-                Meddling::Cut => return None,
-                Meddling::Lose if self.dice.percent(30) => return None,
-                Meddling::Lose => {}
-                Meddling::Duplicate => double = Some(arrival + self.dice.span(Duration::ZERO, ms(30))),
-                Meddling::Reorder => arrival += self.dice.span(Duration::ZERO, ms(30)),
-                Meddling::Hold => arrival = arrival.max(rule.until),
-                Meddling::Echo => double = Some(arrival.max(rule.until)),
-                Meddling::Linger => arrival = self.dice.span(rule.until, rule.until + ms(1_000)).max(arrival),
-                Meddling::Straggle => {
-                    let late = arrival + self.dice.span(Duration::ZERO, ms(5_000));
-                    match self.dice.below(10) {
+            match rule.packet_fault {
+                PacketFault::Cut => return None,
+                PacketFault::Lose if self.rng.percent(30) => return None,
+                PacketFault::Lose => {}
+                PacketFault::Duplicate => double = Some(arrival + self.rng.span(Duration::ZERO, ms(30))),
+                PacketFault::Reorder => arrival += self.rng.span(Duration::ZERO, ms(30)),
+                PacketFault::Hold => arrival = arrival.max(rule.until),
+                PacketFault::Echo => double = Some(arrival.max(rule.until)),
+                PacketFault::Linger => {
+                    arrival = self.rng.span(rule.until, rule.until + ms(1_000)).max(arrival)
+                }
+                PacketFault::Straggle => {
+                    let late = arrival + self.rng.span(Duration::ZERO, ms(5_000));
+                    match self.rng.below(10) {
                         0 => arrival = late,
                         1 => double = Some(late),
                         _ => {}

@@ -10,7 +10,7 @@ use crate::incidents::Operator;
 use crate::network::SITE;
 use crate::plan::PlannedEnd;
 use crate::report::{Checked, Promise};
-use crate::trace::tell;
+use crate::trace::trace;
 use crate::world::World;
 
 /// How long a careful operator gives clients to confirm a recovery.
@@ -69,14 +69,14 @@ impl World {
         let now = self.agenda.now();
         let Some(process) = self.running(host) else { return Ok(None) };
         let response = process.driver.operate(process.clock.read(now), request.clone());
-        tell!(self, Story, "operator to host {}: {request:?}: {response:?}", host.0);
+        trace!(self, Story, "operator to host {}: {request:?}: {response:?}", host.0);
         self.poll(host)?;
         Ok(Some(response))
     }
 
     /// Gets identities from three hosts and makes the session spec.
     pub(crate) fn draw_spec(&mut self, number: usize) -> Checked<SessionSpec> {
-        let crew = self.sky.first_crew(SITE, self.dice.bits(), &[], self.agenda.now());
+        let crew = self.sky.first_crew(SITE, self.rng.bits(), &[], self.agenda.now());
         let mut founders = Vec::new();
         for host in crew.into_iter().flatten() {
             if let Some(Response::Reserved(member)) =
@@ -111,7 +111,7 @@ impl World {
         Survey(found)
     }
 
-    pub(crate) fn tell_statuses(&mut self) {
+    pub(crate) fn trace_statuses(&mut self) {
         for number in 0..self.sessions.len() {
             for (host, status) in self.survey(self.sessions[number].id).0 {
                 let SessionStatus {
@@ -120,11 +120,9 @@ impl World {
                 let log = format!(
                     "log {log_start} to {log_end}, committed {committed}, base {base:?}, lag {lag:?}"
                 );
-                tell!(
+                trace!(
                     self,
-                    Story,
-                    "host {} {session:?}: ends as {role:?} in term {term}; {log}; {crew:?}",
-                    host.0
+                    Story, "host {} {session:?}: ends as {role:?} in term {term}; {log}; {crew:?}", host.0
                 );
             }
         }
@@ -135,7 +133,7 @@ impl World {
         let in_range = self.sky.in_range(SITE, self.agenda.now());
         let lasting =
             in_range.last().filter(|window| window.set > self.agenda.now() + Duration::from_secs(3));
-        let to = lasting.map(|window| window.host).filter(|_| self.dice.percent(40));
+        let to = lasting.map(|window| window.host).filter(|_| self.rng.percent(40));
         match self.survey(session).source() {
             Some(&(source, _)) => self.operate(source, Request::Move { session, to }).map(drop),
             None => Ok(()),
@@ -157,21 +155,21 @@ impl World {
 
     /// Closes or resumes a session. An operator whose request dies with the source asks again, so this is
     /// called repeatedly.
-    pub(crate) fn attend(&mut self, number: usize) -> Checked {
+    pub(crate) fn operate_session(&mut self, number: usize) -> Checked {
         let (now, id) = (self.agenda.now(), self.sessions[number].id);
         let survey = self.survey(id);
         let Some((source, status)) = survey.source() else { return Ok(()) };
         let session = &mut self.sessions[number];
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
-            (session.oracle.orders.closed, session.oracle.orders.forced) = (true, force);
+            (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
             self.operate(*source, Request::Close { session: id, force })?;
         }
         let Some(resume) = status.state.as_ref().and_then(|state| self.decide(number, state)) else {
             return Ok(());
         };
-        let orders = &mut self.sessions[number].oracle.orders;
-        orders.resumes += 1;
-        orders.barred.extend(&resume.bar);
+        let requests = &mut self.sessions[number].oracle.requests;
+        requests.resumes += 1;
+        requests.barred.extend(&resume.bar);
         if self.operate(*source, Request::Resume { session: id, resume })? == Some(Response::Done) {
             self.tally.count("resumptions by an operator");
         }
@@ -186,7 +184,7 @@ impl World {
         *since = is_unconfirmed.then(|| since.unwrap_or(now));
         let has_waited = since.is_some_and(|since| now > since + CONFIRMATION);
         let is_hasty = operator == Operator::Hasty;
-        if operator == Operator::Absent || !(is_hasty || self.dice.percent(30)) {
+        if operator == Operator::Absent || !(is_hasty || self.rng.percent(30)) {
             return None;
         }
         let accept_loss = |bar| Resume { accept_loss: true, bar, without_service: false };

@@ -8,10 +8,10 @@ use std::time::Duration;
 use statite_protocol::{CatchUp, ClientSettings, Settings};
 use statite_sky::{SkyConfig, Topology, Train, WrittenPass};
 
-use crate::dice::{Dice, ms, us};
 use crate::forwarder::with_far_hops;
 use crate::incidents::Incidents;
 use crate::intensity::Intensity;
+use crate::rng::{Rng, ms, us};
 
 /// How the operator or the app ends a session, once the faults are half over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,20 +82,20 @@ impl Plan {
     /// The same seed's sky, load and faults, with clients and an app that behave themselves, and near hosts.
     pub fn without_incidents(seed: u64) -> Self {
         use Intensity::{Calm, Disaster, Single, Storm};
-        let mut dice = Dice::new(seed);
+        let mut rng = Rng::new(seed);
         let intensity =
-            dice.pick(&[Calm, Single, Single, Single, Storm, Storm, Storm, Storm, Disaster, Disaster]);
+            rng.pick(&[Calm, Single, Single, Single, Storm, Storm, Storm, Storm, Disaster, Disaster]);
         let rough = intensity >= Storm;
-        let (sky, always_standby) = draw_sky(&mut dice, rough);
-        let datagram_bytes = dice.pick(&[200, 1380]);
-        let input_gap = ms(dice.pick(&[10, 40, 80, 80, 150, 700]));
-        let (sessions, clients) = (dice.pick(&[1, 1, 1, 1, 2]), dice.pick(&[1, 1, 2, 3]));
-        let load_percent = dice.pick(&[1, 1, 5, if rough { 40 } else { 10 }]);
+        let (sky, always_standby) = draw_sky(&mut rng, rough);
+        let datagram_bytes = rng.pick(&[200, 1380]);
+        let input_gap = ms(rng.pick(&[10, 40, 80, 80, 150, 700]));
+        let (sessions, clients) = (rng.pick(&[1, 1, 1, 1, 2]), rng.pick(&[1, 1, 2, 3]));
+        let load_percent = rng.pick(&[1, 1, 5, if rough { 40 } else { 10 }]);
         Self {
             seed,
             relays_logs: seed % 5 == 4,
             intensity,
-            span: ms(dice.number(4_000..=12_000)),
+            span: ms(rng.number(4_000..=12_000)),
             sky,
             always_standby,
             settings: Settings {
@@ -107,39 +107,39 @@ impl Plan {
                 } else {
                     Settings::default().entry_bytes
                 },
-                gather_interval: us(dice.pick(&[0, 5_000, 5_000, 20_000])),
-                replay_interval: ms(dice.pick(&[0, 10, 10])),
-                longest_sync_delay: ms(if dice.percent(50) { 3 } else { 0 }),
-                catch_up: dice.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),
-                log_cache_bytes: dice.pick(&[300, 5_000, 2 << 20]),
-                least_log_bytes: dice.pick(&[1_000, 10_000, 16 << 20]),
+                gather_interval: us(rng.pick(&[0, 5_000, 5_000, 20_000])),
+                replay_interval: ms(rng.pick(&[0, 10, 10])),
+                longest_sync_delay: ms(if rng.percent(50) { 3 } else { 0 }),
+                catch_up: rng.pick(&[CatchUp::Replay, CatchUp::Pages, CatchUp::Either, CatchUp::Either]),
+                log_cache_bytes: rng.pick(&[300, 5_000, 2 << 20]),
+                least_log_bytes: rng.pick(&[1_000, 10_000, 16 << 20]),
                 ..Settings::default()
             },
             client_settings: ClientSettings {
                 datagram_bytes,
-                buffer_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
-                confirm_on_delivery: dice.percent(60),
+                buffer_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),
+                confirm_on_delivery: rng.percent(60),
                 ..ClientSettings::default()
             },
             sessions,
             clients,
             input_gap,
-            longest_input: if dice.percent(2) && input_gap > ms(10) {
+            longest_input: if rng.percent(2) && input_gap > ms(10) {
                 60_000
             } else {
-                dice.pick(&[8, 8, 100, 3_000])
+                rng.pick(&[8, 8, 100, 3_000])
             },
             turn_cost: (input_gap * load_percent / 100 / clients).min(ms(5)),
-            state_bytes: dice.pick(&[100, 100, 256 << 20]),
-            transfer: ms(dice.pick(&[5, 50, if rough { 900 } else { 300 }])),
-            sync: us(dice.pick(&[100, 400, 5_000])),
-            jitter: us(dice.pick(&[0, 300, 3_000])),
-            ground_loss_percent: dice.pick(&[0, 0, 1, if rough { 10 } else { 2 }]),
-            laser_loss_percent: if rough { dice.pick(&[0, 0, 0, 1, 5]) } else { 0 },
-            move_gap: dice.pick(&[None, Some(ms(700)), Some(ms(3_000))]),
-            sink_keeps_position: intensity == Disaster || dice.percent(80),
-            encodes: dice.percent(10),
-            planned_end: dice.percent(6).then(|| dice.pick(&[PlannedEnd::Close, PlannedEnd::Trap])),
+            state_bytes: rng.pick(&[100, 100, 256 << 20]),
+            transfer: ms(rng.pick(&[5, 50, if rough { 900 } else { 300 }])),
+            sync: us(rng.pick(&[100, 400, 5_000])),
+            jitter: us(rng.pick(&[0, 300, 3_000])),
+            ground_loss_percent: rng.pick(&[0, 0, 1, if rough { 10 } else { 2 }]),
+            laser_loss_percent: if rough { rng.pick(&[0, 0, 0, 1, 5]) } else { 0 },
+            move_gap: rng.pick(&[None, Some(ms(700)), Some(ms(3_000))]),
+            sink_keeps_position: intensity == Disaster || rng.percent(80),
+            encodes: rng.percent(10),
+            planned_end: rng.percent(6).then(|| rng.pick(&[PlannedEnd::Close, PlannedEnd::Trap])),
             incidents: Incidents::default(),
             forgets: false,
         }
@@ -194,25 +194,25 @@ fn empty_sky() -> SkyConfig {
     }
 }
 
-fn draw_sky(dice: &mut Dice, rough: bool) -> (SkyConfig, bool) {
+fn draw_sky(rng: &mut Rng, rough: bool) -> (SkyConfig, bool) {
     let sky = SkyConfig {
-        speedup: if rough { dice.pick(&[5.0, 10.0, 20.0, 30.0]) } else { dice.pick(&[5.0, 10.0]) },
-        start_s: dice.number(0..=500) as f64,
-        hop_ms: dice.pick(&[2.0, 3.6, 5.8, 25.0]),
+        speedup: if rough { rng.pick(&[5.0, 10.0, 20.0, 30.0]) } else { rng.pick(&[5.0, 10.0]) },
+        start_s: rng.number(0..=500) as f64,
+        hop_ms: rng.pick(&[2.0, 3.6, 5.8, 25.0]),
         ..empty_sky()
     };
-    if dice.percent(10) {
+    if rng.percent(10) {
         // Five passes of 110 s, and then 20 s with nothing overhead.
         let pass = |host: u32| {
             let rise_s = 80.0 * f64::from(host);
             WrittenPass { host, rise_s, set_s: rise_s + 110.0, ..WrittenPass::default() }
         };
-        let (passes, start_s) = ((0..5).map(pass).collect(), dice.number(330..=400) as f64);
+        let (passes, start_s) = ((0..5).map(pass).collect(), rng.number(330..=400) as f64);
         return (SkyConfig { passes, period_s: Some(450.0), start_s, ..sky }, false);
     }
-    let in_range = dice.pick(&[1, 2, 2, 2, 3]);
-    let hosts = in_range + dice.number(4..=6) as u32;
-    let planes = dice.pick(&[None, Some(3)]);
-    let train = Train { hosts, in_range, planes, seed: dice.bits(), ..Train::default() };
+    let in_range = rng.pick(&[1, 2, 2, 2, 3]);
+    let hosts = in_range + rng.number(4..=6) as u32;
+    let planes = rng.pick(&[None, Some(3)]);
+    let train = Train { hosts, in_range, planes, seed: rng.bits(), ..Train::default() };
     (SkyConfig { train: Some(train), ..sky }, in_range >= 2)
 }

@@ -25,7 +25,7 @@ impl Trace {
         Self(Some((detail, Box::new(print))))
     }
 
-    pub(crate) fn tell(&mut self, detail: Detail, now: Duration, line: fmt::Arguments<'_>) {
+    pub(crate) fn print(&mut self, detail: Detail, now: Duration, line: fmt::Arguments<'_>) {
         if let Some((wanted, print)) = &mut self.0
             && *wanted >= detail
         {
@@ -35,9 +35,9 @@ impl Trace {
 }
 
 /// Adds a line to a world's trace.
-macro_rules! tell {
+macro_rules! trace {
     ($world:expr, $detail:ident, $($line:tt)+) => {
-        $world.trace.tell($crate::trace::Detail::$detail, $world.agenda.now(), format_args!($($line)+))
+        $world.trace.print($crate::trace::Detail::$detail, $world.agenda.now(), format_args!($($line)+))
     };
 }
-pub(crate) use tell;
+pub(crate) use trace;

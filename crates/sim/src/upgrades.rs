@@ -11,7 +11,7 @@ use crate::world::World;
 
 /// What an operator has yet to learn the outcome of.
 #[derive(Clone, Copy, Debug)]
-pub struct Wish {
+pub struct UpgradeRequest {
     pub bundle: BundleHash,
     /// Set when it is first sent.
     pub number: Option<u64>,
@@ -19,24 +19,24 @@ pub struct Wish {
 
 impl World {
     /// Each operator repeats its request to whichever host is the source, so several can race.
-    pub(crate) fn press_upgrades(&mut self, number: usize) -> Checked {
-        for wish in std::mem::take(&mut self.sessions[number].upgrades) {
-            let unanswered = self.press(number, wish)?;
+    pub(crate) fn repeat_upgrade_requests(&mut self, number: usize) -> Checked {
+        for request in std::mem::take(&mut self.sessions[number].upgrades) {
+            let unanswered = self.request_upgrade(number, request)?;
             self.sessions[number].upgrades.extend(unanswered);
         }
         Ok(())
     }
 
-    fn press(&mut self, number: usize, wish: Wish) -> Checked<Option<Wish>> {
-        let (session, bundle) = (self.sessions[number].id, wish.bundle);
+    fn request_upgrade(&mut self, number: usize, request: UpgradeRequest) -> Checked<Option<UpgradeRequest>> {
+        let (session, bundle) = (self.sessions[number].id, request.bundle);
         let survey = self.survey(session);
-        let Some((source, status)) = survey.source() else { return Ok(Some(wish)) };
-        let Some(attempt) = wish.number.or(status.upgrades.map(|tried| tried + 1)) else {
-            return Ok(Some(wish));
+        let Some((source, status)) = survey.source() else { return Ok(Some(request)) };
+        let Some(attempt) = request.number.or(status.upgrades.map(|tried| tried + 1)) else {
+            return Ok(Some(request));
         };
         let upgrade = Upgrade { number: attempt, bundle };
         self.host(*source).bundles.insert(bundle);
-        self.sessions[number].oracle.orders.upgrades.insert(upgrade);
+        self.sessions[number].oracle.requests.upgrades.insert(upgrade);
         match self.operate(*source, Request::Upgrade { session, upgrade })? {
             Some(Response::Done) => {
                 ensure!(
@@ -58,7 +58,7 @@ impl World {
             // A recovery that lost earlier attempts leaves this number out of reach, and the operator asks afresh.
             _ if status.upgrades.is_some_and(|tried| attempt > tried + 1)
                 && self.sessions[number].oracle.may_lose => {}
-            _ => return Ok(Some(Wish { bundle, number: Some(attempt) })),
+            _ => return Ok(Some(UpgradeRequest { bundle, number: Some(attempt) })),
         }
         Ok(None)
     }
@@ -75,13 +75,13 @@ impl World {
         };
         let is_found = peers.iter().chain([&id]).any(|&host| can_give(self, host));
         let outcome = if is_found { Ok(()) } else { Err("no peer has it".into()) };
-        let delay = 2 * self.network.hop() + self.dice.span(self.plan.transfer / 8, self.plan.transfer);
+        let delay = 2 * self.network.hop() + self.rng.span(self.plan.transfer / 8, self.plan.transfer);
         self.later(id, delay, HostEvent::Input(Input::BundlePrepared { session, bundle, outcome }));
     }
 
     /// The first host to write an upgrade is the source that ran it.
     pub(crate) fn check_upgrade(&mut self, id: HostId, session: SessionId, entry: &Entry) -> Checked {
-        if self.session(session)?.oracle.orders.upgrades.is_empty() {
+        if self.session(session)?.oracle.requests.upgrades.is_empty() {
             return Ok(());
         }
         let Some(bundle) = entry.upgrade() else { return Ok(()) };

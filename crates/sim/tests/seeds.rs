@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use statite_sim::{Detail, Footprint, Plan, Trace, World, run, sweep, sweep_plans};
+use statite_sim::{Detail, Plan, ResourceUse, Trace, World, run, sweep, sweep_plans};
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
@@ -95,8 +95,8 @@ fn disks_and_links_do_not_grow_with_the_number_of_handovers() {
     let mut world = World::new(Plan::endurance(1), Trace::off());
     let marks: Vec<_> = (1..=600).map(|count| world.run_until_handover(count).unwrap()).collect();
     let (early, late) = (&marks[200..400], &marks[400..600]);
-    let disks = |marks: &[Footprint]| marks.iter().map(|mark| mark.disk_bytes).sum::<u64>();
-    let links = |marks: &[Footprint]| marks[199].link_bytes - marks[0].link_bytes;
+    let disks = |marks: &[ResourceUse]| marks.iter().map(|mark| mark.disk_bytes).sum::<u64>();
+    let links = |marks: &[ResourceUse]| marks[199].link_bytes - marks[0].link_bytes;
     assert!(disks(late) * 10 <= disks(early) * 11, "disks grew from {} to {}", disks(early), disks(late));
     assert!(links(late) * 10 <= links(early) * 11, "links grew from {} to {}", links(early), links(late));
 }

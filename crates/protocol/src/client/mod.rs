@@ -196,7 +196,7 @@ impl Client {
             self.crew = hosts;
         }
         self.heard_of = self.heard_of.max(term);
-        self.hear(now, Reason::Unreachable);
+        self.note_hint(now, Reason::Unreachable);
     }
 
     pub fn poll(&mut self, now: Time, out: &mut Vec<(HostId, ClientMessage)>) {

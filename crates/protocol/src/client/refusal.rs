@@ -15,8 +15,8 @@ impl Client {
             // A source emits nothing until its dispute is over. This term has emitted, so the message is out of date.
             Reason::Disputed { .. } if term <= self.term => {}
             // A host with an old disk may not know that the session is still served elsewhere.
-            Reason::Ended(Ending::Lost) if term <= self.term => self.hear(now, refusal.reason),
-            _ if refusal.can_reopen() => self.hear(now, refusal.reason),
+            Reason::Ended(Ending::Lost) if term <= self.term => self.note_hint(now, refusal.reason),
+            _ if refusal.can_reopen() => self.note_hint(now, refusal.reason),
             _ if term >= self.term.max(self.recovery) => self.refuse(refusal),
             _ => {}
         }
@@ -28,15 +28,15 @@ impl Client {
         (now.since(*at) < COMPLAIN_AFTER).then_some(reason)
     }
 
-    pub(super) fn hear(&mut self, now: Time, reason: Reason) {
-        let hope = |reason: &Reason| match reason {
+    pub(super) fn note_hint(&mut self, now: Time, reason: Reason) {
+        let priority = |reason: &Reason| match reason {
             Reason::Disputed { .. } | Reason::Suspended(_) | Reason::TooManyClients | Reason::Overloaded => 3,
             Reason::Recovering => 2,
             Reason::Ended(_) => 0,
             _ => 1,
         };
         let outranked =
-            |(old, at): &(Reason, Time)| hope(old) > hope(&reason) && now.since(*at) < SEARCH_AFTER;
+            |(old, at): &(Reason, Time)| priority(old) > priority(&reason) && now.since(*at) < SEARCH_AFTER;
         if !self.refusal_hint.as_ref().is_some_and(outranked) {
             self.refusal_hint = Some((reason, now));
         }

@@ -92,7 +92,7 @@ impl Transfers {
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         actions.extend(self.ended_fetches.drain(..).map(|session| Action::EndFetch { session }));
         while let Some(session) = self.changed.pop_first() {
-            self.tidy(session, actions);
+            self.delete_unwanted(session, actions);
         }
         if self.saving.is_none()
             && let Some((session, transfer)) = self.waiting_saves.pop_front()
@@ -102,7 +102,7 @@ impl Transfers {
         }
     }
 
-    fn tidy(&mut self, session: SessionId, actions: &mut Vec<Action>) {
+    fn delete_unwanted(&mut self, session: SessionId, actions: &mut Vec<Action>) {
         let Some(held) = self.sessions.get_mut(&session).filter(|held| held.awaited.is_none()) else {
             return;
         };
@@ -116,7 +116,7 @@ impl Transfers {
     /// Deletions go first, or they would wait for the whole of this transfer.
     fn begin(&mut self, session: SessionId, donor: Option<HostId>, actions: &mut Vec<Action>) -> TransferId {
         self.abandon(session, actions);
-        self.tidy(session, actions);
+        self.delete_unwanted(session, actions);
         self.last.0 += 1;
         self.held(session).awaited = Some((self.last, donor));
         self.last

@@ -11,7 +11,7 @@ use crate::{Fetch, HostId, Notice, Position, Time};
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
-enum Job {
+enum BaseJob {
     Fetch { donor: HostId, due: Time, vital: bool },
     Save,
 }
@@ -21,7 +21,7 @@ pub(crate) struct Bases {
     pub stored: Vec<Position>,
     /// A copy built from this base failed. It is kept, in case nothing better can be had.
     suspect: Option<Position>,
-    job: Option<Job>,
+    job: Option<BaseJob>,
     /// How much of the state that a fetch is bringing has yet to arrive.
     bytes_left: Option<u64>,
     failures: usize,
@@ -85,12 +85,12 @@ impl Bases {
     }
 
     pub fn fetch_progress(&self) -> Option<(HostId, Option<u64>)> {
-        if let Job::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
+        if let BaseJob::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
     }
 
     /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital.
     pub fn hurry(&mut self, ctx: &mut Context, urgency: Urgency) {
-        if let Some(Job::Fetch { donor, due, vital }) = self.job
+        if let Some(BaseJob::Fetch { donor, due, vital }) = self.job
             && (due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER || (urgency.vital && !vital))
         {
             self.ask(ctx, donor, Urgency { within: urgency.within.min(due.since(ctx.now)), ..urgency });
@@ -98,18 +98,18 @@ impl Bases {
     }
 
     fn ask(&mut self, ctx: &mut Context, donor: HostId, Urgency { within, vital }: Urgency) {
-        self.job = Some(Job::Fetch { donor, due: ctx.now + within, vital });
+        self.job = Some(BaseJob::Fetch { donor, due: ctx.now + within, vital });
         ctx.need(Need::FetchBase(Fetch { session: ctx.session, donor, within, vital }));
     }
 
     pub fn save(&mut self, ctx: &mut Context) {
         ctx.need(Need::SaveBase(ctx.session));
-        self.job = Some(Job::Save);
+        self.job = Some(BaseJob::Save);
     }
 
     /// A save dies with the copy that it is cut from.
     pub fn copy_dropped(&mut self) {
-        self.job.take_if(|job| matches!(job, Job::Save));
+        self.job.take_if(|job| matches!(job, BaseJob::Save));
     }
 
     pub fn on_stored(&mut self, now: Time, consensus: &Consensus, base: Option<Position>) {
@@ -127,7 +127,7 @@ impl Bases {
     }
 
     /// Deletes bases of a history that was overwritten, and those that a held one has replaced.
-    pub fn tidy(&mut self, ctx: &mut Context, consensus: &Consensus) {
+    pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus) {
         let held = self.held(consensus);
         let useless = |base: &mut Position| {
             Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never

@@ -35,7 +35,7 @@ const APPENDS_IN_FLIGHT: usize = 1024;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sending<'a> {
     /// Their entries gather first.
-    pub unhurried: &'a [MemberId],
+    pub deferred: &'a [MemberId],
     pub indirect: &'a [(MemberId, Via)],
 }
 
@@ -206,7 +206,7 @@ impl Consensus {
         if kind == MessageType::MsgAppend && (self.is_disk_behind() || self.held.len() > HELD_LIMIT) {
             return;
         }
-        if kind == MessageType::MsgRequestPreVote && self.has_right_of_way(from, &message) {
+        if kind == MessageType::MsgRequestPreVote && self.takes_precedence(from, &message) {
             return;
         }
         if let Some(left) = promised {
@@ -236,7 +236,7 @@ impl Consensus {
         if self.is_leader() && !led {
             self.lease.began_leading();
         }
-        self.absorb(ctx);
+        self.store_raft_changes(ctx);
     }
 
     pub fn next_position(&self) -> Position {
@@ -250,7 +250,7 @@ impl Consensus {
             self.raft.pending_conf_index = entry.position.index.0;
         }
         assert!(self.raft.append_entry(&mut [translate::entry_to_raft(entry)]), "no size limit is set");
-        self.absorb(ctx);
+        self.store_raft_changes(ctx);
         self.raft.bcast_append();
     }
 
@@ -277,7 +277,7 @@ impl Consensus {
             self.unsynced_bytes -= write.bytes;
             self.raft.on_persist_entries(write.through.index.0, write.through.term.0);
         }
-        self.absorb(ctx);
+        self.store_raft_changes(ctx);
         true
     }
 
@@ -290,7 +290,7 @@ impl Consensus {
     }
 
     /// Takes what Raft has appended or committed into the log, the disk and the crew.
-    pub(super) fn absorb(&mut self, ctx: &mut Context) {
+    pub(super) fn store_raft_changes(&mut self, ctx: &mut Context) {
         if let Some(snapshot) = self.raft.raft_log.unstable_snapshot() {
             let start = translate::position(snapshot.get_metadata().term, snapshot.get_metadata().index);
             let crew = translate::crew_in_snapshot(snapshot).expect("`to_raft` encoded it");
@@ -388,7 +388,7 @@ impl Consensus {
 
     /// Sends whatever may leave. Unsynced writes are hurried to within `longest_delay`.
     pub fn flush(&mut self, ctx: &mut Context, longest_delay: Duration, sending: Sending) {
-        let Sending { unhurried, indirect } = sending;
+        let Sending { deferred, indirect } = sending;
         self.relays.flush(ctx, self.raft.store());
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
@@ -412,7 +412,7 @@ impl Consensus {
         }
         self.raft.msgs = messages;
         while let Some(append) =
-            self.gathering.take(|to, due| !unhurried.contains(&MemberId(to)) || ctx.is_due(due))
+            self.gathering.take(|to, due| !deferred.contains(&MemberId(to)) || ctx.is_due(due))
         {
             self.send(ctx, &append, indirect);
         }

@@ -14,7 +14,7 @@ use crate::{MemberId, Term};
 
 /// An unanswered pre-vote is repeated this often, since the others may time out a little later.
 const PRE_VOTE_TICKS: usize = 2;
-const RIGHT_OF_WAY_TICKS: usize = 16;
+const PRECEDENCE_TICKS: usize = 16;
 
 impl Consensus {
     /// `duty` decides who stands first.
@@ -53,9 +53,9 @@ impl Consensus {
     /// Two members whose pre-votes cross would grant each other's, and then split the real vote. So
     /// of two with equal logs, the lower identity ignores the other, though only for a while:
     /// it may be unable to win.
-    pub(super) fn has_right_of_way(&self, rival: MemberId, request: &pb::Message) -> bool {
+    pub(super) fn takes_precedence(&self, rival: MemberId, request: &pb::Message) -> bool {
         let equal = translate::position(request.log_term, request.index) == self.end();
-        let lately = self.raft.election_elapsed < ELECTION_TICKS + RIGHT_OF_WAY_TICKS;
+        let lately = self.raft.election_elapsed < ELECTION_TICKS + PRECEDENCE_TICKS;
         self.raft.state == StateRole::PreCandidate && equal && lately && self.me < rival
     }
 
@@ -64,7 +64,7 @@ impl Consensus {
     }
 
     /// Steps down, so that the next leader's term is above one that the outside world has seen.
-    pub fn exceed(&mut self, seen: Term) {
+    pub fn step_down_beyond(&mut self, seen: Term) {
         if seen >= self.term() && seen.0 < translate::SANE / 2 {
             self.raft.become_follower(seen.jump(self.me.0).0, raft::INVALID_ID);
         }

@@ -97,7 +97,7 @@ impl Consensus {
         // Everything up to the fence is on two disks in the term that wrote it, so it is committed.
         // Waiting to learn that from Raft would make the pause three hops instead of one.
         self.raft.raft_log.commit_to(fence.at.index.0);
-        self.absorb(ctx);
+        self.store_raft_changes(ctx);
         self.lease.release_promise();
         self.lease.must_wait(ctx.now, fence.wait);
 

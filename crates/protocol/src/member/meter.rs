@@ -66,7 +66,7 @@ pub(crate) struct Forecast {
 
 impl Meter {
     /// Starts again after the copy has jumped. What a turn costs is still true.
-    pub fn jumped(&mut self) {
+    pub fn restart(&mut self) {
         *self = Self { turn_cost: self.turn_cost, fitting: self.fitting, ..Self::default() };
     }
 

@@ -89,7 +89,7 @@ impl Member {
     }
 
     /// Gives up the identity. Returns the bases on disk, and the copy if it has no job to finish.
-    pub fn dissolve(mut self, ctx: &mut Context) -> (Vec<Position>, Option<Projection>) {
+    pub fn into_parts(mut self, ctx: &mut Context) -> (Vec<Position>, Option<Projection>) {
         let copy = self.copy.take_if(|copy| copy.is_idle());
         self.drop_copy(ctx);
         (self.bases.stored, copy)
@@ -317,8 +317,8 @@ impl Member {
     }
 
     /// Makes sure that there is a base and a copy, and lets old log go.
-    pub fn keep_up(&mut self, ctx: &mut Context, requirements: &Requirements) {
-        self.bases.tidy(ctx, &self.consensus);
+    pub fn meet_requirements(&mut self, ctx: &mut Context, requirements: &Requirements) {
+        self.bases.delete_obsolete(ctx, &self.consensus);
         self.preparation.want(ctx, &self.consensus, requirements.bundle);
         self.review_versions(ctx);
         if self.copy.as_ref().is_some_and(|copy| copy.is_behind_damage(&self.consensus)) {
@@ -332,7 +332,7 @@ impl Member {
         let is_held = self.is_paused && !self.source_is_stopped;
         let must_restart = |copy: &Projection| {
             copy.needs_newer_base(ctx, requirements)
-                || (is_outgrown && copy.falls_ever_further(ctx.now, requirements, is_held))
+                || (is_outgrown && copy.cannot_catch_up(ctx.now, requirements, is_held))
         };
         if let Some(donor) = donor.filter(|_| self.bases.can_start(ctx))
             && self.copy.as_ref().is_some_and(must_restart)

@@ -23,7 +23,7 @@ const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1500);
 const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
 /// How long a copy that clients are waiting for is watched, before it is judged. The log stands still meanwhile, so
 /// its backlog looks endless.
-const URGENT_TRIAL: Duration = Duration::from_millis(300);
+const URGENT_MEASURING: Duration = Duration::from_millis(300);
 /// Such a copy makes a delta sync rather than replay for longer than this.
 const LONGEST_AWAITED_REPLAY: Duration = Duration::from_millis(500);
 /// With less of a backlog, such a copy is slow only because the host is busy, and a delta sync is more work.
@@ -35,7 +35,7 @@ const WORTH_A_BASE: Duration = Duration::from_secs(5);
 /// No delta sync ends nearer than this, and over so short a backlog the forecast is mostly noise.
 const LEAST_DELTA_SYNC: Duration = Duration::from_millis(150);
 /// A copy that has been hot and is less far behind than this has only met a busy moment on its host.
-const LEAST_RELAPSE: Duration = Duration::from_millis(800);
+const LEAST_LAG_ONCE_HOT: Duration = Duration::from_millis(800);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
 const STRAINED: f32 = 0.6;
 /// A delta sync may be slow only because memory was cold or the link busy, so one that gained nothing is
@@ -79,7 +79,7 @@ pub(crate) struct Projection {
     futile_delta_syncs: u32,
     /// When the build began, and whether its base was slow to come.
     began: Time,
-    link_is_thin: bool,
+    link_is_slow: bool,
     is_strained: bool,
 }
 
@@ -108,7 +108,7 @@ impl Projection {
             last_delta_sync: HOT * 2,
             futile_delta_syncs: 0,
             began: ctx.now,
-            link_is_thin: false,
+            link_is_slow: false,
             is_strained: false,
         }
     }
@@ -226,7 +226,7 @@ impl Projection {
             }
             _ => {
                 self.cold_since = Some(now);
-                self.link_is_thin = self.origin == Origin::Fetch && now.since(self.began) > SLOW_FETCH;
+                self.link_is_slow = self.origin == Origin::Fetch && now.since(self.began) > SLOW_FETCH;
             }
         }
         self.phase = Phase::Running;
@@ -234,7 +234,7 @@ impl Projection {
         self.unreleased.clear();
         self.unreleased_weight = 0;
         self.orders = 0;
-        self.meter.jumped();
+        self.meter.restart();
     }
 
     /// Whether these come next. The ledger is built from outcomes, and no digest would show that they
@@ -316,10 +316,10 @@ impl Projection {
         self.is_strained = load.is_some_and(|load| (STRAINED..1.0).contains(&load));
         let Some(forecast) = self.meter.forecast.filter(|_| self.phase == Phase::Running) else { return };
         // Each delta sync has fewer pages to fetch than the last, and so should take less time.
-        let link_is_thin = self.link_is_thin && self.cold_since.is_some();
-        let promising = self.futile_delta_syncs < if link_is_thin { 1 } else { FUTILE_DELTA_SYNCS }
+        let link_is_slow = self.link_is_slow && self.cold_since.is_some();
+        let promising = self.futile_delta_syncs < if link_is_slow { 1 } else { FUTILE_DELTA_SYNCS }
             && forecast.replay_needs > self.last_delta_sync * 2;
-        let least = if self.cold_since.is_some() { LEAST_DELTA_SYNC } else { LEAST_RELAPSE };
+        let least = if self.cold_since.is_some() { LEAST_DELTA_SYNC } else { LEAST_LAG_ONCE_HOT };
         let is_far = forecast.behind > least && !self.is_hot(ctx.now);
         let gains = is_far && (promising || forecast.behind > self.last_delta_sync * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
@@ -329,13 +329,14 @@ impl Projection {
         let at_load = Duration::try_from_secs_f32(at_load).unwrap_or(Duration::MAX);
         // The longer the backlog, the more a needless delta sync would take of the link.
         let is_awaited = requirements.urgency.vital && requirements.urgency.within.is_zero();
-        let trial = (forecast.behind / 20).min(if is_awaited { URGENT_TRIAL } else { LONGEST_REPLAY });
-        let is_measured = self.cold_since.is_none_or(|since| ctx.now.since(since) > trial);
+        let measuring =
+            (forecast.behind / 20).min(if is_awaited { URGENT_MEASURING } else { LONGEST_REPLAY });
+        let is_measured = self.cold_since.is_none_or(|since| ctx.now.since(since) > measuring);
         let wanted = match ctx.host.settings.catch_up {
             CatchUp::Replay => false,
             CatchUp::Pages => true,
             CatchUp::Either if !is_measured => false,
-            CatchUp::Either if link_is_thin && at_load < requirements.urgency.within => false,
+            CatchUp::Either if link_is_slow && at_load < requirements.urgency.within => false,
             // The last delta sync gained nothing, so another is worth its time only if replay would be far too slow.
             CatchUp::Either if self.is_strained && self.futile_delta_syncs > 0 => at_load > LONGEST_REPLAY,
             CatchUp::Either if self.is_strained => at_load > LONGEST_STRAINED_REPLAY,
@@ -343,7 +344,7 @@ impl Projection {
                 let replay_needs = at_load.min(forecast.replay_needs);
                 // A backlog that built up while a base was on its way says how slow a delta sync would be.
                 let delta_sync_needs =
-                    if self.link_is_thin { forecast.behind / 4 * 3 } else { Duration::ZERO };
+                    if self.link_is_slow { forecast.behind / 4 * 3 } else { Duration::ZERO };
                 forecast.behind > LEAST_BACKLOG && replay_needs > LONGEST_REPLAY.max(delta_sync_needs)
             }
             CatchUp::Either if is_awaited && forecast.replay_needs > LONGEST_AWAITED_REPLAY => {
@@ -386,12 +387,12 @@ impl Projection {
     }
 
     /// Whether the copy is far behind, and is held there or too slow ever to make that up.
-    pub fn falls_ever_further(&self, now: Time, requirements: &Requirements, is_held: bool) -> bool {
+    pub fn cannot_catch_up(&self, now: Time, requirements: &Requirements, is_held: bool) -> bool {
         let is_far = self.phase == Phase::Running && self.lag(now).is_none_or(|lag| lag > LEAST_BACKLOG);
-        let has_had_its_time = now.since(self.began) > LEAST_LIFE;
+        let is_old_enough = now.since(self.began) > LEAST_LIFE;
         let is_too_slow = !requirements.catching_up
             && self.meter.load(requirements.turn_rate).is_some_and(|load| load >= 1.0);
-        is_far && has_had_its_time && (is_held || is_too_slow)
+        is_far && is_old_enough && (is_held || is_too_slow)
     }
 
     /// For a copy with speed to spare, that was built from this host's own disk.

@@ -25,7 +25,7 @@ use self::recovered_replica::RecoveredReplica;
 use self::replica::{Exit, Replica};
 use self::shedding::Shedder;
 use self::trials::Trials;
-use crate::bookings::Origin;
+use crate::bookings::BookingOrigin;
 use crate::context::{Host, Need};
 use crate::member::{ReplicaMetadata, Versions, forward};
 use crate::source::Source;
@@ -109,7 +109,9 @@ impl Node {
                 return;
             }
             Input::Trial(speed, cores) => return self.on_trial(now, speed, cores),
-            Input::OtherCell(bookings) => return self.host.bookings.hear(now, Origin::OtherCell, bookings),
+            Input::OtherCell(bookings) => {
+                return self.host.bookings.hear(now, BookingOrigin::OtherCell, bookings);
+            }
             Input::LogDamaged { session, through } => return self.on_log_damaged(session, through),
             Input::LogRead { session, .. }
             | Input::Copy(JobReport { session, .. })
@@ -194,7 +196,7 @@ impl Node {
     }
 
     pub fn bookings_for_other_cells(&self, now: Time) -> Vec<Booking> {
-        self.host.bookings.within(now, Origin::Peer)
+        self.host.bookings.within(now, BookingOrigin::Peer)
     }
 
     pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
@@ -273,7 +275,7 @@ impl Node {
                     replica.on_member(ctx, from, MemberMessage::Raft(append));
                 }
             }
-            PeerBody::Bookings(bookings) => self.host.bookings.hear(now, Origin::Peer, bookings),
+            PeerBody::Bookings(bookings) => self.host.bookings.hear(now, BookingOrigin::Peer, bookings),
             PeerBody::Accept(member) => {
                 if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
                     source.on_accept(now, sender, member);
@@ -282,7 +284,10 @@ impl Node {
             PeerBody::AskSpeed => self.on_speed_asked(now, sender, session),
             PeerBody::Speed(report) => {
                 ctx.host.peer_speeds.on_report(now, sender, *report);
-                replica.and_then(|replica| replica.source.as_mut()).into_iter().for_each(Source::review);
+                replica
+                    .and_then(|replica| replica.source.as_mut())
+                    .into_iter()
+                    .for_each(Source::request_review);
             }
             PeerBody::Decline => {
                 if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
@@ -353,7 +358,7 @@ impl Node {
         let ctx = &mut self.host.at(now, session);
         let (metadata, log, needs) = (member.consensus.metadata(), member.consensus.log(), member.needs());
         let (outline, damage) = (log.outline.clone(), log.damage);
-        let (bases, copy) = member.dissolve(ctx);
+        let (bases, copy) = member.into_parts(ctx);
         ctx.notice(Notice::Sealed);
         let mut recovered = RecoveredReplica::new(ctx, metadata, outline, bases, needs);
         recovered.damage = damage;

@@ -52,8 +52,8 @@ impl Offers {
 
     /// Repeats the standing offer to join `session`, and keeps it open a while longer.
     pub fn renew(&mut self, now: Time, session: SessionId) -> Option<MemberId> {
-        let reply = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
-        let (&member, offer) = self.0.iter_mut().find(|(_, offer)| reply(offer))?;
+        let is_open = |offer: &Offer| offer.purpose == Purpose::Joining(session) && now < offer.until;
+        let (&member, offer) = self.0.iter_mut().find(|(_, offer)| is_open(offer))?;
         offer.until = now + offer.purpose.life();
         Some(member)
     }

@@ -60,7 +60,7 @@ impl RecoveredReplica {
     /// How far behind the copy is has to be measured afresh.
     pub fn take_copy(&mut self) -> Option<Projection> {
         let (mut copy, _) = self.copy.take()?;
-        copy.meter.jumped();
+        copy.meter.restart();
         Some(copy)
     }
 
@@ -98,7 +98,7 @@ impl RecoveredReplica {
     /// What to tell a client that asks here, unless the session is known to be elsewhere.
     pub fn reason(&self) -> Option<Reason> {
         let reason = if self.lost { Reason::Ended(Ending::Lost) } else { Reason::Recovering };
-        (!self.recovery.hears_of_life()).then_some(reason)
+        (!self.recovery.hears_of_leader()).then_some(reason)
     }
 
     pub fn status(&self, ctx: &Context) -> SessionStatus {

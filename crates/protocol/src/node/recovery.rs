@@ -98,7 +98,7 @@ impl Recovery {
     }
 
     /// Whether the answers so far show the session going on without the asker.
-    pub fn hears_of_life(&self) -> bool {
+    pub fn hears_of_leader(&self) -> bool {
         self.answers.values().any(|(holding, _)| matches!(holding, Holding::Replica { leader: Some(_), .. }))
     }
 
@@ -171,7 +171,7 @@ impl Recovery {
         let all_answered =
             self.crew.electors().all(|m| m.host() == ctx.host.id || self.answer(m.host()).is_some());
         let hopeless = !self.crew.majority(may_live);
-        let stuck = all_answered && !self.hears_of_life();
+        let stuck = all_answered && !self.hears_of_leader();
         self.stalemate_since = stuck.then(|| self.stalemate_since.unwrap_or(ctx.now));
         hopeless || self.stalemate_since.is_some_and(|since| ctx.now.since(since) > STALEMATE)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::recovery::{Finding, Recovery};
-use super::shedding::{Claim, Priority};
+use super::shedding::{CpuClaim, Priority};
 use super::state;
 use crate::context::{Context, Host};
 use crate::member::{Member, Requirements, Urgency};
@@ -148,7 +148,7 @@ impl Replica {
             bundle: directive.bundle,
         };
         member.source_is_stopped = directive.is_stopped;
-        member.keep_up(ctx, &requirements);
+        member.meet_requirements(ctx, &requirements);
 
         let report = Report {
             stamp: ctx.now,
@@ -311,7 +311,7 @@ impl Replica {
         }
     }
 
-    pub fn claim(&self, session: SessionId, host: &Host) -> Claim {
+    pub fn claim(&self, session: SessionId, host: &Host) -> CpuClaim {
         let (needs, is_serving) = (self.member.needs(), self.source.is_some());
         let priority = match self.duty {
             _ if is_serving => Priority::Service,
@@ -322,7 +322,7 @@ impl Replica {
         // A copy is one thread.
         let cores = host.busy_share(&needs).min(1.0);
         let is_running = !self.member.is_paused;
-        Claim { session, priority, cores, state_bytes: needs.state_bytes, is_running, is_serving }
+        CpuClaim { session, priority, cores, state_bytes: needs.state_bytes, is_running, is_serving }
     }
 
     pub fn holding(&self) -> Holding {

@@ -28,7 +28,7 @@ pub(super) enum Priority {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
+pub(super) struct CpuClaim {
     pub session: SessionId,
     pub priority: Priority,
     pub cores: f32,
@@ -37,7 +37,7 @@ pub(super) struct Claim {
     pub is_serving: bool,
 }
 
-impl Claim {
+impl CpuClaim {
     fn footprint(&self) -> Footprint {
         Footprint { cores: self.cores, state_bytes: self.state_bytes }
     }
@@ -50,7 +50,7 @@ impl Claim {
 }
 
 /// By the copies that run.
-fn cores_needed(claims: &[Claim]) -> f32 {
+fn cores_needed(claims: &[CpuClaim]) -> f32 {
     claims.iter().filter(|it| it.is_running).map(|it| it.cores).sum()
 }
 
@@ -75,12 +75,12 @@ impl Shedder {
         if self.waiting.is_long() { Room::NONE } else { self.room }
     }
 
-    fn falls_short(&self, claims: &[Claim]) -> bool {
+    fn falls_short(&self, claims: &[CpuClaim]) -> bool {
         self.waiting.falls_short(self.cores.is_none_or(|cores| cores_needed(claims) <= cores))
     }
 
     /// The copies have `used` so many cores since the trial before.
-    fn on_cores(&mut self, now: Time, Cores { total, idle }: Cores, used: f32, claims: &[Claim]) {
+    fn on_cores(&mut self, now: Time, Cores { total, idle }: Cores, used: f32, claims: &[CpuClaim]) {
         self.cores = Some(total);
         let (available, running) = ((used + idle).min(total), claims.iter().filter(|it| it.is_running));
         if self.falls_short(claims) {
@@ -105,10 +105,10 @@ impl Shedder {
     }
 
     /// Sets `is_running`. Only one paused copy is started at a time, since each has a backlog to run.
-    fn choose(&mut self, claims: &mut [Claim]) {
+    fn choose(&mut self, claims: &mut [CpuClaim]) {
         let (budget, may_refuse) = (self.budget(), std::mem::take(&mut self.may_refuse));
-        let is_protected = |claim: &Claim| claim.is_serving && claim.is_running && !may_refuse;
-        let class = |claim: &Claim| (!is_protected(claim), claim.priority);
+        let is_protected = |claim: &CpuClaim| claim.is_serving && claim.is_running && !may_refuse;
+        let class = |claim: &CpuClaim| (!is_protected(claim), claim.priority);
         claims.sort_by(|a, b| class(a).cmp(&class(b)).then(a.cost().total_cmp(&b.cost())));
         let (mut taken, mut for_service, mut may_start) = (0.0, 0.0, true);
         let mut first_to_go = None;
@@ -131,7 +131,7 @@ impl Shedder {
 }
 
 impl Node {
-    fn claims(&self) -> Vec<Claim> {
+    fn claims(&self) -> Vec<CpuClaim> {
         self.replicas.iter().map(|(&session, replica)| replica.claim(session, &self.host)).collect()
     }
 
@@ -157,7 +157,7 @@ impl Node {
         self.shed(now, &mut claims);
     }
 
-    fn shed(&mut self, now: Time, claims: &mut [Claim]) {
+    fn shed(&mut self, now: Time, claims: &mut [CpuClaim]) {
         self.shedder.choose(claims);
         for claim in claims {
             let replica = self.replicas.get_mut(&claim.session).expect("only replicas have claims");
@@ -175,8 +175,8 @@ mod tests {
     use crate::member::Activity;
 
     /// Half a core each. Later ones have more state.
-    fn claims(priorities: &[Priority]) -> Vec<Claim> {
-        let claim = |(number, &priority): (u8, &Priority)| Claim {
+    fn claims(priorities: &[Priority]) -> Vec<CpuClaim> {
+        let claim = |(number, &priority): (u8, &Priority)| CpuClaim {
             session: SessionId([number; 16]),
             priority,
             cores: 0.5,
@@ -188,7 +188,12 @@ mod tests {
     }
 
     /// Lets a second pass, at the end of which the copies have had `used` of 16 cores. Returns those that then run.
-    fn second(it: &mut Shedder, now: &mut Time, claims: &mut [Claim], (used, idle): (f32, f32)) -> Vec<u8> {
+    fn second(
+        it: &mut Shedder,
+        now: &mut Time,
+        claims: &mut [CpuClaim],
+        (used, idle): (f32, f32),
+    ) -> Vec<u8> {
         for _ in 0..40 {
             *now = *now + Duration::from_millis(25);
             if it.waiting.poll(*now) {

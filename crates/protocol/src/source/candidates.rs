@@ -62,13 +62,13 @@ impl Candidates {
         !self.unmeasured.is_empty() && ctx.host.peer_speeds.reports().any(|(host, _)| is_news(host))
     }
 
-    /// What to tell the sky now. A source that `is_outrun` has shown what it is, whatever was predicted.
+    /// What to tell the sky now. A source that `is_saturated` has shown what it is, whatever was predicted.
     pub fn shares(
         &mut self,
         ctx: &mut Context,
         needs: Needs,
         tracker: &FollowerTracker,
-        is_outrun: bool,
+        is_saturated: bool,
     ) -> BusyShares {
         ctx.host.peer_speeds.forget_old(ctx.now);
         let (me, hot) = (ctx.host.id, tracker.hot_hosts(ctx.now));
@@ -84,15 +84,15 @@ impl Candidates {
                 if host == me || tracker.iter().any(is_counted) { Room::default() } else { report.room };
             let footprint = Footprint { cores: share.min(1.0), state_bytes: needs.state_bytes };
             let share = match share {
-                share if host == me && is_outrun => share.max(1.0),
+                share if host == me && is_saturated => share.max(1.0),
                 share if !room.takes_source(footprint) => share.max(1.0),
                 share if hot.contains(&host) => share.min(MOST_IF_HOT),
                 share => share,
             };
-            shares.by_host.insert(host, steadied(self.shares.by_host.get(&host).copied(), share));
+            shares.by_host.insert(host, with_hysteresis(self.shares.by_host.get(&host).copied(), share));
             shares.full.extend((share.min(1.0) > room.as_follower).then_some(host));
         }
-        let is_a_discovery = |host| {
+        let is_newly_slow = |host| {
             tracker.iter().any(|(member, _)| member.host() == host)
                 && self.shares.by_host.contains_key(&host)
                 && !self.is_last_resort(host)
@@ -101,7 +101,7 @@ impl Candidates {
             .by_host
             .keys()
             .copied()
-            .filter(|&it| shares.is_hopeless(it) && !is_a_discovery(it))
+            .filter(|&it| shares.is_hopeless(it) && !is_newly_slow(it))
             .collect();
         self.shares = shares;
         let notable =
@@ -119,7 +119,7 @@ fn ask_if_due(ctx: &mut Context, host: HostId) {
     }
 }
 
-fn steadied(old: Option<f32>, new: f32) -> f32 {
+fn with_hysteresis(old: Option<f32>, new: f32) -> f32 {
     let still_holds = |&old: &f32| {
         let was_hopeless = old >= BusyShares::HOPELESS;
         let has_crossed = if was_hopeless { new <= MOST_IF_HOT } else { new >= 1.0 };

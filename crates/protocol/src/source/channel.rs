@@ -86,7 +86,7 @@ impl ClientChannel {
 
     /// A client that was restarted may have fewer `outputs` than it once reported, and is owed the
     /// rest again. A hello that merely came late costs a few repeats.
-    pub fn greet(&mut self, now: Time, hello: &Hello) {
+    pub fn on_hello(&mut self, now: Time, hello: &Hello) {
         (self.admitted, self.heard_at, self.told, self.lossy) = (true, now, None, hello.lossy);
         self.behind = hello.behind;
         self.known_saved = self.known_saved.max(hello.acknowledged);
@@ -161,14 +161,14 @@ impl ClientChannel {
         (term, client): (Term, ClientId),
         (clients, account): (&Clients, &Account),
         halt: Option<&Reason>,
-        is_braked: bool,
+        is_held_back: bool,
     ) {
         if std::mem::replace(&mut self.halted, halt.is_some()) != halt.is_some() {
             (self.since, self.told) = (ctx.now, None);
         }
         let outputs = clients.outputs(account);
         let congested =
-            is_braked || self.queued_bytes > CONGESTED_INPUT_BYTES || outputs.weight() > HOLD_CLIENT_BYTES;
+            is_held_back || self.queued_bytes > CONGESTED_INPUT_BYTES || outputs.weight() > HOLD_CLIENT_BYTES;
         // What an earlier holder sent counts for this one only as far as it has sent the same.
         let acknowledged = account.inputs.min(self.inbound.through());
         let news = Some((acknowledged, congested));

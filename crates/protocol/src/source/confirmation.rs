@@ -10,7 +10,7 @@ use crate::wire::{Hello, Resume};
 use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
 
 /// How long the other clients get to object once one has vouched for the log.
-const OBJECTIONS: Duration = Duration::from_millis(300);
+const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
 
 pub(super) struct Confirmation {
     reformed: Term,
@@ -128,7 +128,8 @@ impl Confirmation {
                 self.vouched_at.get_or_insert(ctx.now);
             }
         }
-        self.vouched_at.is_some_and(|at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTIONS))
+        self.vouched_at
+            .is_some_and(|at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTION_WINDOW))
     }
 
     fn unbarred_objector(&self, resume: &Resume) -> Option<ClientId> {

@@ -25,13 +25,13 @@ const SHARED_AWAY_AFTER: Duration = Duration::from_millis(250);
 pub(super) struct Connections {
     /// No client has both a channel and a claim.
     channels: BTreeMap<ClientId, ClientChannel>,
-    claims: BTreeMap<ClientId, Claim>,
+    claims: BTreeMap<ClientId, TokenClaim>,
     queue: Queue,
     /// For the next entry, in order.
     notes: Vec<Note>,
 }
 
-struct Claim {
+struct TokenClaim {
     holder: Holder,
     logged: bool,
 }
@@ -44,7 +44,7 @@ impl Connections {
         for (client, account) in newest.iter() {
             let before = committed.get(client);
             if before.map_or(Holder::default(), |before| before.holder) != account.holder {
-                connections.claims.insert(client, Claim { holder: account.holder, logged: true });
+                connections.claims.insert(client, TokenClaim { holder: account.holder, logged: true });
             } else if account.away_since.is_none() || before.is_none_or(|it| it.inputs != account.inputs) {
                 connections.channels.insert(client, ClientChannel::new(now, newest, account));
             }
@@ -88,7 +88,7 @@ impl Connections {
     /// Holds back the inputs of clients with too much unconfirmed. Outputs that are not committed yet count
     /// against every client, or a stall of the followers would let through more than any client may hold.
     /// Returns whether any turn at all may run.
-    pub fn brake(&mut self, now: Time, committed: &Clients, uncommitted: usize) -> bool {
+    pub fn apply_back_pressure(&mut self, now: Time, committed: &Clients, uncommitted: usize) -> bool {
         self.queue.hold(|client| committed.unconfirmed(client) + uncommitted > HOLD_CLIENT_BYTES);
         uncommitted <= HOLD_CLIENT_BYTES && !self.waits_for_a_client(now, committed)
     }
@@ -102,7 +102,7 @@ impl Connections {
         self.channels.get(&client).is_some_and(|channel| channel.is_behind(now))
     }
 
-    /// Holds those clients' inputs too, until the next [`brake`](Self::brake).
+    /// Holds those clients' inputs too, until the next [`apply_back_pressure`](Self::apply_back_pressure).
     pub fn hold_backlogs(&mut self, now: Time) {
         let behind = self.channels.iter().filter(|(_, channel)| channel.is_behind(now));
         self.queue.hold_too(behind.map(|(&client, _)| client));
@@ -120,9 +120,9 @@ impl Connections {
             self.claims.iter().filter(|&(&client, it)| !it.logged && committed.get(client).is_some());
         let confirming = self.channels.iter().filter(|(_, channel)| channel.has_confirmation());
         // Only a confirmation that is in the log lets a braked client go on.
-        let is_braked =
+        let is_held_back =
             |client| committed.unconfirmed(client) > HOLD_CLIENT_BYTES || self.queue.is_held(client);
-        let confirmations = confirming.map(|(&client, _)| is_braked(client));
+        let confirmations = confirming.map(|(&client, _)| is_held_back(client));
         confirmations.chain(claims.map(|_| true)).chain(self.notes.first().map(|_| false)).max()
     }
 
@@ -162,13 +162,13 @@ impl Connections {
             let has_left = !channel.is_shared || silence > SHARED_AWAY_AFTER;
             !local_clients.contains_key(&client) && ((is_crowded && has_left) || silence > AWAY_AFTER)
         };
-        self.let_go(clients, is_away);
+        self.disconnect_absent(clients, is_away);
 
         let suspension = ledger.suspension.as_ref().filter(|_| ledger.closure == Closure::Open);
         let halt = suspension.map(|suspension| Reason::Suspended(suspension.failure.why.clone()));
         let halt = halt.or((is_overloaded && ledger.closure == Closure::Open).then_some(Reason::Overloaded));
         // Clients that were not told would complain, and each new source would wait for the same client afresh.
-        let is_braked = self.waits_for_a_client(ctx.now, clients);
+        let is_held_back = self.waits_for_a_client(ctx.now, clients);
         for (&client, local_client) in local_clients.iter_mut() {
             let hello = &local_client.hello;
             if hello.term > term || !hello.is_final(reformed) {
@@ -181,7 +181,7 @@ impl Connections {
                 && channel.admitted
                 && !channel.out_of_step
             {
-                channel.emit(ctx, (term, client), (clients, account), halt.as_ref(), is_braked);
+                channel.emit(ctx, (term, client), (clients, account), halt.as_ref(), is_held_back);
             }
             if let Err(reason) = verdict {
                 let refusal = Refusal { reason, saved_through: hello.saved_through(clients, client) };
@@ -206,7 +206,7 @@ impl Connections {
     }
 
     /// A channel may go only when all that it let through is committed, because the next starts from there.
-    fn let_go(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &ClientChannel) -> bool) {
+    fn disconnect_absent(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &ClientChannel) -> bool) {
         while let Some((&client, channel)) = self.channels.iter_mut().find(|(client, channel)| {
             let has_settled =
                 |it: &Account| channel.taken_through() - self.queue.count(**client) <= it.inputs;
@@ -253,13 +253,13 @@ impl Connections {
                 self.notes.push(Note::Returned(client));
                 ClientChannel::new(now, clients, account)
             });
-            channel.greet(now, hello);
+            channel.on_hello(now, hello);
         } else {
             if account.is_none() && channel.is_none() {
                 self.queue.push_back(Event::Joined { client });
             }
             self.disconnect(client);
-            self.claims.insert(client, Claim { holder: hello.holder, logged: false });
+            self.claims.insert(client, TokenClaim { holder: hello.holder, logged: false });
         }
         Ok(())
     }

@@ -25,14 +25,14 @@ const _: () = assert!(
 /// How long a successor that has no nearer voter goes on using the route. The ground link is the scarce one.
 const LINGER: Duration = Duration::from_secs(5);
 
-pub(super) struct Crossing {
+pub(super) struct CrossingState {
     /// The successor to which the route is open, and since when.
     opened: Option<(HostId, Time)>,
     /// The source before this one if its fence came through the site, and until when that route may be kept.
     came_from: Option<(HostId, Time)>,
 }
 
-impl Crossing {
+impl CrossingState {
     pub fn new(ctx: &Context, fenced_from: Option<HostId>) -> Self {
         let came_from = fenced_from.filter(|&host| ctx.site_route_to(host).is_some());
         Self { opened: None, came_from: came_from.map(|host| (host, ctx.now + LINGER)) }

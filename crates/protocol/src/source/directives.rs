@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
+use super::load::Load;
 use super::pipeline::Pipeline;
-use super::strain::Load;
 use super::{Source, rebuild};
 use crate::context::Context;
 use crate::member::{Member, Requirements, Urgency};
 use crate::wire::{Directive, Duty, MemberMessage};
 
 /// If clients have a backlog, it has shown by this long after they are first served.
-const BACKLOG_SHOWS: Duration = Duration::from_millis(600);
+const BACKLOG_SHOWS_WITHIN: Duration = Duration::from_millis(600);
 /// While a session lacks a steady source or its standby, transfers that are due later than this are postponed.
-const CAN_WAIT: Duration = Duration::from_secs(4);
+const POSTPONE_BEYOND: Duration = Duration::from_secs(4);
 /// The crew is a disk short until a voter has its base, whatever the sky says that it will be needed for.
 const VOTER_BASE_WITHIN: Duration = Duration::from_secs(10);
 
@@ -29,13 +29,13 @@ impl Source {
         let crew = member.consensus.crew();
         let serving_since = self.pipeline.as_ref().and_then(Pipeline::serving_since);
         let is_steady = load != Load::CatchingUp
-            && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS);
+            && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS_WITHIN);
         // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
         let catching_up = self.pipeline.is_some() && !is_steady && !self.is_stopped(ctx, member);
         let is_hot = |host| hot_followers.contains(&host);
-        let is_short_handed = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
+        let is_degraded = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));
         // The founders have nothing to load.
-        let waiting = if is_short_handed && !member.consensus.is_first_term() {
+        let waiting = if is_degraded && !member.consensus.is_first_term() {
             rebuild::waiting(
                 ctx.now,
                 ctx.now.since(self.since),
@@ -64,12 +64,12 @@ impl Source {
                 seed_within = seed_within.min(VOTER_BASE_WITHIN);
             }
             let can_wait = match duty {
-                Duty::Follower => is_short_handed,
+                Duty::Follower => is_degraded,
                 // It would have to replay all of the backlog that is run while its base is on the way.
                 Duty::Successor { standby: false, .. } => catching_up,
                 Duty::Successor { .. } | Duty::Standby => false,
             };
-            if (can_wait && seed_within > CAN_WAIT) || self.placement.must_wait(follower.host()) {
+            if (can_wait && seed_within > POSTPONE_BEYOND) || self.placement.must_wait(follower.host()) {
                 donors.clear();
             }
             let directive = Directive {
@@ -94,7 +94,7 @@ impl Source {
         let donors = if self.pipeline.is_some() { &[][..] } else { &hot_followers };
         let urgency = Urgency { within: Duration::ZERO, vital: true };
         let waits_to_load = waiting.contains(&member.consensus.me);
-        member.keep_up(
+        member.meet_requirements(
             ctx,
             &Requirements { donors, urgency, waits_to_load, trim_through, turn_rate, catching_up, bundle },
         );

@@ -15,7 +15,7 @@ const TOO_SLOW: f32 = statite_sky::BusyShares::HOPELESS;
 const TOO_SLOW_FOR: Duration = Duration::from_millis(1500);
 
 /// The same while the source works off a backlog, for a copy that has never yet reached the log's end.
-const HOPELESS_FOR: Duration = Duration::from_secs(5);
+const NEVER_CAUGHT_UP_FOR: Duration = Duration::from_secs(5);
 /// For this long the log is kept from where a lost member left it, in case its host comes back.
 const RETURN_WITHIN: Duration = Duration::from_secs(8);
 
@@ -38,7 +38,7 @@ pub(super) struct Follower {
     /// Its host has restarted, so this identity will never answer again.
     dead: bool,
     slow_since: Option<Time>,
-    hopeless_since: Option<Time>,
+    never_caught_up_since: Option<Time>,
     pub unserved_since: Option<Time>,
 }
 
@@ -56,7 +56,7 @@ impl Follower {
             log_lag: Duration::ZERO,
             dead: false,
             slow_since: None,
-            hopeless_since: None,
+            never_caught_up_since: None,
             unserved_since: None,
         }
     }
@@ -133,7 +133,7 @@ impl FollowerTracker {
     }
 
     /// Counts a voter as silent from now on, unless it has reported since the election.
-    pub fn end_roll_call(&mut self, now: Time, voter: MemberId) {
+    pub fn stop_waiting_for(&mut self, now: Time, voter: MemberId) {
         if let Some(follower) = self.followers.get_mut(&voter).filter(|it| it.report.is_none()) {
             follower.silent_at = follower.silent_at.min(now);
         }
@@ -194,8 +194,8 @@ impl FollowerTracker {
         }
         let since = |holds: bool, since: Option<Time>| holds.then(|| since.unwrap_or(now));
         follower.slow_since = since(report.load.is_some_and(|load| load >= TOO_SLOW), follower.slow_since);
-        follower.hopeless_since =
-            since(follower.slow_since.is_some() && report.lag.is_none(), follower.hopeless_since);
+        follower.never_caught_up_since =
+            since(follower.slow_since.is_some() && report.lag.is_none(), follower.never_caught_up_since);
         follower.unserved_since = since(report.unserved, follower.unserved_since);
         (follower.report, follower.heard_at, follower.silent_at) = (Some(report), now, now + LOST_AFTER);
     }
@@ -247,13 +247,13 @@ impl FollowerTracker {
         crew.members().filter_map(fetching).collect()
     }
 
-    pub fn excuse_slowness(&mut self) {
+    pub fn reset_slow_timers(&mut self) {
         self.followers.values_mut().for_each(|follower| follower.slow_since = None);
     }
 
-    pub fn excuse_everything(&mut self) {
-        self.excuse_slowness();
-        self.followers.values_mut().for_each(|follower| follower.hopeless_since = None);
+    pub fn reset_all_slow_timers(&mut self) {
+        self.reset_slow_timers();
+        self.followers.values_mut().for_each(|follower| follower.never_caught_up_since = None);
     }
 
     /// Hosts that are present but should be passed over for a while.
@@ -261,7 +261,9 @@ impl FollowerTracker {
         let judge = |follower: &Follower| {
             let report = follower.current(now)?;
             let lasted = |since: Option<Time>, span| since.is_some_and(|since| now.since(since) > span);
-            if lasted(follower.slow_since, TOO_SLOW_FOR) || lasted(follower.hopeless_since, HOPELESS_FOR) {
+            if lasted(follower.slow_since, TOO_SLOW_FOR)
+                || lasted(follower.never_caught_up_since, NEVER_CAUGHT_UP_FOR)
+            {
                 Some(Exclusion::TooSlow)
             } else if report.draining {
                 Some(Exclusion::Declined)

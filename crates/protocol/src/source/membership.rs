@@ -23,9 +23,9 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 /// Changes that can wait do so this long after a fence, while clients settle on the new source.
 const SETTLE: Duration = Duration::from_millis(600);
 /// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
-const RELIEF_WITHIN: Duration = Duration::from_millis(150);
+const HOT_VOTER_WITHIN: Duration = Duration::from_millis(150);
 /// Advice can waver, and dismissing a learner throws away as much of its base as has been sent.
-const SECOND_THOUGHTS: Duration = Duration::from_secs(2);
+const KEEP_UNWANTED_FOR: Duration = Duration::from_secs(2);
 
 struct Invitation {
     since: Time,
@@ -38,7 +38,7 @@ pub(super) struct MembershipManager {
     spare_since: BTreeMap<MemberId, Time>,
     resend_at: Time,
     settled_at: Time,
-    relief_due: Option<Time>,
+    hot_voter_due: Option<Time>,
 }
 
 impl MembershipManager {
@@ -48,7 +48,7 @@ impl MembershipManager {
             spare_since: BTreeMap::new(),
             resend_at: now,
             settled_at: now + SETTLE,
-            relief_due: None,
+            hot_voter_due: None,
         }
     }
 
@@ -61,7 +61,7 @@ impl MembershipManager {
         self.invitations.remove(&host).is_some()
     }
 
-    pub fn reshape(
+    pub fn reconfigure(
         &mut self,
         ctx: &mut Context,
         member: &mut Member,
@@ -82,12 +82,12 @@ impl MembershipManager {
         }
 
         let settling = now < self.settled_at
-            && placement.haste(ctx).is_none()
+            && placement.early_cause(ctx).is_none()
             && placement.is_in_range(ctx.host.id, now);
         if settling && !tracker.iter().any(|(_, follower)| follower.is_lost(now)) {
             return;
         }
-        if self.awaits_relief(ctx, &crew, tracker, placement) {
+        if self.awaits_hot_voter(ctx, &crew, tracker, placement) {
             return;
         }
         let wanted = wanted_hosts(member, tracker, placement);
@@ -95,8 +95,8 @@ impl MembershipManager {
         let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
         self.invite(ctx, member, tracker, placement, &expected);
         let next = swap(now, member, tracker, placement, &wanted)
-            .or_else(|| self.dismiss(ctx, &crew, tracker, placement, &expected));
-        if let Some(next) = next.or_else(|| self.enrol(&crew, &expected)) {
+            .or_else(|| self.remove_learner(ctx, &crew, tracker, placement, &expected));
+        if let Some(next) = next.or_else(|| self.add_learner(&crew, &expected)) {
             self.resend_at = now;
             member.consensus.propose_crew(ctx, next);
         }
@@ -104,7 +104,7 @@ impl MembershipManager {
 
     /// No fence can be sent during a change, which takes several round trips. A voter whose log has only just caught
     /// up with an election's winner counts as hot a moment later, so it is waited for, once.
-    fn awaits_relief(
+    fn awaits_hot_voter(
         &mut self,
         ctx: &Context,
         crew: &Crew,
@@ -119,7 +119,7 @@ impl MembershipManager {
         };
         !placement.is_in_range(ctx.host.id, now)
             && tracker.iter().any(could_serve)
-            && now < *self.relief_due.get_or_insert(now + RELIEF_WITHIN)
+            && now < *self.hot_voter_due.get_or_insert(now + HOT_VOTER_WITHIN)
     }
 
     fn invite(
@@ -206,7 +206,7 @@ impl MembershipManager {
         }
     }
 
-    fn dismiss(
+    fn remove_learner(
         &mut self,
         ctx: &mut Context,
         crew: &Crew,
@@ -216,18 +216,21 @@ impl MembershipManager {
     ) -> Option<Crew> {
         let now = ctx.now;
         // While clients wait, whichever host in range is hot first will serve, whatever the advice.
-        let is_stranded = !placement.is_in_range(ctx.host.id, now);
-        let is_of_use = |host| wanted.contains(&host) || (is_stranded && placement.is_in_range(host, now));
+        let is_out_of_range = !placement.is_in_range(ctx.host.id, now);
+        let is_of_use =
+            |host| wanted.contains(&host) || (is_out_of_range && placement.is_in_range(host, now));
         let spare = crew.learners.iter().filter(|learner| !is_of_use(learner.host()));
         self.spare_since = spare.map(|&it| (it, self.spare_since.get(&it).copied().unwrap_or(now))).collect();
 
-        let is_in_the_way = crew.learners.len() >= MAX_LEARNERS && !self.invitations.is_empty();
-        let has_had_its_time = |learner: &MemberId| {
-            let must_go = is_in_the_way || placement.is_excluded(learner.host());
-            self.spare_since.get(learner).is_some_and(|&since| must_go || now.since(since) > SECOND_THOUGHTS)
+        let blocks_invitation = crew.learners.len() >= MAX_LEARNERS && !self.invitations.is_empty();
+        let has_waited_enough = |learner: &MemberId| {
+            let must_go = blocks_invitation || placement.is_excluded(learner.host());
+            self.spare_since
+                .get(learner)
+                .is_some_and(|&since| must_go || now.since(since) > KEEP_UNWANTED_FOR)
         };
         let useless = |(member, follower): &(MemberId, &Follower)| {
-            crew.learners.contains(member) && (follower.is_lost(now) || has_had_its_time(member))
+            crew.learners.contains(member) && (follower.is_lost(now) || has_waited_enough(member))
         };
         let (learner, follower) = tracker.iter().find(useless)?;
         if follower.is_missing(now) {
@@ -239,7 +242,7 @@ impl MembershipManager {
     }
 
     /// Each takes a commit, so the most needed goes first.
-    fn enrol(&mut self, crew: &Crew, wanted: &[HostId]) -> Option<Crew> {
+    fn add_learner(&mut self, crew: &Crew, wanted: &[HostId]) -> Option<Crew> {
         let is_new = |member: &MemberId| !crew.contains(*member) && crew.learners.len() < MAX_LEARNERS;
         let learner = wanted.iter().filter_map(|host| self.invitations.get(host)?.accepted).find(is_new)?;
         self.invitations.remove(&learner.host());

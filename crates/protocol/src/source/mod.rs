@@ -12,6 +12,7 @@ mod effects;
 mod follower_tracker;
 mod handover;
 mod hello;
+mod load;
 mod log_paths;
 mod membership;
 mod operator;
@@ -22,7 +23,6 @@ mod placement;
 mod queue;
 mod rebuild;
 mod review;
-mod strain;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -32,17 +32,17 @@ use std::time::Duration;
 
 use statite_sky::Advice;
 
-use self::crossing::Crossing;
+use self::crossing::CrossingState;
 use self::demand::Demand;
 use self::follower_tracker::FollowerTracker;
 pub(crate) use self::handover::{Departure, Handover};
+use self::load::LoadMonitor;
 use self::log_paths::LogPaths;
 use self::membership::MembershipManager;
 use self::overload::Overload;
 use self::pacer::Pacer;
 use self::pipeline::Pipeline;
 use self::placement::Placement;
-use self::strain::Strain;
 use self::upgrade::Upgrader;
 use crate::context::Context;
 use crate::member::{Member, Sending, Work};
@@ -70,8 +70,8 @@ pub(crate) struct Source {
     tracker: FollowerTracker,
     placement: Placement,
     membership: MembershipManager,
-    crossing: Crossing,
-    strain: Strain,
+    crossing: CrossingState,
+    load_monitor: LoadMonitor,
     pacer: Pacer,
     demand: Demand,
     overload: Overload,
@@ -88,10 +88,10 @@ pub(crate) struct Source {
     /// The session was already closed when this source took over.
     inherits_close: bool,
     directive_at: Time,
-    unhurried: Vec<MemberId>,
+    deferred: Vec<MemberId>,
     log_paths: LogPaths,
     /// Something has changed that may call for a fence or a change of crew.
-    review: bool,
+    needs_review: bool,
 }
 
 impl Source {
@@ -112,8 +112,8 @@ impl Source {
             },
             placement: Placement::new(ctx.now, fenced_from.is_some()),
             membership: MembershipManager::new(ctx.now),
-            crossing: Crossing::new(ctx, fenced_from),
-            strain: Strain::new(ctx.now),
+            crossing: CrossingState::new(ctx, fenced_from),
+            load_monitor: LoadMonitor::new(ctx.now),
             pacer: Pacer::default(),
             demand: Demand::default(),
             overload: Overload::default(),
@@ -127,9 +127,9 @@ impl Source {
             lingers: true,
             inherits_close: member.consensus.knows_closed(),
             directive_at: ctx.now,
-            unhurried: Vec::new(),
+            deferred: Vec::new(),
             log_paths: LogPaths::default(),
-            review: true,
+            needs_review: true,
         }
     }
 
@@ -159,7 +159,7 @@ impl Source {
         // here once the copy has been built again.
         if is_spoiled {
             member.drop_copy(ctx);
-            self.drop_service(member);
+            self.drop_pipeline(member);
         }
         if let Some(note) = unfinished {
             self.on_unfinished_turn(ctx, note);
@@ -167,7 +167,7 @@ impl Source {
     }
 
     fn on_unfinished_turn(&mut self, ctx: &mut Context, note: Note) {
-        self.review = true;
+        self.needs_review = true;
         let (failure, blamed, suspends) = match note {
             Note::Failed { failure, suspends } => (failure, true, suspends),
             Note::Attempted { failure, .. } => (failure, false, false),
@@ -199,17 +199,17 @@ impl Source {
     pub fn on_advice(&mut self, ctx: &mut Context, member: &Member, mut advice: Advice) {
         ctx.host.bookings.book(ctx.now, std::mem::take(&mut advice.booking), member.consensus.crew().hosts());
         self.placement.on_advice(ctx, advice);
-        self.review = true;
+        self.needs_review = true;
     }
 
     pub fn on_report(&mut self, now: Time, from: MemberId, report: Report) {
         self.pacer.on_round_trip(now, from, now.since(report.echo));
         self.tracker.on_report(now, from, report);
-        self.review = true;
+        self.needs_review = true;
     }
 
-    pub fn review(&mut self) {
-        self.review = true;
+    pub fn request_review(&mut self) {
+        self.needs_review = true;
     }
 
     /// Takes what the copy did in the last `span`, throughout which the host had this speed.
@@ -225,7 +225,7 @@ impl Source {
             self.tracker.host_is_back_as(now, member);
             self.placement.on_accept(now, from);
             self.membership.on_accept(member);
-            self.review = true;
+            self.needs_review = true;
         }
     }
 
@@ -266,7 +266,7 @@ impl Source {
     }
 
     pub fn sending(&self) -> Sending<'_> {
-        Sending { unhurried: &self.unhurried, indirect: &self.log_paths.indirect }
+        Sending { deferred: &self.deferred, indirect: &self.log_paths.indirect }
     }
 
     /// Inputs that were received and not run, for the successor.
@@ -274,14 +274,14 @@ impl Source {
         self.pipeline.map_or_else(Vec::new, Pipeline::into_unrun_inputs)
     }
 
-    fn drop_service(&mut self, member: &Member) {
+    fn drop_pipeline(&mut self, member: &Member) {
         (self.pipeline, self.inherited) = (None, member.consensus.end().index);
     }
 
     /// Opens the service if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
         if self.pipeline.as_ref().is_some_and(|pipeline| !member.has_copy(pipeline.copy)) {
-            self.drop_service(member);
+            self.drop_pipeline(member);
         }
         if self.pipeline.is_none()
             && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
@@ -299,8 +299,8 @@ impl Source {
         handover: &mut Handover,
         tick: bool,
     ) -> Option<Departure> {
-        if tick || self.review {
-            self.look_around(ctx, member);
+        if tick || self.needs_review {
+            self.review(ctx, member);
         }
         let in_range = self.placement.is_in_range(ctx.host.id, ctx.now);
         if let Some(pipeline) = self.pipeline.as_mut().filter(|_| in_range) {
@@ -311,19 +311,19 @@ impl Source {
         }
 
         // A batch's position is chosen before it runs, so nothing else is logged until all have run.
-        self.review |= tick || handover.is_about_to_stop();
+        self.needs_review |= tick || handover.is_about_to_stop();
         let is_running = self.pipeline.as_ref().is_some_and(Pipeline::is_running);
-        if !member.consensus.is_leader() || (is_running && self.review) {
+        if !member.consensus.is_leader() || (is_running && self.needs_review) {
             return None;
         }
-        if std::mem::take(&mut self.review) {
+        if std::mem::take(&mut self.needs_review) {
             let (now, tracker, placement) = (ctx.now, &self.tracker, &self.placement);
             let is_prepared = self.crossing.is_prepared(now, member, tracker, placement);
             handover.consider(ctx, member, tracker, placement, self.pipeline.as_ref(), is_prepared);
             handover
                 .swap_at_fence(ctx, member, |member, to| crossing::swap(now, member, tracker, placement, to));
             if !handover.is_stopping() && !handover.is_about_to_stop() {
-                self.membership.reshape(ctx, member, &mut self.tracker, &mut self.placement);
+                self.membership.reconfigure(ctx, member, &mut self.tracker, &mut self.placement);
                 member.advance(ctx, true);
             }
         }

@@ -236,7 +236,8 @@ impl Pipeline {
         // Notes apply after an entry's turns, which would still be judged by the failures that a resumption forgives.
         let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
         let runs_turns =
-            self.connections.brake(ctx.now, &committed.clients, copy.unreleased_weight()) && is_serving;
+            self.connections.apply_back_pressure(ctx.now, &committed.clients, copy.unreleased_weight())
+                && is_serving;
         if !ctx.is_due(pacer.poll(ctx.now, runs_turns && self.connections.has_backlog(ctx.now))) {
             self.connections.hold_backlogs(ctx.now);
         }
@@ -363,7 +364,7 @@ impl Pipeline {
         if ledger.vouched < reformed {
             refuse_unconfirmed(ctx, term, ledger, local_clients);
             let seen = self.confirm(ctx, (term, lease), ledger, local_clients);
-            return consensus.exceed(seen);
+            return consensus.step_down_beyond(seen);
         }
         let since = *self.serving_since.get_or_insert(ctx.now);
         if ledger.closure != Closure::Closed && ledger.owes_effects() {

@@ -79,7 +79,7 @@ impl Placement {
         }
     }
 
-    pub fn forgive(&mut self, reason: Exclusion) {
+    pub fn clear_exclusions(&mut self, reason: Exclusion) {
         self.excluded.retain(|_, &mut (why, _)| why != reason);
     }
 
@@ -125,7 +125,7 @@ impl Placement {
     }
 
     /// Why the source wants to leave before its window makes it, if it does.
-    pub fn haste(&self, ctx: &Context) -> Option<MoveCause> {
+    pub fn early_cause(&self, ctx: &Context) -> Option<MoveCause> {
         if self.request.is_some() {
             Some(MoveCause::Operator)
         } else if ctx.host.draining {
@@ -141,7 +141,7 @@ impl Placement {
         member: &Member,
         tracker: &FollowerTracker,
         tenure: Duration,
-        is_outrun: bool,
+        is_saturated: bool,
     ) {
         let me = ctx.host.id;
         self.excluded.retain(|_, &mut (_, until)| ctx.now < until);
@@ -173,7 +173,7 @@ impl Placement {
             log_bytes_per_second: self.log_bytes_per_second.unwrap_or_default() as u64,
             bookings: ctx.host.bookings.view(ctx.now),
             avoid,
-            busy: self.candidates.shares(ctx, member.needs(), tracker, is_outrun),
+            busy: self.candidates.shares(ctx, member.needs(), tracker, is_saturated),
             pinned: self.request.and_then(|(to, _)| to),
         };
         ctx.act(Action::Plan { session: ctx.session, situation });
@@ -212,7 +212,7 @@ impl Placement {
     }
 
     /// The next move, if it is to a host that can run the session.
-    pub fn relief(&self, now: Time) -> Option<Move> {
+    pub fn next_capable(&self, now: Time) -> Option<Move> {
         self.next(now).filter(|next| !self.candidates.is_hopeless(next.to))
     }
 

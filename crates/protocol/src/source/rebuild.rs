@@ -14,9 +14,9 @@ use crate::member::Member;
 use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
-const LOST_AFTER_ELECTION: Duration = Duration::from_millis(200);
+const REPORTS_WITHIN: Duration = Duration::from_millis(200);
 /// Nobody waits longer than this for each of those ahead, whose disks may be slow or damaged.
-const TIMEOUT: Duration = Duration::from_secs(4);
+const LOAD_WITHIN: Duration = Duration::from_secs(4);
 /// A host with this much of its window left can load, serve and hand on.
 const LONG_ENOUGH: Duration = Duration::from_secs(10);
 
@@ -29,21 +29,21 @@ pub(super) fn waiting(
     tracker: &FollowerTracker,
     placement: &Placement,
 ) -> Vec<MemberId> {
-    if waited > TIMEOUT * (1 + u32::from(is_steady)) {
+    if waited > LOAD_WITHIN * (1 + u32::from(is_steady)) {
         return Vec::new();
     }
     let crew = member.consensus.crew();
     let mut bases = tracker.bases(member);
-    if waited < LOST_AFTER_ELECTION && bases.len() < crew.voters.len() {
+    if waited < REPORTS_WITHIN && bases.len() < crew.voters.len() {
         return crew.members().collect();
     }
     let window = |holder: MemberId| placement.window(holder.host(), now);
     bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
-    let holders = || bases.iter().map(|&(holder, _)| (holder, stage(now, holder, member, tracker)));
+    let holders = || bases.iter().map(|&(holder, _)| (holder, state(now, holder, member, tracker)));
 
     let in_range =
-        |wanted| holders().filter(|&(holder, stage)| stage == wanted && !window(holder).is_zero()).count();
-    let has_standby = in_range(Stage::Hot) > 1;
+        |wanted| holders().filter(|&(holder, state)| state == wanted && !window(holder).is_zero()).count();
+    let has_standby = in_range(CopyState::Hot) > 1;
     if is_steady && has_standby {
         return Vec::new();
     }
@@ -51,31 +51,32 @@ pub(super) fn waiting(
         tracker.get(holder).is_none_or(|it| it.is_hot(now) && member.consensus.can_fence_with(holder))
     };
     let can_serve = holders()
-        .any(|(holder, stage)| stage == Stage::Hot && window(holder) >= LONG_ENOUGH && can_lead(holder));
-    let one_may_begin = in_range(Stage::Cold) == 0 && !has_standby && (is_steady || !can_serve);
-    let unloaded = holders().filter(|&(_, stage)| stage == Stage::Unloaded);
+        .any(|(holder, state)| state == CopyState::Hot && window(holder) >= LONG_ENOUGH && can_lead(holder));
+    let one_may_begin = in_range(CopyState::Cold) == 0 && !has_standby && (is_steady || !can_serve);
+    let unloaded = holders().filter(|&(_, state)| state == CopyState::Unloaded);
     let voters = unloaded.skip(usize::from(one_may_begin)).map(|(holder, _)| holder);
     // A learner may have kept a base too. It can serve sooner only if no voter is in range.
-    let none_is_hot_yet = in_range(Stage::Hot) == 0 && in_range(Stage::Cold) + in_range(Stage::Unloaded) > 0;
+    let none_is_hot_yet =
+        in_range(CopyState::Hot) == 0 && in_range(CopyState::Cold) + in_range(CopyState::Unloaded) > 0;
     voters.chain(crew.learners.iter().copied().filter(|_| none_is_hot_yet)).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum CopyState {
     Unloaded,
     Cold,
     Hot,
 }
 
-fn stage(now: Time, holder: MemberId, member: &Member, tracker: &FollowerTracker) -> Stage {
+fn state(now: Time, holder: MemberId, member: &Member, tracker: &FollowerTracker) -> CopyState {
     let (has_copy, lag) = match tracker.get(holder) {
         Some(follower) => follower.current(now).map_or((false, None), |report| (report.has_copy, report.lag)),
         None => (member.copy().is_some(), member.lag(now)),
     };
     // A copy has a lag once it has reached the end of the log, though a backlog may since have outrun it.
     match (has_copy, lag) {
-        (false, _) => Stage::Unloaded,
-        (true, None) => Stage::Cold,
-        (true, Some(_)) => Stage::Hot,
+        (false, _) => CopyState::Unloaded,
+        (true, None) => CopyState::Cold,
+        (true, Some(_)) => CopyState::Hot,
     }
 }

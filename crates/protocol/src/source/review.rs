@@ -5,7 +5,7 @@ use std::time::Duration;
 use statite_sky::Move;
 
 use super::Source;
-use super::strain::{Load, Strain};
+use super::load::{Load, LoadMonitor};
 use crate::Exclusion;
 use crate::context::Context;
 use crate::member::Member;
@@ -15,50 +15,50 @@ use crate::timing::DIRECTIVE_INTERVAL;
 const SLOW_DISK_FOR: Duration = Duration::from_secs(5);
 
 impl Source {
-    pub(super) fn look_around(&mut self, ctx: &mut Context, member: &mut Member) {
+    pub(super) fn review(&mut self, ctx: &mut Context, member: &mut Member) {
         self.tracker.observe(ctx.now, &member.consensus);
         let backlog = self.pipeline.as_ref().and_then(|pipeline| pipeline.backlog(member));
         let usual_rate = Some(member.needs().turn_rate).filter(|&rate| rate > 0.0);
         let is_gaining =
             member.copy().zip(usual_rate).is_some_and(|(copy, usual)| copy.meter.turn_rate > usual);
-        let load = self.strain.observe(ctx.now, backlog, is_gaining);
+        let load = self.load_monitor.observe(ctx.now, backlog, is_gaining);
         let load = if self.pacer.is_pacing() && load == Load::Ordinary { Load::CatchingUp } else { load };
         // A slow host in range serves better than a fast one out of it.
-        let is_stranded = self.is_out_of_range(ctx);
+        let is_out_of_range = self.is_out_of_range(ctx);
         let is_committed = member.copy().is_some_and(|copy| copy.is_idle() && copy.unreleased_entries() == 0);
         self.overload.observe(ctx.now, member.is_paused, self.may_leave_now(ctx), is_committed);
         let is_overloaded = member.is_paused;
         let load = if is_overloaded { Load::Ordinary } else { load };
         self.demand.observe(Some(load).filter(|_| !self.is_stopped(ctx, member)));
-        if is_stranded || is_overloaded {
-            self.strain = Strain::new(ctx.now);
+        if is_out_of_range || is_overloaded {
+            self.load_monitor = LoadMonitor::new(ctx.now);
         }
-        if is_stranded {
-            self.placement.forgive(Exclusion::TooSlow);
+        if is_out_of_range {
+            self.placement.clear_exclusions(Exclusion::TooSlow);
             // Clients cannot wait to see whether the last source has come back since the election.
-            self.predecessor.take().into_iter().for_each(|it| self.tracker.end_roll_call(ctx.now, it));
+            self.predecessor.take().into_iter().for_each(|it| self.tracker.stop_waiting_for(ctx.now, it));
         }
-        self.pass_over_slow_disks(ctx, is_stranded);
+        self.pass_over_slow_disks(ctx, is_out_of_range);
         if self.is_stopped(ctx, member) {
-            self.tracker.excuse_everything();
+            self.tracker.reset_all_slow_timers();
         } else if load == Load::CatchingUp {
             // It runs turns faster than they arrive, which is no fair test of the others.
-            self.tracker.excuse_slowness();
+            self.tracker.reset_slow_timers();
         }
         for (host, why) in self.tracker.unfit_hosts(ctx.now) {
             self.placement.exclude(ctx, host, why);
         }
-        let is_outrun = load == Load::Outrun || is_overloaded;
-        if is_outrun || ctx.now < self.turns_wait_until {
+        let is_saturated = load == Load::Saturated || is_overloaded;
+        if is_saturated || ctx.now < self.turns_wait_until {
             self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
         }
-        self.placement.ask_if_due(ctx, member, &self.tracker, ctx.now.since(self.since), is_outrun);
+        self.placement.ask_if_due(ctx, member, &self.tracker, ctx.now.since(self.since), is_saturated);
         self.crossing.advance(ctx, member, &self.tracker, &self.placement);
         // A change of voters or of source changes whom clients wait on.
         let crew = member.consensus.log().newest_crew();
         let is_settled = !crew.is_joint() && !self.placement.is_fence_near(ctx.now);
         let is_prompt = |member| self.tracker.is_prompt(member, crew, ctx.host.settings.prompt_within);
-        self.unhurried = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
+        self.deferred = crew.members().filter(|&it| is_settled && !is_prompt(it)).collect();
         let advised = if self.crossing.is_open() { &[] } else { self.placement.log_paths() };
         self.log_paths.choose(ctx.now, &mut self.tracker, crew, advised);
         if self.placement.has_advice() && ctx.now >= self.directive_at {
@@ -72,13 +72,13 @@ impl Source {
         let is_ready =
             |next: Move| next.after.is_zero() && self.tracker.hot_hosts(ctx.now).contains(&next.to);
         !self.placement.has_advice_avoiding(ctx.host.id)
-            || self.placement.relief(ctx.now).is_some_and(is_ready)
+            || self.placement.next_capable(ctx.now).is_some_and(is_ready)
     }
 
     /// A host whose syncs are slow is never hot, and so can neither stand by nor take over. It is kept if no other
     /// is in range, and if this host's disk is slow too, since the others' may well be.
-    fn pass_over_slow_disks(&mut self, ctx: &mut Context, is_stranded: bool) {
-        let tolerated = if is_stranded { Duration::ZERO } else { SLOW_DISK_FOR };
+    fn pass_over_slow_disks(&mut self, ctx: &mut Context, is_out_of_range: bool) {
+        let tolerated = if is_out_of_range { Duration::ZERO } else { SLOW_DISK_FOR };
         for (member, follower) in self.tracker.iter() {
             if follower.current(ctx.now).is_some_and(|report| report.slow_disk_for > tolerated)
                 && ctx.host.sync_times.slow_for(ctx.now).is_zero()

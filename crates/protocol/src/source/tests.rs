@@ -36,7 +36,7 @@ impl Harness {
 
     fn connected() -> Self {
         let mut this = Self::new();
-        this.greet(hello());
+        this.on_hello(hello());
         this.ledger.then(Step::Joined(CLIENT));
         this.connections.pop();
         this.commit();
@@ -66,7 +66,7 @@ impl Harness {
         self.actions().into_iter().map(emit).collect()
     }
 
-    fn greet(&mut self, hello: Hello) -> Vec<Emit> {
+    fn on_hello(&mut self, hello: Hello) -> Vec<Emit> {
         self.local_clients.insert(
             CLIENT,
             LocalClient { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
@@ -91,13 +91,13 @@ impl Harness {
 
     /// Whether the next input is taken, if it is this long.
     fn takes(&mut self, length: usize) -> bool {
-        let (before, next) = (self.connections.waiting(), self.greet(hello())[0].inputs.through.next());
+        let (before, next) = (self.connections.waiting(), self.on_hello(hello())[0].inputs.through.next());
         self.receive(next.0, vec![vec![0; length].into()], (0, 0));
         self.connections.waiting() > before
     }
 
     fn is_congested(&mut self) -> bool {
-        self.greet(hello())[0].congested
+        self.on_hello(hello())[0].congested
     }
 
     fn has_notes(&self) -> Option<bool> {
@@ -105,14 +105,14 @@ impl Harness {
     }
 
     fn may_run_turns(&mut self, uncommitted: usize) -> bool {
-        self.connections.brake(ms(self.now), &self.ledger.clients, uncommitted)
+        self.connections.apply_back_pressure(ms(self.now), &self.ledger.clients, uncommitted)
     }
 }
 
 #[test]
 fn a_claim_is_logged_once_after_its_client_has_joined_and_is_served_only_when_committed() {
     let mut it = Harness::new();
-    assert_eq!(it.greet(hello()), []);
+    assert_eq!(it.on_hello(hello()), []);
     assert_eq!((it.has_notes(), it.commit()), (None, vec![]));
     assert_eq!(it.connections.pop(), Some(Event::Joined { client: CLIENT }));
     it.ledger.then(Step::Joined(CLIENT));
@@ -120,7 +120,7 @@ fn a_claim_is_logged_once_after_its_client_has_joined_and_is_served_only_when_co
     let mut notes = Vec::new();
     for _ in 0..2 {
         it.connections.take_notes(&it.ledger.clients, &mut notes);
-        assert_eq!((it.greet(hello()), it.has_notes()), (vec![], None));
+        assert_eq!((it.on_hello(hello()), it.has_notes()), (vec![], None));
     }
     assert_eq!(notes, [Note::Claimed(CLIENT, Box::new(HOLDER))]);
     it.ledger.noting(notes.remove(0));
@@ -131,7 +131,7 @@ fn a_claim_is_logged_once_after_its_client_has_joined_and_is_served_only_when_co
 fn the_app_hears_of_a_client_once_even_if_another_process_comes_while_it_is_away() {
     let mut it = Harness::connected();
     it.connections.disconnect(CLIENT);
-    it.greet(Hello { holder: Holder { nonce: 8, generation: 2 }, ..hello() });
+    it.on_hello(Hello { holder: Holder { nonce: 8, generation: 2 }, ..hello() });
     assert_eq!(it.connections.pop(), None);
 }
 
@@ -143,7 +143,7 @@ fn a_hello_from_a_later_term_or_from_before_a_recovery_is_not_answered() {
     {
         let mut it = Harness::connected();
         it.reformed = Term(3);
-        let answers = it.greet(Hello { term: Term(term), recovery: Term(recovery), ..hello() });
+        let answers = it.on_hello(Hello { term: Term(term), recovery: Term(recovery), ..hello() });
         assert_eq!(answers.len(), usize::from(is_answered));
     }
 }
@@ -173,7 +173,7 @@ fn a_silent_client_is_away_after_two_seconds_once_all_of_its_inputs_that_ran_are
 }
 
 #[test]
-fn a_client_is_held_back_just_past_the_brake_and_its_confirmation_is_then_urgent() {
+fn a_client_is_held_back_just_past_its_limit_and_its_confirmation_is_then_urgent() {
     let mut it = Harness::connected();
     it.ledger.weigh_down(Some(CLIENT.0), HOLD_CLIENT_BYTES);
     assert!(!it.is_congested() && it.takes(1));
@@ -201,7 +201,7 @@ fn every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt() {
     it.ledger.output(Some(CLIENT), b"");
     it.serve();
     it.now = 999;
-    it.greet(hello());
+    it.on_hello(hello());
     assert!(!it.may_run_turns(0));
     it.now = 1000;
     assert!(it.may_run_turns(0), "it has left the first output unconfirmed for a second");
@@ -212,7 +212,7 @@ fn every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt() {
     it.serve();
     it.now = 2500;
     assert!(it.may_run_turns(0), "it has fallen silent");
-    it.greet(Hello { outputs: Seq(2), ..hello() });
+    it.on_hello(Hello { outputs: Seq(2), ..hello() });
     assert!(!it.may_run_turns(0), "it has confirmed all that was sent");
 }
 
@@ -255,7 +255,7 @@ fn a_failure_is_repeated_until_the_client_shows_that_it_knows() {
     it.ledger.then(Step::Took(CLIENT, [0; 4]));
     it.ledger.fail(Event::Input { client: CLIENT, payload: Bytes::new() }, "why", false);
     let told =
-        [0, 0, 1, 0].map(|saved| it.greet(Hello { acknowledged: Seq(saved), ..hello() })[0].failed.len());
+        [0, 0, 1, 0].map(|saved| it.on_hello(Hello { acknowledged: Seq(saved), ..hello() })[0].failed.len());
     assert_eq!(told, [1, 1, 0, 0]);
 }
 
@@ -266,7 +266,7 @@ fn a_hello_has_outputs_sent_again_only_if_it_lacks_some_that_were_reported() {
     it.serve();
     it.receive(1, Vec::new(), (3, 1));
     let resent =
-        [4, 3, 2].map(|outputs| it.greet(Hello { outputs: Seq(outputs), ..hello() })[0].outputs.len());
+        [4, 3, 2].map(|outputs| it.on_hello(Hello { outputs: Seq(outputs), ..hello() })[0].outputs.len());
     assert_eq!(resent, [0, 0, 2]);
 }
 
@@ -282,7 +282,7 @@ fn a_hello_keeps_the_inputs_that_wait_behind_a_hole() {
 fn only_on_a_lossy_link_does_an_output_go_again_with_the_next() {
     for lossy in [false, true] {
         let mut it = Harness::connected();
-        it.greet(Hello { lossy, ..hello() });
+        it.on_hello(Hello { lossy, ..hello() });
         let sent = [true, false, true].map(|has_output| {
             if has_output {
                 it.ledger.output(Some(CLIENT), b"output");

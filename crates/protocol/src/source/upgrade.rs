@@ -15,7 +15,7 @@ const REQUEST_LIFE: Duration = Duration::from_secs(3);
 /// An earlier failure to load the bundle may be from before the operator gave it to this host.
 const LOAD_WITHIN: Duration = Duration::from_secs(2);
 /// A member that is not ready goes cold while it compiles, so it is waited for this long beyond the majority.
-const STRAGGLERS: Duration = Duration::from_secs(2);
+const WAIT_FOR_MINORITY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Upgrader {
@@ -73,7 +73,7 @@ impl Upgrader {
         *since = is_safe.then(|| since.unwrap_or(now));
         let mut present = tracker.iter().filter(|(_, follower)| !follower.is_lost(now));
         let all_are_ready = present.all(|(other, _)| holds(now, member, tracker, other, bundle));
-        (all_are_ready || now.since((*since)?) >= STRAGGLERS).then_some(bundle).filter(|_| is_safe)
+        (all_are_ready || now.since((*since)?) >= WAIT_FOR_MINORITY).then_some(bundle).filter(|_| is_safe)
     }
 
     /// Whether a former member's bundles are no longer needed. While a request is pending, members report its

@@ -149,7 +149,7 @@ fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
 /// A confirmation usually rides on the next input or hello, and on the next entry. Here none is coming, and
 /// the simulator once found a client unserved for the 300 ms that those waits can add.
 #[test]
-fn a_confirmation_that_releases_the_brake_is_sent_and_logged_at_once() {
+fn a_confirmation_that_ends_back_pressure_is_sent_and_logged_at_once() {
     // One of these falls just after a hello.
     for delay in [1000, 1050] {
         let mut stage = Stage::without_clients();

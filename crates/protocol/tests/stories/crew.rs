@@ -35,7 +35,7 @@ fn a_removed_member_votes_until_the_new_voters_have_applied_its_removal() {
         stage.noticed(0, |notice| matches!(notice, Notice::CrewProposed(_)))
     });
     // From here on, nobody learns of any commit.
-    stage.meddle(|from, _, body| match body {
+    stage.intercept(|from, _, body| match body {
         PeerBody::Member { message: MemberMessage::Raft(_), .. } if from == 0 => Fate::Lose,
         _ => Fate::Deliver,
     });

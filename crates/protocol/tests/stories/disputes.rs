@@ -238,7 +238,7 @@ fn leave_the_founders(stage: &mut Stage) {
 }
 
 fn partition_the_founders(stage: &mut Stage) {
-    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
 }
 
 /// Reconnects a client that was cut off. The session must still hold all that it saw.

@@ -62,7 +62,7 @@ fn nothing_is_acknowledged_until_a_second_disk_has_it() {
 #[test]
 fn the_old_source_is_silent_from_the_fence_on() {
     let mut stage = Stage::serving();
-    stage.meddle(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
+    stage.intercept(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
     stage.wanted_source = Some(1);
     stage.run_until("host 0 has fenced", fenced);
     let emitted = stage.emissions.len();
@@ -92,7 +92,7 @@ fn a_fence_waits_for_the_successors_disk() {
 #[test]
 fn a_fence_that_arrives_after_an_election_does_nothing() {
     let mut stage = Stage::serving();
-    stage.meddle(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
+    stage.intercept(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
     stage.wanted_source = Some(1);
     stage.run_until("host 0 has fenced", fenced);
     stage.wanted_source = None;
@@ -157,7 +157,7 @@ fn a_deposed_sources_copy_is_rebuilt() {
 fn a_winner_that_is_not_hot_fences_on_to_one_that_is() {
     let mut stage = Stage::serving();
     stage.hosts[2].copy_stalled = true;
-    stage.meddle(|from, to, _| if (from, to) == (0, 1) { Fate::Lose } else { Fate::Deliver });
+    stage.intercept(|from, to, _| if (from, to) == (0, 1) { Fate::Lose } else { Fate::Deliver });
     stage.run(100);
     stage.kill(0);
     stage.expect_service();

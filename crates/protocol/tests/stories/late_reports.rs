@@ -49,12 +49,12 @@ fn a_copy_whose_reports_are_wrongly_numbered_is_discarded() {
 }
 
 /// Either way, the host must go on to serve the right outputs.
-fn keeps_its_copy_after(meddle: impl FnOnce(&mut [(Duration, Input)])) -> bool {
+fn keeps_its_copy_after(intercept: impl FnOnce(&mut [(Duration, Input)])) -> bool {
     let mut stage = Stage::serving();
     let copy = stage.hosts[1].copy_id;
     stage.hosts[1].turn_cost = Duration::from_millis(5);
     stage.run_until("two reports are on their way", |stage| stage.hosts[1].reports.len() == 2);
-    meddle(stage.hosts[1].reports.make_contiguous());
+    intercept(stage.hosts[1].reports.make_contiguous());
     stage.hosts[1].turn_cost = Duration::ZERO;
     stage.wanted_source = Some(1);
     stage.run_until("host 1 leads", |stage| stage.source() == Some(1));

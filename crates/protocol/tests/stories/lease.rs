@@ -17,7 +17,7 @@ use crate::stage::{Fate, Stage, is_raft};
 fn with_host_1_a_term_ahead(mut stage: Stage) -> Stage {
     stage.client_idle = true;
     stage.run(300);
-    stage.meddle(|from, to, body| match (from, to) {
+    stage.intercept(|from, to, body| match (from, to) {
         (1, 2) if is_raft(body, MsgRequestVote) => Fate::Lose,
         (0, 1) | (1, 0) => Fate::Lose,
         (2, 1) if is_raft(body, MsgRequestPreVote) => Fate::Hold,

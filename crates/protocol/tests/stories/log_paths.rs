@@ -22,7 +22,7 @@ fn indirect(path: LogPath) -> Stage {
 fn hops(stage: &mut Stage) -> Vec<(usize, usize)> {
     let counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
     let counter = counts.clone();
-    stage.meddle(move |from, to, body| {
+    stage.intercept(move |from, to, body| {
         *counter.borrow_mut().entry((from, to)).or_default() += match body {
             PeerBody::Member { message: MemberMessage::Raft(append), .. } => append.entries.len(),
             PeerBody::Forwarded(forwarded) => forwarded.append.entries.len(),

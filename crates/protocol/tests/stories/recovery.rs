@@ -92,7 +92,7 @@ fn a_tombstone_stops_old_disks_from_resurrecting_a_session() {
     stage.run_until("the founders have retired", |stage| {
         (0..3).all(|host| stage.hosts[host].disk.is_retired())
     });
-    stage.meddle(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     stage.restart_with(0, zero);
     stage.restart_with(1, one);
     stage.run(5000);

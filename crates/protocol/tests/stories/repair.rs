@@ -47,7 +47,7 @@ fn a_silent_host_is_taken_back_as_soon_as_it_answers() {
 #[test]
 fn a_host_that_answers_only_invitations_is_taken_back_early_only_once() {
     let mut stage = replacing_host_2(|stage| {
-        stage.meddle(|from, _, body| match body {
+        stage.intercept(|from, _, body| match body {
             PeerBody::Member { .. } if from == 2 => Fate::Lose,
             _ => Fate::Deliver,
         })
@@ -77,7 +77,9 @@ fn a_source_that_cannot_serve_fences_to_a_voter_that_has_just_caught_up_before_i
     (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
     stage.run(1000);
     (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], vec![1]);
-    stage.meddle(|_, to, body| if to == 2 && is_raft(body, MsgAppend) { Fate::Lose } else { Fate::Deliver });
+    stage.intercept(
+        |_, to, body| if to == 2 && is_raft(body, MsgAppend) { Fate::Lose } else { Fate::Deliver },
+    );
     stage.run(50);
     stage.kill(0);
     stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
@@ -138,7 +140,7 @@ fn a_second_process_with_its_token_does_not_hide_a_clients_complaint() {
 fn next_directive(stage: &mut Stage, host: usize) -> Directive {
     let latest = Rc::new(RefCell::new(None));
     let seen = latest.clone();
-    stage.meddle(move |_, to, body| {
+    stage.intercept(move |_, to, body| {
         if let (true, PeerBody::Member { message: MemberMessage::Directive(directive), .. }) =
             (to == host, body)
         {
@@ -181,7 +183,7 @@ fn a_live_voter_is_not_swapped_out_beside_one_that_has_fallen_silent() {
         stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
         stage.kill(2);
         // Host 3 is ready before host 2 counts as lost, or else once host 1 does too.
-        stage.meddle(move |from, to, body| match (from, to) {
+        stage.intercept(move |from, to, body| match (from, to) {
             (3, 0) if !also_stalled => Fate::Hold,
             (0, 1) if also_stalled && is_raft(body, MsgAppend) => Fate::Hold,
             (3, 0) if !matches!(body, PeerBody::Member { message: MemberMessage::Raft(_), .. }) => Fate::Hold,
@@ -190,7 +192,7 @@ fn a_live_voter_is_not_swapped_out_beside_one_that_has_fallen_silent() {
         stage.run(300);
         if also_stalled {
             stage.run(900);
-            stage.meddle(
+            stage.intercept(
                 |_, to, body| if to == 1 && is_raft(body, MsgAppend) { Fate::Hold } else { Fate::Deliver },
             );
             stage.run(300);
@@ -208,7 +210,9 @@ fn a_learner_that_is_a_little_behind_replaces_a_lost_voter() {
     let mut stage = Stage::serving();
     stage.wanted = vec![0, 1, 2, 3];
     stage.kill(2);
-    stage.meddle(|_, to, body| if to == 3 && is_raft(body, MsgAppend) { Fate::Hold } else { Fate::Deliver });
+    stage.intercept(
+        |_, to, body| if to == 3 && is_raft(body, MsgAppend) { Fate::Hold } else { Fate::Deliver },
+    );
     for _ in 0..12 {
         stage.run(300);
         stage.release();

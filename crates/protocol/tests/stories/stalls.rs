@@ -25,7 +25,7 @@ fn a_short_stall_of_either_followers_disk_delays_no_input() {
 fn both_followers_are_told_to_sync_at_once_if_they_are_equally_near() {
     let (mut stage, told) = (Stage::serving(), Rc::new(RefCell::new([false; 3])));
     let directives = told.clone();
-    stage.meddle(move |_, to, body| {
+    stage.intercept(move |_, to, body| {
         if let PeerBody::Member { message: MemberMessage::Directive(directive), .. } = body {
             directives.borrow_mut()[to] = directive.paces_commit;
         }

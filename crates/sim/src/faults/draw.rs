@@ -2,25 +2,25 @@
 
 use std::time::Duration;
 
-use crate::dice::{Dice, ms};
 use crate::host::Damage;
 use crate::intensity::Intensity;
-use crate::network::{Meddling, Topic};
+use crate::network::{PacketFault, Topic};
 use crate::phase::Phase;
 use crate::plan::Plan;
+use crate::rng::{Rng, ms};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub session: usize,
-    pub harm: Harm,
+    pub kind: FaultKind,
     pub aim: Aim,
     /// The fault waits for this phase, and strikes so long after it.
-    pub trap: Option<(Phase, Duration)>,
+    pub trigger: Option<(Phase, Duration)>,
     pub lasts: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Harm {
+pub enum FaultKind {
     Kill,
     PowerLoss,
     /// A power loss, after which the disk is not what it was.
@@ -31,7 +31,7 @@ pub enum Harm {
     Freeze,
     SlowDisk,
     FullDisk,
-    Packets(Meddling, Reach, Way),
+    Packets(PacketFault, Reach, Way),
     ClockJump,
     /// The host's copy goes wrong in its next replayed turn, or reports out of order.
     Glitch,
@@ -76,7 +76,7 @@ pub enum Aim {
     EveryHost,
 }
 
-impl Harm {
+impl FaultKind {
     pub fn name(self) -> &'static str {
         match self {
             Self::Kill => "faults: kill",
@@ -88,7 +88,7 @@ impl Harm {
             Self::DamageDisk(Damage::LogsCutShort | Damage::BasesRotten) => "faults: corrupt log or base",
             Self::Freeze => "faults: freeze",
             Self::SlowDisk | Self::FullDisk => "faults: slow or full disk",
-            Self::Packets(Meddling::Cut, ..) => "faults: partition",
+            Self::Packets(PacketFault::Cut, ..) => "faults: partition",
             Self::Packets(..) => "faults: packets lost, doubled, reordered or held",
             Self::ClockJump => "faults: wall clock",
             Self::Glitch => "faults: divergence",
@@ -97,42 +97,42 @@ impl Harm {
         }
     }
 
-    fn draw(dice: &mut Dice, rough: bool) -> Self {
-        use Meddling::{Cut, Duplicate, Echo, Hold, Lose, Reorder, Straggle};
+    fn draw(rng: &mut Rng, rough: bool) -> Self {
+        use PacketFault::{Cut, Duplicate, Echo, Hold, Lose, Reorder, Straggle};
         use Reach::{Clients, Everyone, Hosts, OneVoter, Sink};
         use Topic::{Control, Duties, Entries, Fence, Joining, RecoveryProbes};
-        match dice.below(if rough { 24 } else { 20 }) {
+        match rng.below(if rough { 24 } else { 20 }) {
             0..2 => Self::Kill,
             2..5 => Self::PowerLoss,
-            5..7 => Self::damage_disk(dice),
+            5..7 => Self::damage_disk(rng),
             7..9 => Self::Freeze,
-            9..11 => dice.pick(&[Self::SlowDisk, Self::FullDisk]),
+            9..11 => rng.pick(&[Self::SlowDisk, Self::FullDisk]),
             11..17 => Self::Packets(
-                dice.pick(&[Cut, Cut, Cut, Cut, Hold, Hold, Echo, Lose, Duplicate, Reorder, Straggle]),
-                dice.pick(&[
+                rng.pick(&[Cut, Cut, Cut, Cut, Hold, Hold, Echo, Lose, Duplicate, Reorder, Straggle]),
+                rng.pick(&[
                     Everyone, Everyone, Everyone, Hosts, Hosts, OneVoter, OneVoter, Clients, Clients, Sink,
                 ]),
-                dice.pick(&[Way::Both, Way::Both, Way::Out, Way::In]),
+                rng.pick(&[Way::Both, Way::Both, Way::Out, Way::In]),
             ),
-            17 => dice.pick(&[Self::ClockJump, Self::Glitch, Self::Glitch, Self::Drain, Self::Drain]),
-            18..20 => dice.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
+            17 => rng.pick(&[Self::ClockJump, Self::Glitch, Self::Glitch, Self::Drain, Self::Drain]),
+            18..20 => rng.pick(&[Self::ClientAway, Self::ClientFrozen, Self::ClientRestart]),
             _ => Self::Packets(
-                dice.pick(&[Cut, Hold, Hold, Echo, Straggle]),
-                Reach::About(dice.pick(&[Control, Duties, RecoveryProbes, Entries, Fence, Joining])),
-                dice.pick(&[Way::Both, Way::Out, Way::In]),
+                rng.pick(&[Cut, Hold, Hold, Echo, Straggle]),
+                Reach::About(rng.pick(&[Control, Duties, RecoveryProbes, Entries, Fence, Joining])),
+                rng.pick(&[Way::Both, Way::Out, Way::In]),
             ),
         }
     }
 
-    fn damage_disk(dice: &mut Dice) -> Self {
+    fn damage_disk(rng: &mut Rng) -> Self {
         use Damage::{BasesRotten, Emptied, LogsCutShort, Old};
-        Self::DamageDisk(dice.pick(&[Emptied, Emptied, Old, Old, LogsCutShort, BasesRotten]))
+        Self::DamageDisk(rng.pick(&[Emptied, Emptied, Old, Old, LogsCutShort, BasesRotten]))
     }
 }
 
 /// A run's faults. Each run draws on only a few kinds, since a kind that is one in twenty everywhere
 /// never meets itself.
-pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
+pub fn draw(plan: &Plan, rng: &mut Rng) -> Vec<Fault> {
     use Aim::{AnyHost, Crew, EveryHost, Plane, Reporter, Source, Standby, Successor, TwoVoters, Voter};
     use Phase::{
         CrewProposed, DeltaSyncing, Fence, Joint, Reforming, Retiring, Sealing, Seeding, TakingOver,
@@ -140,12 +140,12 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
     let rough = plan.intensity >= Intensity::Storm;
     let count = match plan.intensity {
         Intensity::Calm => 0,
-        Intensity::Single => dice.number(1..=2),
-        Intensity::Storm | Intensity::Disaster => dice.number(2..=14),
+        Intensity::Single => rng.number(1..=2),
+        Intensity::Storm | Intensity::Disaster => rng.number(2..=14),
     };
-    let mut harms: Vec<_> = (0..dice.number(2..=8)).map(|_| Harm::draw(dice, rough)).collect();
+    let mut kinds: Vec<_> = (0..rng.number(2..=8)).map(|_| FaultKind::draw(rng, rough)).collect();
     if plan.intensity == Intensity::Disaster {
-        harms.extend([Harm::damage_disk(dice), Harm::damage_disk(dice)]);
+        kinds.extend([FaultKind::damage_disk(rng), FaultKind::damage_disk(rng)]);
     }
     let mut aims = vec![Source, Source, Source, Successor, Standby, Voter, AnyHost, Reporter, Reporter];
     let mut phases = vec![Seeding, DeltaSyncing, CrewProposed, Joint, Fence, Fence, TakingOver, Retiring];
@@ -154,30 +154,31 @@ pub fn draw(plan: &Plan, dice: &mut Dice) -> Vec<Fault> {
         phases.extend([Sealing, Reforming, Reforming]);
     }
     let fault = |_| {
-        let (delay, usual) = (ms(dice.pick(&[0, 0, 4, 12, 60])), dice.pick(&[30, 300, 600, 1_500, 4_000]));
-        let lasts = ms(if dice.below(10 * count as usize) == 0 { 45_000 } else { usual });
+        let (delay, usual) = (ms(rng.pick(&[0, 0, 4, 12, 60])), rng.pick(&[30, 300, 600, 1_500, 4_000]));
+        let lasts = ms(if rng.below(10 * count as usize) == 0 { 45_000 } else { usual });
         Fault {
-            session: dice.below(plan.sessions),
-            harm: dice.pick(&harms),
-            aim: dice.pick(&aims),
-            trap: dice.percent(50).then(|| (dice.pick(&phases), dice.span(Duration::ZERO, delay))),
-            lasts: dice.span(lasts / 3, lasts),
+            session: rng.below(plan.sessions),
+            kind: rng.pick(&kinds),
+            aim: rng.pick(&aims),
+            trigger: rng.percent(50).then(|| (rng.pick(&phases), rng.span(Duration::ZERO, delay))),
+            lasts: rng.span(lasts / 3, lasts),
         }
     };
     let mut faults: Vec<_> = (0..count).map(fault).collect();
-    if rough && dice.percent(30) {
+    if rough && rng.percent(30) {
         // Recovery is the least travelled path, so start it and let the other faults fall on it.
-        let aim = dice.pick(&[TwoVoters, Crew, EveryHost]);
-        faults[0] = Fault { harm: Harm::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };
+        let aim = rng.pick(&[TwoVoters, Crew, EveryHost]);
+        faults[0] =
+            Fault { kind: FaultKind::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };
     }
-    if plan.intensity == Intensity::Disaster && dice.percent(30) {
-        faults.truncate(dice.below(faults.len()));
+    if plan.intensity == Intensity::Disaster && rng.percent(30) {
+        faults.truncate(rng.below(faults.len()));
         faults.push(Fault {
             session: 0,
-            harm: Harm::Rewind,
+            kind: FaultKind::Rewind,
             aim: EveryHost,
-            trap: None,
-            lasts: dice.span(ms(10), ms(300)),
+            trigger: None,
+            lasts: rng.span(ms(10), ms(300)),
         });
     }
     faults

@@ -7,20 +7,20 @@ use std::time::Duration;
 use statite_protocol::wire::{Request, Role};
 use statite_protocol::{HostId, Notice, SessionId};
 
-use self::draw::{Aim, Harm, Reach, Way};
+use self::draw::{Aim, FaultKind, Reach, Way};
 pub use self::draw::{Fault, draw};
-use crate::dice::ms;
 use crate::event::{Event, FaultEvent, HostEvent};
 use crate::host::Damage;
 use crate::intensity::Intensity;
-use crate::network::{End, Ends, Meddling, Rule};
+use crate::network::{End, Ends, PacketFault, Rule};
 use crate::phase::Phase;
 use crate::report::Checked;
-use crate::trace::tell;
+use crate::rng::ms;
+use crate::trace::trace;
 use crate::world::World;
 
 /// A fault whose phase has not come by then strikes anyway.
-const TRAP_TIMEOUT: Duration = ms(3_000);
+const TRIGGER_TIMEOUT: Duration = ms(3_000);
 /// How long a crew has to replace a host that died. It covers a base that trickles in.
 pub const REPAIR: Duration = ms(15_000);
 
@@ -30,7 +30,7 @@ pub struct Faults {
     pub waiting: Vec<Fault>,
     /// On the agenda or lying in wait.
     pub pending: usize,
-    traps: Vec<(u64, Fault)>,
+    triggers: Vec<(u64, Fault)>,
     /// When the last of those that have struck is over.
     pub over_at: Duration,
     /// When a host died alone that stays away for long, until the crews are whole without it.
@@ -46,21 +46,21 @@ impl World {
 
     pub(crate) fn on_fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
-            FaultEvent::Arm(fault @ Fault { trap: None, .. }) => self.strike(fault, None),
+            FaultEvent::Arm(fault @ Fault { trigger: None, .. }) => self.strike(fault, None),
             FaultEvent::Arm(fault) => {
-                let trap = self.dice.bits();
-                self.faults.traps.push((trap, fault));
-                self.agenda.after(TRAP_TIMEOUT, Event::Fault(FaultEvent::Expire { trap }));
+                let trigger = self.rng.bits();
+                self.faults.triggers.push((trigger, fault));
+                self.agenda.after(TRIGGER_TIMEOUT, Event::Fault(FaultEvent::Expire { trigger }));
                 // A move brings most phases about.
                 self.request_move(self.sessions[fault.session].id)
             }
-            FaultEvent::Expire { trap } => {
-                let tired = self.faults.traps.extract_if(.., |(other, _)| *other == trap).next();
-                tired.map_or(Ok(()), |(_, fault)| self.strike(fault, None))
+            FaultEvent::Expire { trigger } => {
+                let expired = self.faults.triggers.extract_if(.., |(other, _)| *other == trigger).next();
+                expired.map_or(Ok(()), |(_, fault)| self.strike(fault, None))
             }
             FaultEvent::Strike { fault, reporter } => self.strike(fault, reporter),
             FaultEvent::Restart(host) => {
-                tell!(self, Story, "host {} starts again", host.0);
+                trace!(self, Story, "host {} starts again", host.0);
                 self.start(host)
             }
             FaultEvent::Undrain(host) => {
@@ -73,18 +73,23 @@ impl World {
         }
     }
 
-    pub(crate) fn spring_traps(&mut self, host: HostId, session: SessionId, notice: &Notice) -> Checked {
+    pub(crate) fn trigger_faults(&mut self, host: HostId, session: SessionId, notice: &Notice) -> Checked {
         let Some(phase) = Phase::of(notice) else { return Ok(()) };
-        let sprung = |(_, fault): &mut (u64, Fault)| {
+        let is_triggered = |(_, fault): &mut (u64, Fault)| {
             self.sessions[fault.session].id == session
-                && fault.trap.is_some_and(|(awaited, _)| awaited == phase)
+                && fault.trigger.is_some_and(|(awaited, _)| awaited == phase)
         };
-        let Some((_, fault)) = self.faults.traps.extract_if(.., sprung).next() else { return Ok(()) };
+        let Some((_, fault)) = self.faults.triggers.extract_if(.., is_triggered).next() else {
+            return Ok(());
+        };
         self.tally.count(phase.name());
-        let delay = fault.trap.map_or(Duration::ZERO, |(_, delay)| delay);
+        let delay = fault.trigger.map_or(Duration::ZERO, |(_, delay)| delay);
         // The rest of the reporter's actions are still to come. A death or a rule can get in before them.
         if delay.is_zero()
-            && matches!(fault.harm, Harm::Kill | Harm::PowerLoss | Harm::DamageDisk(_) | Harm::Packets(..))
+            && matches!(
+                fault.kind,
+                FaultKind::Kill | FaultKind::PowerLoss | FaultKind::DamageDisk(_) | FaultKind::Packets(..)
+            )
         {
             return self.strike(fault, Some(host));
         }
@@ -97,28 +102,24 @@ impl World {
         self.faults.pending -= 1;
         self.faults.over_at = self.faults.over_at.max(until);
         self.sessions.iter_mut().for_each(|session| session.note_injected_fault(self.agenda.now()));
-        self.tally.count(fault.harm.name());
-        if matches!(fault.harm, Harm::ClientAway | Harm::ClientFrozen | Harm::ClientRestart) {
+        self.tally.count(fault.kind.name());
+        if matches!(fault.kind, FaultKind::ClientAway | FaultKind::ClientFrozen | FaultKind::ClientRestart) {
             return self.strike_client(fault, until);
         }
-        if fault.harm == Harm::Rewind {
+        if fault.kind == FaultKind::Rewind {
             self.rewind(fault, until);
             return Ok(());
         }
-        let (victims, voters) = self.take_aim(fault, reporter);
+        let (victims, voters) = self.choose_victims(fault, reporter);
         let numbers: Vec<_> = victims.iter().map(|host| host.0).collect();
-        tell!(
+        trace!(
             self,
-            Story,
-            "FAULT {:?} on hosts {numbers:?} ({:?}) for {:.3?}",
-            fault.harm,
-            fault.aim,
-            fault.lasts
+            Story, "FAULT {:?} on hosts {numbers:?} ({:?}) for {:.3?}", fault.kind, fault.aim, fault.lasts
         );
-        if let Harm::Packets(meddling, reach, way) = fault.harm {
+        if let FaultKind::Packets(packet_fault, reach, way) = fault.kind {
             let (from, to) = self.sides(fault.aim, reach, &victims, voters);
             let only = if let Reach::About(topic) = reach { Some(topic) } else { None };
-            self.meddle(Rule { from, to, meddling, only, until }, way);
+            self.impose_rule(Rule { from, to, packet_fault, only, until }, way);
             return Ok(());
         }
         victims.into_iter().try_for_each(|host| self.strike_host(host, fault, until))
@@ -129,7 +130,7 @@ impl World {
         let ours = Ends::of(victims.iter().copied().map(End::Host));
         let others: Vec<_> = voters.into_iter().filter(|voter| !victims.contains(voter)).collect();
         let theirs = match reach {
-            Reach::OneVoter if !others.is_empty() => Ends::of([End::Host(self.dice.pick(&others))]),
+            Reach::OneVoter if !others.is_empty() => Ends::of([End::Host(self.rng.pick(&others))]),
             Reach::OneVoter | Reach::About(_) | Reach::Hosts => Ends::HOSTS,
             Reach::Everyone => Ends::ALL,
             Reach::Clients => Ends::TERMINALS,
@@ -141,15 +142,15 @@ impl World {
     }
 
     fn rewind(&mut self, fault: Fault, until: Duration) {
-        tell!(self, Story, "FAULT Rewind: nothing emitted arrives for {:.3?}", fault.lasts);
+        trace!(self, Story, "FAULT Rewind: nothing emitted arrives for {:.3?}", fault.lasts);
         self.hosts.iter_mut().for_each(|host| host.disk.back_up());
-        let (to, meddling) =
-            (Ends::ALL.without(Ends::HOSTS), self.dice.pick(&[Meddling::Linger, Meddling::Cut]));
-        self.network.impose(Rule { from: Ends::HOSTS, to, meddling, only: None, until });
-        self.schedule(fault.lasts, Fault { harm: Harm::DamageDisk(Damage::Recent), ..fault });
+        let (to, packet_fault) =
+            (Ends::ALL.without(Ends::HOSTS), self.rng.pick(&[PacketFault::Linger, PacketFault::Cut]));
+        self.network.impose(Rule { from: Ends::HOSTS, to, packet_fault, only: None, until });
+        self.schedule(fault.lasts, Fault { kind: FaultKind::DamageDisk(Damage::Recent), ..fault });
     }
 
-    fn meddle(&mut self, outward: Rule, way: Way) {
+    fn impose_rule(&mut self, outward: Rule, way: Way) {
         if way != Way::In {
             self.network.impose(outward);
         }
@@ -159,13 +160,13 @@ impl World {
     }
 
     /// The victims, and the voters.
-    fn take_aim(&mut self, fault: Fault, reporter: Option<HostId>) -> (Vec<HostId>, Vec<HostId>) {
+    fn choose_victims(&mut self, fault: Fault, reporter: Option<HostId>) -> (Vec<HostId>, Vec<HostId>) {
         let survey = self.survey(self.sessions[fault.session].id);
         let (everyone, mut voters) = (self.sky.hosts().collect::<Vec<_>>(), survey.voters());
         if voters.is_empty() {
             voters.clone_from(&everyone);
         }
-        let turn = self.dice.below(voters.len());
+        let turn = self.rng.below(voters.len());
         voters.rotate_left(turn);
         let (source, successor, standby) = match survey.source() {
             Some((host, status)) => match status.role {
@@ -180,7 +181,7 @@ impl World {
             Aim::Successor => one(successor),
             Aim::Standby => one(standby),
             Aim::Voter => one(None),
-            Aim::AnyHost => one(Some(self.dice.pick(&everyone))),
+            Aim::AnyHost => one(Some(self.rng.pick(&everyone))),
             Aim::Reporter => one(reporter.or(source)),
             Aim::TwoVoters => voters.iter().copied().take(2).collect(),
             Aim::Crew => voters.clone(),
@@ -193,75 +194,75 @@ impl World {
     }
 
     fn strike_host(&mut self, id: HostId, fault: Fault, until: Duration) -> Checked {
-        let (now, session, noise) = (self.agenda.now(), self.sessions[fault.session].id, self.dice.bits());
+        let (now, session, noise) = (self.agenda.now(), self.sessions[fault.session].id, self.rng.bits());
         let host = self.host(id);
         let Some(process) = &mut host.process else { return Ok(()) };
-        match fault.harm {
-            Harm::Kill | Harm::PowerLoss | Harm::DamageDisk(_) => {
-                self.kill(id, fault.harm != Harm::Kill)?;
-                if let Harm::DamageDisk(damage) = fault.harm
+        match fault.kind {
+            FaultKind::Kill | FaultKind::PowerLoss | FaultKind::DamageDisk(_) => {
+                self.kill(id, fault.kind != FaultKind::Kill)?;
+                if let FaultKind::DamageDisk(damage) = fault.kind
                     && (self.plan.intensity != Intensity::Storm || self.faults.damaged_disks == 0)
                 {
-                    tell!(self, Story, "host {}'s disk is damaged: {damage:?}", id.0);
-                    self.hosts[id.0 as usize].disk.damage(damage, &mut self.dice);
+                    trace!(self, Story, "host {}'s disk is damaged: {damage:?}", id.0);
+                    self.hosts[id.0 as usize].disk.damage(damage, &mut self.rng);
                     self.faults.damaged_disks += 1;
                     let may_lose =
                         self.plan.intensity == Intensity::Disaster && self.faults.damaged_disks > 1;
                     self.sessions.iter_mut().for_each(|session| session.oracle.may_lose |= may_lose);
                 }
-                let back = self.dice.span(now + fault.lasts / 2, until);
+                let back = self.rng.span(now + fault.lasts / 2, until);
                 if self.plan.intensity == Intensity::Single && back > now + REPAIR {
                     self.faults.unrepaired_since = Some(now);
                 }
                 self.agenda.at(back, Event::Fault(FaultEvent::Restart(id)));
             }
-            Harm::Freeze => {
+            FaultKind::Freeze => {
                 host.frozen_until = host.frozen_until.max(until);
                 self.later(id, fault.lasts, HostEvent::Thaw);
             }
-            Harm::SlowDisk => host.slow_disk_until = host.slow_disk_until.max(until),
-            Harm::FullDisk => {
+            FaultKind::SlowDisk => host.slow_disk_until = host.slow_disk_until.max(until),
+            FaultKind::FullDisk => {
                 host.full_disk_until = host.full_disk_until.max(until);
                 for when in [now, until] {
-                    self.agenda.at(when, Event::Host { host: id, life: None, event: HostEvent::DiskFailing });
+                    self.agenda.at(when, Event::Host { host: id, boot: None, event: HostEvent::DiskFailing });
                 }
             }
-            Harm::ClockJump => host.wall_clock_offset = noise,
-            Harm::Glitch if noise % 2 == 0 => {
+            FaultKind::ClockJump => host.wall_clock_offset = noise,
+            FaultKind::Glitch if noise % 2 == 0 => {
                 process.copies.entry(session).and_modify(|copy| copy.swaps_reports = true);
             }
-            Harm::Glitch => {
+            FaultKind::Glitch => {
                 let machine = process.copies.get_mut(&session).and_then(|copy| copy.runner.machine_mut());
                 machine.into_iter().for_each(|machine| machine.app.glitch = true);
             }
-            Harm::Drain => {
+            FaultKind::Drain => {
                 self.operate(id, Request::Drain(true))?;
                 self.agenda.at(until, Event::Fault(FaultEvent::Undrain(id)));
             }
-            Harm::Rewind
-            | Harm::Packets(..)
-            | Harm::ClientAway
-            | Harm::ClientFrozen
-            | Harm::ClientRestart => {}
+            FaultKind::Rewind
+            | FaultKind::Packets(..)
+            | FaultKind::ClientAway
+            | FaultKind::ClientFrozen
+            | FaultKind::ClientRestart => {}
         }
         Ok(())
     }
 
     fn strike_client(&mut self, fault: Fault, until: Duration) -> Checked {
-        let index = self.sessions[fault.session].first_terminal + self.dice.below(self.plan.clients as usize);
-        tell!(self, Story, "FAULT {:?} on client {index} for {:.3?}", fault.harm, fault.lasts);
+        let index = self.sessions[fault.session].first_terminal + self.rng.below(self.plan.clients as usize);
+        trace!(self, Story, "FAULT {:?} on client {index} for {:.3?}", fault.kind, fault.lasts);
         let terminal = &mut self.terminals[index];
         let wakes = terminal.asleep_until.max(until);
         terminal.excuse(self.agenda.now(), wakes);
-        match fault.harm {
-            Harm::ClientAway => {
+        match fault.kind {
+            FaultKind::ClientAway => {
                 let from = Ends::of([End::Terminal(index)]);
-                self.meddle(
-                    Rule { from, to: Ends::HOSTS, meddling: Meddling::Cut, only: None, until },
+                self.impose_rule(
+                    Rule { from, to: Ends::HOSTS, packet_fault: PacketFault::Cut, only: None, until },
                     Way::Both,
                 );
             }
-            Harm::ClientRestart if !terminal.is_finished() => {
+            FaultKind::ClientRestart if !terminal.is_finished() => {
                 terminal.restart(&self.plan, wakes);
                 self.sessions[fault.session].oracle.remembers_only(
                     (index, terminal.id),

@@ -9,16 +9,16 @@ use statite_protocol::{
 };
 
 use crate::app::GLITCH;
-use crate::dice::{ms, us};
+use crate::rng::{ms, us};
 use statite_sky::{LogPath, Situation};
 
-use crate::dice::Dice;
 use crate::event::{Event, HostEvent, SinkRequest, TerminalEvent};
 use crate::intensity::Intensity;
 use crate::network::{End, Topic};
 use crate::report::{Checked, ensure};
+use crate::rng::Rng;
 use crate::terminal::Terminal;
-use crate::trace::tell;
+use crate::trace::trace;
 use crate::world::World;
 
 const CALL_TIMEOUT: Duration = ms(1_000);
@@ -26,7 +26,7 @@ const CALL_TIMEOUT: Duration = ms(1_000);
 impl World {
     pub(super) fn act(&mut self, id: HostId, action: Action) -> Checked {
         if !matches!(action, Action::Notice { .. }) {
-            tell!(self, Everything, "host {} -> {action:?}", id.0);
+            trace!(self, Everything, "host {} -> {action:?}", id.0);
         }
         match action {
             Action::Send { to, message } => self.send(id, to, message)?,
@@ -77,7 +77,7 @@ impl World {
                 if self.plan.relays_logs {
                     advice.log_paths = self.log_paths(&situation);
                 }
-                let delay = self.dice.span(us(20), ms(2));
+                let delay = self.rng.span(us(20), ms(2));
                 self.later(id, delay, HostEvent::Input(Input::Advice { session, advice: Box::new(advice) }));
             }
             Action::Notice { session, notice } => self.observe(id, session, &notice)?,
@@ -87,12 +87,12 @@ impl World {
 
     /// The simulated links are never crowded, so paths are made up. They change every second or so.
     fn log_paths(&self, situation: &Situation) -> Vec<(HostId, LogPath)> {
-        let mut dice = Dice::new(self.plan.seed ^ (self.agenda.now().as_millis() as u64 / 1300) << 32);
+        let mut rng = Rng::new(self.plan.seed ^ (self.agenda.now().as_millis() as u64 / 1300) << 32);
         let path = |&member: &HostId| {
-            let mut any = || HostId(dice.number(0..=self.hosts.len() as u64 - 1) as u32);
+            let mut any = || HostId(rng.number(0..=self.hosts.len() as u64 - 1) as u32);
             let over = LogPath::Over((any(), any()));
-            let from = LogPath::From(dice.pick(&situation.members));
-            dice.pick(&[None, Some(over), Some(from), Some(from)]).map(|path| (member, path))
+            let from = LogPath::From(rng.pick(&situation.members));
+            rng.pick(&[None, Some(over), Some(from), Some(from)]).map(|path| (member, path))
         };
         situation.members.iter().filter_map(path).collect()
     }
@@ -114,7 +114,7 @@ impl World {
         }
         self.post(End::Host(from), End::Host(to), Topic::of(&message.body), message, |message| Event::Host {
             host: to,
-            life: None,
+            boot: None,
             event: HostEvent::Input(Input::Peer { from, message }),
         });
         Ok(())
@@ -129,7 +129,7 @@ impl World {
         }
         for at in [arrival].into_iter().chain(double) {
             let event = HostEvent::Input(Input::Peer { from, message: message.clone() });
-            self.agenda.at(at, Event::Host { host: to, life: None, event });
+            self.agenda.at(at, Event::Host { host: to, boot: None, event });
         }
     }
 
@@ -158,9 +158,9 @@ impl World {
 
     pub(super) fn disk_delay(&mut self, id: HostId) -> Duration {
         if self.agenda.now() < self.host(id).slow_disk_until {
-            self.dice.span(ms(50), ms(900))
+            self.rng.span(ms(50), ms(900))
         } else {
-            self.dice.span(self.plan.sync / 2, self.plan.sync * 2)
+            self.rng.span(self.plan.sync / 2, self.plan.sync * 2)
         }
     }
 
@@ -193,12 +193,12 @@ impl World {
     }
 
     fn call(&mut self, host: HostId, session: SessionId, term: Term, call: Call) -> Checked {
-        let (now, life) = (self.agenda.now(), self.host(host).life);
+        let (now, boot) = (self.agenda.now(), self.host(host).boot);
         let log_end = self.host(host).disk.written_end(session);
         self.session(session)?.oracle.called(host, log_end, term, &call)?;
 
         let mut request =
-            SinkRequest { host, life, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
+            SinkRequest { host, boot, session, term, call, expires: now + CALL_TIMEOUT, awaited: false };
         let (arrival, double) = self.network.carry(End::Host(host), End::Sink, Topic::Other, now).unzip();
         if let Some(arrival) = double.flatten() {
             self.agenda.at(arrival, Event::Sink(request.clone()));
@@ -226,13 +226,13 @@ impl World {
     }
 
     fn answer(&mut self, request: &SinkRequest, at: Duration, answer: ServiceAnswer) {
-        let &SinkRequest { host, life, session, term, .. } = request;
+        let &SinkRequest { host, boot, session, term, .. } = request;
         let event = HostEvent::Input(Input::Service { session, term, answer });
-        self.agenda.at(at, Event::Host { host, life: Some(life), event });
+        self.agenda.at(at, Event::Host { host, boot: Some(boot), event });
     }
 
     fn observe(&mut self, id: HostId, session: SessionId, notice: &Notice) -> Checked {
-        tell!(self, Story, "host {} {session:?}: {notice:?}", id.0);
+        trace!(self, Story, "host {} {session:?}: {notice:?}", id.0);
         match notice {
             Notice::TookOver { fenced_from: Some(_), .. } => self.tally.count("handovers by fence"),
             Notice::TookOver { fenced_from: None, .. } => self.tally.count("elections won"),
@@ -249,6 +249,6 @@ impl World {
             _ => {}
         }
         self.trigger_incidents(session, notice);
-        self.spring_traps(id, session, notice)
+        self.trigger_faults(id, session, notice)
     }
 }

@@ -9,9 +9,9 @@ use statite_protocol::{
 };
 
 use super::disk::Base;
-use crate::app::{Mixer, State, Surroundings};
-use crate::dice::{ms, us};
+use crate::app::{Environment, SimulatedApp, State};
 use crate::event::{HostEvent, PendingOperation};
+use crate::rng::{ms, us};
 use crate::world::World;
 
 /// How long a second host is given to try a turn that ran out of time.
@@ -19,7 +19,7 @@ const SECOND_HOST_WITHIN: Duration = ms(3_000);
 
 pub struct LiveCopy {
     pub(super) id: CopyId,
-    pub runner: Runner<Mixer>,
+    pub runner: Runner<SimulatedApp>,
     /// What the copy waits for before it takes more orders.
     pub(super) awaits: Option<Await>,
     /// The job that it is doing or waiting in.
@@ -77,10 +77,10 @@ impl World {
 
     /// Ends a copy's wait with the state in `base`, or with failure.
     pub(super) fn restore(&mut self, id: HostId, session: SessionId, base: Option<&Base>) {
-        let (surroundings, policy) = (self.surroundings(id, session), self.plan.incidents.policy);
+        let (environment, policy) = (self.environment(id, session), self.plan.incidents.policy);
         let decoded = base.and_then(|base| wire::decode::<(BaseMetadata, State)>(&base.bytes).ok());
         let machine = decoded.map(|(base_metadata, state)| {
-            Machine::new(Mixer::restore(state, surroundings, policy), base_metadata)
+            Machine::new(SimulatedApp::restore(state, environment, policy), base_metadata)
         });
         self.install(id, session, machine);
     }
@@ -91,7 +91,7 @@ impl World {
         self.install(id, session, machine);
     }
 
-    fn install(&mut self, id: HostId, session: SessionId, machine: Option<Machine<Mixer>>) {
+    fn install(&mut self, id: HostId, session: SessionId, machine: Option<Machine<SimulatedApp>>) {
         let Some(copy) = self.copy(id, session) else { return };
         copy.awaits = None;
         let report =
@@ -112,19 +112,19 @@ impl World {
         let state_bytes = self.plan.state_bytes;
         // Memory is copied at about 2 GB a second.
         let copying = us(state_bytes / 2_000);
-        let usage = |app: &Mixer, turns: u32| {
+        let usage = |app: &SimulatedApp, turns: u32| {
             let busy = turn_cost * turns + copying * app.copies_made + us(5);
             Usage { busy, running: busy, state_bytes }
         };
         loop {
-            let surroundings = self.surroundings(id, session);
+            let environment = self.environment(id, session);
             let Some(copy) = self.copy(id, session).filter(|copy| copy.awaits.is_none()) else { return };
             let (Some(Job { number, order }), Some(machine)) =
                 (copy.jobs.pop_front(), copy.runner.machine_mut())
             else {
                 return;
             };
-            (machine.app.surroundings, machine.app.copies_made, copy.job) = (surroundings, 0, number);
+            (machine.app.environment, machine.app.copies_made, copy.job) = (environment, 0, number);
             let report = match order {
                 Order::Run(batch) => copy.runner.run(number, batch, usage),
                 Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),
@@ -184,12 +184,17 @@ impl World {
         self.tally.count(what);
     }
 
-    fn surroundings(&mut self, id: HostId, session: SessionId) -> Surroundings {
-        let (now, noise) = (self.agenda.now(), self.dice.bits());
+    fn environment(&mut self, id: HostId, session: SessionId) -> Environment {
+        let (now, noise) = (self.agenda.now(), self.rng.bits());
         let armed = self.session(session).ok().and_then(|session| session.armed);
-        let hazard = armed.filter(|armed| armed.turns > 0 && now < armed.until).map(|armed| armed.hazard);
+        let turn_fault =
+            armed.filter(|armed| armed.turns > 0 && now < armed.until).map(|armed| armed.turn_fault);
         let host = self.host(id);
         let reading = host.process.as_ref().map_or(Time::ZERO, |process| process.clock.read(now));
-        Surroundings { monotonic: reading.since(Time::ZERO), noise: noise ^ host.wall_clock_offset, hazard }
+        Environment {
+            monotonic: reading.since(Time::ZERO),
+            noise: noise ^ host.wall_clock_offset,
+            turn_fault,
+        }
     }
 }

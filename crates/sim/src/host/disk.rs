@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use statite_protocol::{Entry, Index, Position, SessionId, Stored, StoredLog, Ticket, Write};
 
-use crate::dice::Dice;
 use crate::report::{Checked, Promise, ensure};
+use crate::rng::Rng;
 
 #[derive(Clone, Debug)]
 pub struct Base {
@@ -139,11 +139,11 @@ impl Disk {
     }
 
     /// Loses power: only some first part of the unsynced writes is left, and its last may be torn.
-    pub fn tear(&mut self, dice: &mut Dice) {
-        let kept = dice.below(self.unsynced.len() + 1);
+    pub fn tear(&mut self, rng: &mut Rng) {
+        let kept = rng.below(self.unsynced.len() + 1);
         self.unsynced.truncate(kept);
         if let Some((.., Write::Append(entries))) = self.unsynced.back_mut() {
-            entries.truncate(dice.below(entries.len() + 1));
+            entries.truncate(rng.below(entries.len() + 1));
         }
     }
 
@@ -151,8 +151,8 @@ impl Disk {
         self.backups.push(self.durable.clone());
     }
 
-    pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
-        let backup = self.backups.get(dice.below(self.backups.len().max(1))).cloned().unwrap_or_default();
+    pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
+        let backup = self.backups.get(rng.below(self.backups.len().max(1))).cloned().unwrap_or_default();
         match damage {
             Damage::Emptied => self.durable = Contents::default(),
             Damage::Old => self.durable = backup,

@@ -14,10 +14,10 @@ use self::copy::LiveCopy;
 pub use self::disk::{Base, Damage, Disk};
 use self::transfers::Incoming;
 use crate::agenda::Alarm;
-use crate::dice::{Dice, us};
 use crate::event::{Event, HostEvent};
 use crate::report::{Checked, ensure};
-use crate::trace::tell;
+use crate::rng::{Rng, us};
+use crate::trace::trace;
 use crate::world::World;
 
 /// A node whose deadline is past this many times in a row would keep a real core busy.
@@ -29,7 +29,7 @@ pub const CAPABLE_SPEED: f64 = 0.5;
 pub struct Host {
     pub process: Option<Process>,
     /// Counts starts, so that what an earlier process was waiting for is dropped.
-    pub life: u32,
+    pub boot: u32,
     pub disk: Disk,
     /// The versions that upgrades have ever brought here.
     pub bundles: BTreeSet<BundleHash>,
@@ -62,9 +62,9 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let drifting = dice.number(980..=1020);
-        Self { origin: us(dice.number(0..=100_000_000)), per_mille: dice.pick(&[1000, drifting]) }
+    pub fn draw(rng: &mut Rng) -> Self {
+        let drifting = rng.number(980..=1020);
+        Self { origin: us(rng.number(0..=100_000_000)), per_mille: rng.pick(&[1000, drifting]) }
     }
 
     pub fn read(self, now: Duration) -> Time {
@@ -82,7 +82,7 @@ impl Host {
     pub fn new(speed: f64) -> Self {
         Self {
             process: None,
-            life: 0,
+            boot: 0,
             disk: Disk::default(),
             bundles: BTreeSet::new(),
             speed,
@@ -112,17 +112,17 @@ impl World {
 
     /// Adds an event for the host's present process only.
     pub(crate) fn later(&mut self, host: HostId, delay: Duration, event: HostEvent) {
-        let life = Some(self.host(host).life);
-        self.agenda.after(delay, Event::Host { host, life, event });
+        let boot = Some(self.host(host).boot);
+        self.agenda.after(delay, Event::Host { host, boot, event });
     }
 
     pub(crate) fn start(&mut self, id: HostId) -> Checked {
-        let (now, clock, seed) = (self.agenda.now(), Clock::draw(&mut self.dice), self.dice.bits());
+        let (now, clock, seed) = (self.agenda.now(), Clock::draw(&mut self.rng), self.rng.bits());
         let host = &mut self.hosts[id.0 as usize];
         let mut driver =
             Driver::new(id, self.plan.settings.clone(), seed, host.disk.mount(), clock.read(now));
         driver.set_disk_failing(host.full_disk_until > now);
-        (host.life, host.frozen_until) = (host.life + 1, Duration::ZERO);
+        (host.boot, host.frozen_until) = (host.boot + 1, Duration::ZERO);
         host.process = Some(Process {
             driver,
             clock,
@@ -142,15 +142,15 @@ impl World {
         let host = &mut self.hosts[id.0 as usize];
         host.process = None;
         if loses_power {
-            host.disk.tear(&mut self.dice);
+            host.disk.tear(&mut self.rng);
         }
         self.sync(id, Ticket(u64::MAX))
     }
 
-    pub(crate) fn on_host_event(&mut self, id: HostId, life: Option<u32>, event: HostEvent) -> Checked {
+    pub(crate) fn on_host_event(&mut self, id: HostId, boot: Option<u32>, event: HostEvent) -> Checked {
         let now = self.agenda.now();
         let host = self.host(id);
-        let Some(process) = host.process.as_mut().filter(|_| life.is_none_or(|life| life == host.life))
+        let Some(process) = host.process.as_mut().filter(|_| boot.is_none_or(|boot| boot == host.boot))
         else {
             return Ok(());
         };
@@ -165,7 +165,7 @@ impl World {
             // A process that wakes may look at its clock before its sockets, or after.
             let backlog = std::mem::take(&mut process.backlog);
             process.alarm = Alarm::default();
-            if self.dice.percent(50) {
+            if self.rng.percent(50) {
                 self.poll(id)?;
             }
             backlog.into_iter().try_for_each(|event| self.feed(id, event))?;
@@ -204,7 +204,7 @@ impl World {
                 Input::Synced(ticket)
             }
             HostEvent::Read { session, from, max_bytes } => {
-                let fails = now < self.host(id).slow_disk_until && self.dice.percent(30);
+                let fails = now < self.host(id).slow_disk_until && self.rng.percent(30);
                 let entries =
                     if fails { Vec::new() } else { self.host(id).disk.read(session, from, max_bytes) };
                 Input::LogRead { session, from, entries }
@@ -215,7 +215,7 @@ impl World {
     }
 
     fn tell_node(&mut self, id: HostId, input: Input) {
-        tell!(self, Everything, "host {} <- {input:?}", id.0);
+        trace!(self, Everything, "host {} <- {input:?}", id.0);
         let now = self.agenda.now();
         if let Some(process) = self.process(id) {
             process.driver.handle(process.clock.read(now), input);

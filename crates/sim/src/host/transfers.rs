@@ -6,9 +6,9 @@ use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId, TransferId};
 
 use super::copy::Await;
 use super::disk::Base;
-use crate::dice::ms;
 use crate::event::{HostEvent, PendingOperation};
 use crate::report::Checked;
+use crate::rng::ms;
 use crate::world::World;
 
 /// How long a transfer that gets nothing waits before it gives up.
@@ -37,7 +37,7 @@ impl World {
 
     pub(super) fn hurry(&mut self, id: HostId, Fetch { session, within, .. }: Fetch) {
         let takes =
-            2 * self.network.hop() + self.plan.transfer.max(self.dice.span(within / 4, within * 3 / 4));
+            2 * self.network.hop() + self.plan.transfer.max(self.rng.span(within / 4, within * 3 / 4));
 
         let Some(incoming) = self.process(id).and_then(|process| process.fetches.get_mut(&session)) else {
             return;
@@ -92,15 +92,20 @@ impl World {
                 self.later(
                     id,
                     delay,
-                    HostEvent::PendingOperation(session, PendingOperation::Land { copy, donor, base }),
+                    HostEvent::PendingOperation(
+                        session,
+                        PendingOperation::FinishDeltaSync { copy, donor, base },
+                    ),
                 );
             }
-            PendingOperation::Land { copy, donor, base } if self.is_copy(id, session, copy) => match base {
-                None => self.resume(id, session),
-                Some(base) if self.reaches(id, donor) => self.restore(id, session, Some(&base)),
-                Some(_) => self.restore(id, session, None),
-            },
-            PendingOperation::Restore { .. } | PendingOperation::Land { .. } => {}
+            PendingOperation::FinishDeltaSync { copy, donor, base } if self.is_copy(id, session, copy) => {
+                match base {
+                    None => self.resume(id, session),
+                    Some(base) if self.reaches(id, donor) => self.restore(id, session, Some(&base)),
+                    Some(_) => self.restore(id, session, None),
+                }
+            }
+            PendingOperation::Restore { .. } | PendingOperation::FinishDeltaSync { .. } => {}
         }
         Ok(())
     }
@@ -108,7 +113,7 @@ impl World {
     fn cut_for_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
         let donor = self.incoming(id, session, transfer)?.donor;
         match self.cut_at(id, donor, session) {
-            Some(base) => self.incoming(id, session, transfer)?.cut = Some((base, self.host(donor).life)),
+            Some(base) => self.incoming(id, session, transfer)?.cut = Some((base, self.host(donor).boot)),
             None => {
                 let delay = if self.reaches(id, donor) { self.network.hop() } else { TIMEOUT };
                 self.later(
@@ -124,13 +129,13 @@ impl World {
     fn finish_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
         self.incoming(id, session, transfer)?;
         let Incoming { donor, cut, .. } = self.process(id)?.fetches.remove(&session)?;
-        let whole = |(_, life): &(Base, u32)| self.reaches(id, donor) && self.host(donor).life == *life;
+        let whole = |(_, boot): &(Base, u32)| self.reaches(id, donor) && self.host(donor).boot == *boot;
         let base = cut.filter(whole).map(|(base, _)| base);
         if self.copy(id, session).is_some_and(|copy| copy.awaits == Some(Await::Fetch)) {
             self.restore(id, session, base.as_ref());
         }
         // A fetched base is written as it arrives, so it may be stored before the copy reports.
-        let delay = if self.dice.percent(30) { Duration::ZERO } else { self.disk_delay(id) };
+        let delay = if self.rng.percent(30) { Duration::ZERO } else { self.disk_delay(id) };
         self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
         Some(())
     }

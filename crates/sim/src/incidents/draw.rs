@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use statite_protocol::{Digest, Policy};
 
-use crate::app::{Hazard, Target};
-use crate::dice::{Dice, ms};
+use crate::app::{Target, TurnFault};
 use crate::phase::Phase;
+use crate::rng::{Rng, ms};
 
 #[derive(Clone, Debug, Default)]
 pub struct Incidents {
@@ -30,13 +30,13 @@ pub enum Operator {
 #[derive(Clone, Copy, Debug)]
 pub struct Incident {
     pub session: usize,
-    pub what: What,
-    pub when: When,
+    pub what: IncidentKind,
+    pub when: IncidentStart,
     pub lasts: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum When {
+pub enum IncidentStart {
     /// From the start of the faults.
     After(Duration),
     /// When a host next enters this phase, if one does.
@@ -44,7 +44,7 @@ pub enum When {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum What {
+pub enum IncidentKind {
     /// New clients come, and leave for good.
     Visit {
         guests: u32,
@@ -67,8 +67,8 @@ pub enum What {
         inputs: u32,
     },
     /// The next few turns of one kind fail.
-    Hazard {
-        hazard: Hazard,
+    TurnFault {
+        turn_fault: TurnFault,
         turns: u32,
     },
     /// A client asks for more output than it may hold, while the source hears nothing from its followers.
@@ -94,7 +94,7 @@ pub enum Lie {
     Digest,
 }
 
-impl What {
+impl IncidentKind {
     pub fn name(self) -> &'static str {
         match self {
             Self::Visit { .. } => "incidents: visit",
@@ -102,8 +102,10 @@ impl What {
             Self::Lie { .. } => "incidents: false record",
             Self::Twin { .. } => "incidents: shared token",
             Self::Poison { .. } => "incidents: input that traps",
-            Self::Hazard { hazard, .. } if hazard.depends_on_host => "incidents: turn that is too slow",
-            Self::Hazard { .. } => "incidents: turn that traps",
+            Self::TurnFault { turn_fault, .. } if turn_fault.depends_on_host => {
+                "incidents: turn that is too slow"
+            }
+            Self::TurnFault { .. } => "incidents: turn that traps",
             Self::Burst { .. } => "incidents: burst of output",
             Self::Close { .. } => "incidents: close",
             Self::OldCrewRestart => "incidents: restart of an old crew",
@@ -111,25 +113,23 @@ impl What {
         }
     }
 
-    fn draw(kind: usize, dice: &mut Dice) -> Self {
+    fn draw(kind: usize, rng: &mut Rng) -> Self {
         use Target::{Answer, Input, Join, Timer};
         match kind {
-            0 => Self::Visit { guests: if dice.percent(10) { 18 } else { dice.pick(&[1, 1, 3]) } },
+            0 => Self::Visit { guests: if rng.percent(10) { 18 } else { rng.pick(&[1, 1, 3]) } },
             1 => Self::Absence,
             2 => Self::Lie {
-                about: dice.pick(&[Lie::Inputs, Lie::Outputs, Lie::Digest]),
-                has_joined: dice.percent(60),
+                about: rng.pick(&[Lie::Inputs, Lie::Outputs, Lie::Digest]),
+                has_joined: rng.percent(60),
             },
-            3 => {
-                Self::Twin { fresh: dice.percent(30), same_bytes: dice.percent(50), stays: dice.percent(60) }
-            }
-            4 => Self::Poison { inputs: dice.pick(&[1, 1, 2, 5]) },
-            _ => Self::Hazard {
-                hazard: Hazard {
-                    target: dice.pick(&[Input, Timer, Answer, Join]),
-                    depends_on_host: dice.percent(50),
+            3 => Self::Twin { fresh: rng.percent(30), same_bytes: rng.percent(50), stays: rng.percent(60) },
+            4 => Self::Poison { inputs: rng.pick(&[1, 1, 2, 5]) },
+            _ => Self::TurnFault {
+                turn_fault: TurnFault {
+                    target: rng.pick(&[Input, Timer, Answer, Join]),
+                    depends_on_host: rng.percent(50),
                 },
-                turns: dice.pick(&[1, 1, 2, 3]),
+                turns: rng.pick(&[1, 1, 2, 3]),
             },
         }
     }
@@ -139,44 +139,44 @@ impl Incidents {
     /// Half of all seeds have some. They have dice of their own, so the rest of a plan does not depend on them.
     pub(crate) fn draw(seed: u64, sessions: usize, span: Duration, may_restart_old_crew: bool) -> Self {
         use Phase::{Fence, Reforming, Sealing, TakingOver};
-        let dice = &mut Dice::new(Digest(seed).chain(b"incidents").0);
-        if dice.percent(50) {
+        let rng = &mut Rng::new(Digest(seed).chain(b"incidents").0);
+        if rng.percent(50) {
             return Self::default();
         }
         // As with faults, a run draws on only a few kinds, so that each meets itself.
-        let kinds: Vec<_> = (0..dice.number(1..=4)).map(|_| dice.below(6)).collect();
+        let kinds: Vec<_> = (0..rng.number(1..=4)).map(|_| rng.below(6)).collect();
         let mut whats: Vec<_> =
-            (0..dice.number(1..=8)).map(|_| What::draw(dice.pick(&kinds), dice)).collect();
-        if dice.percent(2) {
-            whats.push(What::Burst { broadcast: dice.percent(50) });
+            (0..rng.number(1..=8)).map(|_| IncidentKind::draw(rng.pick(&kinds), rng)).collect();
+        if rng.percent(2) {
+            whats.push(IncidentKind::Burst { broadcast: rng.percent(50) });
         }
-        if dice.percent(20) {
-            whats.push(What::Close { force: dice.percent(15), sink_is_down: dice.percent(70) });
+        if rng.percent(20) {
+            whats.push(IncidentKind::Close { force: rng.percent(15), sink_is_down: rng.percent(70) });
         }
-        if may_restart_old_crew && dice.percent(10) {
-            whats.push(What::OldCrewRestart);
+        if may_restart_old_crew && rng.percent(10) {
+            whats.push(IncidentKind::OldCrewRestart);
         }
-        let incident = |what, dice: &mut Dice| {
-            let lasts = ms(dice.pick(&[50, 400, 1_500, 4_000, 9_000]));
-            let when = if dice.percent(30) {
-                When::During(dice.pick(&[Fence, TakingOver, Sealing, Reforming, Reforming]))
+        let incident = |what, rng: &mut Rng| {
+            let lasts = ms(rng.pick(&[50, 400, 1_500, 4_000, 9_000]));
+            let when = if rng.percent(30) {
+                IncidentStart::During(rng.pick(&[Fence, TakingOver, Sealing, Reforming, Reforming]))
             } else {
-                When::After(dice.span(Duration::ZERO, span))
+                IncidentStart::After(rng.span(Duration::ZERO, span))
             };
-            Incident { session: dice.below(sessions), what, when, lasts: dice.span(lasts / 3, lasts) }
+            Incident { session: rng.below(sessions), what, when, lasts: rng.span(lasts / 3, lasts) }
         };
-        let mut list: Vec<_> = whats.into_iter().map(|what| incident(what, dice)).collect();
-        let own = &mut Dice::new(Digest(seed).chain(b"upgrades").0);
+        let mut list: Vec<_> = whats.into_iter().map(|what| incident(what, rng)).collect();
+        let own = &mut Rng::new(Digest(seed).chain(b"upgrades").0);
         for _ in 0..own.pick(&[0, 0, 0, 1, 2, 5]) {
-            list.push(incident(What::Upgrade { broken: own.percent(30) }, own));
+            list.push(incident(IncidentKind::Upgrade { broken: own.percent(30) }, own));
         }
         Self {
             list,
             policy: Policy {
-                suspend_after_failures: dice.pick(&[1, 3, 3, 20]),
-                client_expiry: dice.pick(&[ms(2_000), ms(4_000), Policy::default().client_expiry]),
+                suspend_after_failures: rng.pick(&[1, 3, 3, 20]),
+                client_expiry: rng.pick(&[ms(2_000), ms(4_000), Policy::default().client_expiry]),
             },
-            operator: dice.pick(&[Operator::Absent, Operator::Careful, Operator::Careful, Operator::Hasty]),
+            operator: rng.pick(&[Operator::Absent, Operator::Careful, Operator::Careful, Operator::Hasty]),
         }
     }
 

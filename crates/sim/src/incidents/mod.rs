@@ -9,18 +9,18 @@ use statite_protocol::wire::ClientMessage;
 use statite_protocol::{ClientId, HostId, Notice, SessionId};
 
 pub use self::draw::{Incident, Incidents, Lie, Operator};
-use self::draw::{What, When};
-use crate::app::{self, Hazard, Target};
-use crate::dice::ms;
+use self::draw::{IncidentKind, IncidentStart};
+use crate::app::{self, Target, TurnFault};
 use crate::event::{Event, IncidentEvent, TerminalEvent};
 use crate::host::{Clock, Damage};
-use crate::network::{End, Ends, Meddling, Rule};
+use crate::network::{End, Ends, PacketFault, Rule};
 use crate::phase::Phase;
 use crate::plan::PlannedEnd;
 use crate::report::Checked;
-use crate::terminal::{Conduct, Terminal};
-use crate::trace::tell;
-use crate::upgrades::Wish;
+use crate::rng::ms;
+use crate::terminal::{ClientKind, Terminal};
+use crate::trace::trace;
+use crate::upgrades::UpgradeRequest;
 use crate::world::World;
 
 /// The network tells no more than 31 apart, and each session needs one for its last check.
@@ -43,7 +43,7 @@ pub struct Pending {
 /// Turns that are to fail, on whichever host runs them.
 #[derive(Clone, Copy, Debug)]
 pub struct Armed {
-    pub hazard: Hazard,
+    pub turn_fault: TurnFault,
     pub turns: u32,
     pub until: Duration,
 }
@@ -52,8 +52,8 @@ impl World {
     pub(crate) fn schedule_incidents(&mut self) {
         for incident in self.plan.incidents.list.clone() {
             match incident.when {
-                When::After(delay) => self.schedule_incident(delay, incident),
-                When::During(_) => self.incidents.waiting.push(incident),
+                IncidentStart::After(delay) => self.schedule_incident(delay, incident),
+                IncidentStart::During(_) => self.incidents.waiting.push(incident),
             }
         }
     }
@@ -63,7 +63,7 @@ impl World {
     }
 
     pub(crate) fn trigger_incidents(&mut self, session: SessionId, notice: &Notice) {
-        let Some(now) = Phase::of(notice).map(When::During) else { return };
+        let Some(now) = Phase::of(notice).map(IncidentStart::During) else { return };
         let is_due = |it: &mut Incident| it.when == now && self.sessions[it.session].id == session;
         for incident in self.incidents.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
             self.schedule_incident(Duration::ZERO, incident);
@@ -80,7 +80,7 @@ impl World {
             IncidentEvent::Begin(incident) => self.begin_incident(incident),
             IncidentEvent::RestartOldCrew { session, tries } => self.restart_old_crew(session, tries),
             IncidentEvent::Leave { terminal } => {
-                tell!(self, Story, "client {terminal} leaves");
+                trace!(self, Story, "client {terminal} leaves");
                 self.maybe_say_goodbye(terminal);
                 self.terminals[terminal].has_left = true;
                 Ok(())
@@ -91,42 +91,44 @@ impl World {
     fn begin_incident(&mut self, Incident { session, what, lasts, .. }: Incident) -> Checked {
         let (now, victim) = (self.agenda.now(), self.pick_client(session));
         let until = now + lasts;
-        tell!(self, Story, "INCIDENT {what:?} near client {victim} for {lasts:.3?}");
+        trace!(self, Story, "INCIDENT {what:?} near client {victim} for {lasts:.3?}");
         self.tally.count(what.name());
         match what {
-            What::Visit { guests } => (0..guests).for_each(|_| self.visit(session, lasts)),
-            What::Absence => return self.send_away(victim, until),
-            What::Lie { about, has_joined } => {
-                let mut liar = self.newcomer(session, Conduct::Liar);
+            IncidentKind::Visit { guests } => (0..guests).for_each(|_| self.visit(session, lasts)),
+            IncidentKind::Absence => return self.send_away(victim, until),
+            IncidentKind::Lie { about, has_joined } => {
+                let mut liar = self.newcomer(session, ClientKind::Liar);
                 liar.lie(&self.plan, has_joined.then(|| &self.terminals[victim]), about);
                 self.admit_terminal(liar, Some(until));
             }
-            What::Twin { fresh, same_bytes, stays } => {
-                let mut twin = self.newcomer(session, Conduct::Twin);
+            IncidentKind::Twin { fresh, same_bytes, stays } => {
+                let mut twin = self.newcomer(session, ClientKind::Twin);
                 twin.imitate(&self.plan, &self.terminals[victim], fresh, same_bytes);
                 self.sessions[session].shared_tokens.insert(twin.id);
                 self.admit_terminal(twin, (!stays).then_some(until));
             }
-            What::Poison { inputs } => {
+            IncidentKind::Poison { inputs } => {
                 self.terminals[victim].specials.extend((0..inputs).map(|_| app::POISON))
             }
-            What::Hazard { hazard, turns } => {
-                self.sessions[session].armed = Some(Armed { hazard, turns, until });
-                if hazard.target == Target::Join {
+            IncidentKind::TurnFault { turn_fault, turns } => {
+                self.sessions[session].armed = Some(Armed { turn_fault, turns, until });
+                if turn_fault.target == Target::Join {
                     self.visit(session, lasts);
                 }
             }
-            What::Burst { broadcast } => return self.burst(victim, broadcast, until.min(now + ms(300))),
-            What::OldCrewRestart => return self.restart_old_crew(session, OLD_CREW_TRIES),
-            What::Upgrade { broken } => {
-                let bundle = app::bundle(self.dice.bits(), broken);
-                self.sessions[session].upgrades.push(Wish { bundle, number: None });
-                return self.press_upgrades(session);
+            IncidentKind::Burst { broadcast } => {
+                return self.burst(victim, broadcast, until.min(now + ms(300)));
             }
-            What::Close { force, sink_is_down } => {
+            IncidentKind::OldCrewRestart => return self.restart_old_crew(session, OLD_CREW_TRIES),
+            IncidentKind::Upgrade { broken } => {
+                let bundle = app::bundle(self.rng.bits(), broken);
+                self.sessions[session].upgrades.push(UpgradeRequest { bundle, number: None });
+                return self.repeat_upgrade_requests(session);
+            }
+            IncidentKind::Close { force, sink_is_down } => {
                 if sink_is_down {
                     let (from, to) = (Ends::HOSTS, Ends::SINK);
-                    self.network.impose(Rule { from, to, meddling: Meddling::Cut, only: None, until });
+                    self.network.impose(Rule { from, to, packet_fault: PacketFault::Cut, only: None, until });
                 }
                 let session = &mut self.sessions[session];
                 session.planned_end = Some(PlannedEnd::Close);
@@ -140,21 +142,21 @@ impl World {
     /// One of a session's clients that are there and mean to be served.
     fn pick_client(&mut self, session: usize) -> usize {
         let is_eligible =
-            |it: &Terminal| it.session == session && it.conduct != Conduct::Liar && !it.has_left;
+            |it: &Terminal| it.session == session && it.client_kind != ClientKind::Liar && !it.has_left;
         let eligible: Vec<_> =
             self.terminals.iter().filter(|it| is_eligible(it)).map(|it| it.index).collect();
-        self.dice.pick(&eligible)
+        self.rng.pick(&eligible)
     }
 
     /// A process with a token that nobody has used.
-    pub(crate) fn newcomer(&mut self, session: usize, conduct: Conduct) -> Terminal {
-        let (index, clock) = (self.terminals.len(), Clock::draw(&mut self.dice));
+    pub(crate) fn newcomer(&mut self, session: usize, client_kind: ClientKind) -> Terminal {
+        let (index, clock) = (self.terminals.len(), Clock::draw(&mut self.rng));
         let id = ClientId(100 + index as u32);
-        Terminal::new((index, session, id), conduct, &self.plan, clock, self.agenda.now())
+        Terminal::new((index, session, id), client_kind, &self.plan, clock, self.agenda.now())
     }
 
     fn visit(&mut self, session: usize, longest: Duration) {
-        let (guest, stays) = (self.newcomer(session, Conduct::Guest), self.dice.span(longest / 2, longest));
+        let (guest, stays) = (self.newcomer(session, ClientKind::Guest), self.rng.span(longest / 2, longest));
         self.admit_terminal(guest, Some(self.agenda.now() + stays));
     }
 
@@ -169,9 +171,9 @@ impl World {
     }
 
     pub(crate) fn start_terminal(&mut self, terminal: Terminal) {
-        let Terminal { index, id, session, acknowledged, delivered, conduct, .. } = terminal;
-        tell!(self, Story, "client {index} starts as a {conduct:?} with the token of {id:?}");
-        if conduct != Conduct::Liar {
+        let Terminal { index, id, session, acknowledged, delivered, client_kind, .. } = terminal;
+        trace!(self, Story, "client {index} starts as a {client_kind:?} with the token of {id:?}");
+        if client_kind != ClientKind::Liar {
             self.sessions[session].oracle.remembers_only((index, id), acknowledged, delivered);
         }
         self.agenda
@@ -192,7 +194,7 @@ impl World {
 
     /// A process may close its connections, or just vanish.
     fn maybe_say_goodbye(&mut self, index: usize) {
-        if self.dice.percent(50) {
+        if self.rng.percent(50) {
             let hosts: Vec<HostId> = self.network.in_range().to_vec();
             hosts.into_iter().for_each(|host| self.tell_host(index, host, ClientMessage::Goodbye));
         }
@@ -210,13 +212,13 @@ impl World {
             }
             return Ok(());
         }
-        tell!(self, Story, "the first disks of {founders:?} are put back");
+        trace!(self, Story, "the first disks of {founders:?} are put back");
         self.tally.count("old crews restarted");
         self.incidents.over_at = self.incidents.over_at.max(now + OLD_CREW_LASTS);
         self.sessions[session].oracle.may_lose = true;
         founders.into_iter().try_for_each(|host| {
             self.kill(host, true)?;
-            self.hosts[host.0 as usize].disk.damage(Damage::Ancient, &mut self.dice);
+            self.hosts[host.0 as usize].disk.damage(Damage::Ancient, &mut self.rng);
             self.start(host)
         })
     }
@@ -228,9 +230,9 @@ impl World {
         let id = session.id;
         if let Some(&(source, _)) = self.survey(id).source() {
             let (from, to) = (Ends::HOSTS, Ends::of([End::Host(source)]));
-            self.network.impose(Rule { from, to, meddling: Meddling::Hold, only: None, until });
+            self.network.impose(Rule { from, to, packet_fault: PacketFault::Hold, only: None, until });
         }
-        let kind = if broadcast { app::LOUD_TO_ALL } else { app::LOUD };
+        let kind = if broadcast { app::LARGE_TO_ALL } else { app::LARGE };
         (0..BURST_INPUTS).for_each(|_| self.offer_one(index, 0, kind));
         self.poll_terminal(index)
     }

@@ -10,13 +10,13 @@ use statite_protocol::{
 };
 
 use super::stream::Stream;
-use crate::app::{Mixer, input_number, is_broken};
+use crate::app::{SimulatedApp, input_number, is_broken};
 use crate::report::{Checked, Promise, ensure};
 use crate::sink::Sink;
 
 /// All that an operator has ever asked of the session.
 #[derive(Debug, Default)]
-pub struct Orders {
+pub struct OperatorRequests {
     pub closed: bool,
     pub forced: bool,
     pub resumes: u64,
@@ -38,7 +38,7 @@ pub struct Taken {
 
 #[derive(Default)]
 pub struct History {
-    app: Mixer,
+    app: SimulatedApp,
     end: Position,
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
@@ -56,7 +56,7 @@ pub struct History {
 
 impl History {
     pub fn new(policy: Policy) -> Self {
-        Self { app: Mixer::restore(Default::default(), Default::default(), policy), ..Self::default() }
+        Self { app: SimulatedApp::restore(Default::default(), Default::default(), policy), ..Self::default() }
     }
 
     pub fn end(&self) -> Position {
@@ -83,7 +83,7 @@ impl History {
         }
     }
 
-    pub fn extend(&mut self, entry: &Entry, orders: &Orders) -> Checked {
+    pub fn extend(&mut self, entry: &Entry, requests: &OperatorRequests) -> Checked {
         self.end = entry.position;
         if entry.kind != EntryKind::Turns || entry.data.is_empty() {
             return Ok(());
@@ -92,7 +92,7 @@ impl History {
             return Promise::NoDivergence.broken(format!("{} is not a recording", self.end));
         };
         if let [(Event::Upgrade { bundle }, _)] = recording.turns[..] {
-            self.try_upgrade(bundle, orders)?;
+            self.try_upgrade(bundle, requests)?;
         }
         let is_upgrade = entry.upgrade().is_some();
         ensure!(
@@ -112,7 +112,7 @@ impl History {
         for (event, length) in &recording.turns {
             self.run(event, tape.split_off(..*length as usize).unwrap_or_default())?;
         }
-        recording.notes.iter().try_for_each(|note| self.note(note, orders))
+        recording.notes.iter().try_for_each(|note| self.note(note, requests))
     }
 
     fn run(&mut self, event: &Event, tape: &[u8]) -> Checked {
@@ -133,11 +133,11 @@ impl History {
         Ok(())
     }
 
-    fn try_upgrade(&mut self, bundle: BundleHash, orders: &Orders) -> Checked {
+    fn try_upgrade(&mut self, bundle: BundleHash, requests: &OperatorRequests) -> Checked {
         self.upgrades += 1;
-        let is_ordered = orders.upgrades.contains(&Upgrade { number: self.upgrades, bundle });
+        let is_requested = requests.upgrades.contains(&Upgrade { number: self.upgrades, bundle });
         ensure!(
-            is_ordered,
+            is_requested,
             OnlyAnOperatorDiscards,
             "no operator asked for the upgrade in {}, or it is a repeat",
             self.end
@@ -145,8 +145,8 @@ impl History {
         Ok(())
     }
 
-    fn note(&mut self, note: &Note, orders: &Orders) -> Checked {
-        let is_ordered = match note {
+    fn note(&mut self, note: &Note, requests: &OperatorRequests) -> Checked {
+        let is_requested = match note {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
             Note::Attempted { failure, host } => {
                 let trap = self.fails_again(failure)?;
@@ -166,20 +166,20 @@ impl History {
             }
             Note::Resumed => {
                 (self.is_suspended, self.failures, self.resumes) = (false, 0, self.resumes + 1);
-                self.resumes <= orders.resumes
+                self.resumes <= requests.resumes
             }
             Note::Closure(closure) => {
                 self.closure = self.closure.max(*closure);
-                orders.closed
+                requests.closed
             }
             Note::UpgradeFailed { bundle, .. } => {
                 ensure!(is_broken(**bundle), NoDivergence, "{} fails an upgrade that works", self.end);
-                return self.try_upgrade(**bundle, orders);
+                return self.try_upgrade(**bundle, requests);
             }
-            Note::Barred(client) => orders.barred.contains(client),
+            Note::Barred(client) => requests.barred.contains(client),
             _ => true,
         };
-        ensure!(is_ordered, OnlyAnOperatorDiscards, "no operator asked for {note:?} in {}", self.end);
+        ensure!(is_requested, OnlyAnOperatorDiscards, "no operator asked for {note:?} in {}", self.end);
         Ok(())
     }
 

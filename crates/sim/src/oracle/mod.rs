@@ -16,17 +16,17 @@ use statite_protocol::{Call, ClientId, Closure, Digest, Entry, HostId, Index, Po
 
 use self::entries::Entries;
 use self::history::History;
-pub use self::history::Orders;
+pub use self::history::OperatorRequests;
 use crate::report::{Checked, Promise, ensure};
 
 /// How many entries a forgetful oracle keeps.
 const MEMORY: u64 = 2_000;
 
 /// A terminal's number, and the client whose token it has opened. Several may have opened the same one.
-pub type Process = (usize, ClientId);
+pub type ClientProcess = (usize, ClientId);
 
 pub struct Oracle {
-    pub orders: Orders,
+    pub requests: OperatorRequests,
     policy: Policy,
     entries: Entries,
     history: History,
@@ -35,10 +35,10 @@ pub struct Oracle {
     /// Two disks have been damaged, so the newest entries may exist nowhere.
     pub may_lose: bool,
     /// The last entry that each client, and the sink, has seen a consequence of.
-    seen: BTreeMap<Process, Index>,
+    seen: BTreeMap<ClientProcess, Index>,
     sink_seen: Index,
     /// Clients that saw something which a recovery then left out. They must never be served again.
-    contradicted: BTreeSet<Process>,
+    contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
 }
 
@@ -53,7 +53,7 @@ struct Abandoned {
 impl Oracle {
     pub fn new(policy: Policy, forgets: bool) -> Self {
         Self {
-            orders: Orders::default(),
+            requests: OperatorRequests::default(),
             policy,
             entries: Entries::default(),
             history: History::new(policy),
@@ -108,7 +108,7 @@ impl Oracle {
     /// A host whose log ends at `log` says that the session is closed.
     pub fn closed(&mut self, host: HostId, log: Position) -> Checked {
         // A close by force does not wait for a recovered log to be confirmed.
-        if self.closure() == Closure::Closed || (self.may_lose && self.orders.forced) {
+        if self.closure() == Closure::Closed || (self.may_lose && self.requests.forced) {
             return Ok(());
         }
         self.follow(host, log, log.term)?;
@@ -175,7 +175,12 @@ impl Oracle {
     }
 
     /// A client that follows `term` tells its application that its inputs are saved this far.
-    pub fn acknowledged(&mut self, process @ (_, client): Process, term: Term, through: Seq) -> Checked {
+    pub fn acknowledged(
+        &mut self,
+        process @ (_, client): ClientProcess,
+        term: Term,
+        through: Seq,
+    ) -> Checked {
         let inputs = self.history_of(term).clients.get(&client).map(|streams| &streams.inputs);
         let Some(inputs) = inputs.filter(|inputs| inputs.last() >= through) else {
             return Promise::AcknowledgedMeansKept
@@ -187,7 +192,7 @@ impl Oracle {
     /// A client that follows `term` gives its application an output.
     pub fn delivered(
         &mut self,
-        process @ (_, client): Process,
+        process @ (_, client): ClientProcess,
         term: Term,
         number: Seq,
         payload: &Bytes,
@@ -202,14 +207,14 @@ impl Oracle {
     }
 
     /// A client's application went back to what it had saved.
-    pub fn remembers_only(&mut self, process @ (_, client): Process, inputs: Seq, outputs: Seq) {
+    pub fn remembers_only(&mut self, process @ (_, client): ClientProcess, inputs: Seq, outputs: Seq) {
         if let Some(streams) = self.history.clients.get(&client) {
             let seen = streams.inputs.index_of(inputs).max(streams.outputs.index_of(outputs));
             self.seen.insert(process, seen);
         }
     }
 
-    fn saw(&mut self, client: Process, term: Term, index: Index) -> Checked {
+    fn saw(&mut self, client: ClientProcess, term: Term, index: Index) -> Checked {
         let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
         let is_current = later.peek().is_none();
         ensure!(
@@ -262,7 +267,7 @@ impl Oracle {
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index, replaced_in: term });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
-        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.orders))
+        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))
     }
 
     /// Takes entries from a host's log into history until `enough` holds.
@@ -291,7 +296,7 @@ impl Oracle {
                 "host {} releases {position}, which {disks} disks hold",
                 host.0
             );
-            self.history.extend(&written.entry, &self.orders)?;
+            self.history.extend(&written.entry, &self.requests)?;
         }
         if self.forgets {
             self.entries.forget(end.index - MEMORY);

@@ -1,23 +1,23 @@
 //! When a client may go unserved for over two seconds. Each excuse covers only the clients that it
 //! concerns, and only while its cause lasts. docs/promises.md lists the same ones.
 
-use super::{Conduct, MOST_CONNECTED, RESUMPTION, Terminal};
+use super::{ClientKind, MOST_CONNECTED, RESUMPTION, Terminal};
 use crate::intensity::Intensity;
 use crate::world::World;
 
 impl World {
     /// Whether the client is owed an acknowledgement of every input within two seconds, and no refusal,
     /// whenever there is no excuse.
-    pub(super) fn is_gentle(&self, terminal: &Terminal) -> bool {
+    pub(super) fn is_owed_service(&self, terminal: &Terminal) -> bool {
         let has_its_token =
-            terminal.conduct != Conduct::Liar && !terminal.is_removed && !terminal.is_finished();
+            terminal.client_kind != ClientKind::Liar && !terminal.is_removed && !terminal.is_finished();
         self.plan.intensity <= Intensity::Single && self.plan.always_standby && has_its_token
     }
 
     /// While there is an excuse, the limit starts afresh, after the time that the waiting inputs take to run.
     pub(super) fn note_excuse(&mut self, index: usize) {
         let terminal = &self.terminals[index];
-        if self.is_gentle(terminal) && self.has_excuse(terminal) {
+        if self.is_owed_service(terminal) && self.has_excuse(terminal) {
             let waiting: usize = self.present(terminal.session).map(|it| it.unacknowledged.len()).sum();
             // On a host of half speed, beside the session's steady load.
             self.terminals[index].limit_from = self.agenda.now() + self.plan.turn_cost * 3 * waiting as u32;

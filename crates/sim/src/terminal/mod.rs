@@ -17,27 +17,27 @@ use statite_protocol::{
 
 use crate::agenda::Alarm;
 use crate::app;
-use crate::dice::{ms, us};
 use crate::event::{Event, HostEvent, TerminalEvent};
 use crate::host::Clock;
 use crate::network::{End, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, ensure};
-use crate::trace::tell;
+use crate::rng::{ms, us};
+use crate::trace::trace;
 use crate::world::World;
 
 const MOST_CONNECTED: usize = 16;
 pub const RESUMPTION: Duration = ms(2_000);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
-const NEARLY_A_BRAKE: usize = 4032 << 10;
+const NEARLY_HELD_BACK: usize = 4032 << 10;
 
 /// A nonce is the terminal's number, and above that how often it has restarted.
 const NONCE_STEP: u64 = 32;
 /// Those who come during a run offer inputs this much less often, since a plan's load leaves little room.
-const LIGHTER: u32 = 8;
+const GUEST_SLOWDOWN: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Conduct {
+pub enum ClientKind {
     /// One of the plan's clients, which stay to the end.
     Regular,
     Guest,
@@ -61,7 +61,7 @@ pub struct Terminal {
     pub index: usize,
     pub session: usize,
     pub id: ClientId,
-    pub conduct: Conduct,
+    pub client_kind: ClientKind,
     pub has_left: bool,
     /// It has been told that the session goes on without it.
     is_removed: bool,
@@ -104,7 +104,7 @@ pub struct Terminal {
 impl Terminal {
     pub fn new(
         (index, session, id): (usize, usize, ClientId),
-        conduct: Conduct,
+        client_kind: ClientKind,
         plan: &Plan,
         clock: Clock,
         joins: Duration,
@@ -113,7 +113,7 @@ impl Terminal {
             index,
             session,
             id,
-            conduct,
+            client_kind,
             has_left: false,
             is_removed: false,
             ordinary: app::ORDINARY,
@@ -152,7 +152,7 @@ impl Terminal {
     }
 
     pub fn wants_service(&self) -> bool {
-        !self.has_left && !self.is_finished() && self.conduct != Conduct::Liar
+        !self.has_left && !self.is_finished() && self.client_kind != ClientKind::Liar
     }
 
     fn unacknowledged_through(&self, through: Seq) -> impl Iterator<Item = (Seq, &Bytes)> {
@@ -218,7 +218,7 @@ impl Terminal {
     }
 
     fn note_withholding(&mut self, now: Duration) {
-        let withholds = self.congested && self.unsaved_bytes > NEARLY_A_BRAKE;
+        let withholds = self.congested && self.unsaved_bytes > NEARLY_HELD_BACK;
         match self.withheld.last_mut().filter(|span| span.end == Duration::MAX) {
             Some(span) if !withholds => span.end = now,
             None if withholds => self.withheld.push(now..Duration::MAX),
@@ -229,7 +229,9 @@ impl Terminal {
 
 impl World {
     pub(crate) fn is_liar(&self, holder: Holder) -> bool {
-        self.terminals.get((holder.nonce % NONCE_STEP) as usize).is_some_and(|it| it.conduct == Conduct::Liar)
+        self.terminals
+            .get((holder.nonce % NONCE_STEP) as usize)
+            .is_some_and(|it| it.client_kind == ClientKind::Liar)
     }
 
     pub(crate) fn on_terminal_event(&mut self, index: usize, event: TerminalEvent) -> Checked {
@@ -242,7 +244,7 @@ impl World {
             TerminalEvent::Wake => {}
             TerminalEvent::Offer => self.offer(index),
             TerminalEvent::Message { from, message } if awake => {
-                tell!(self, Everything, "client {index} <- host {} {message:?}", from.0);
+                trace!(self, Everything, "client {index} <- host {} {message:?}", from.0);
                 terminal.client.handle(terminal.clock.read(now), from, message);
             }
             TerminalEvent::Message { .. } => {}
@@ -252,19 +254,20 @@ impl World {
 
     fn offer(&mut self, index: usize) {
         let terminal = &mut self.terminals[index];
-        if self.dice.percent(20) {
+        if self.rng.percent(20) {
             terminal.save();
         }
-        let burst = self.dice.pick(&[1, 1, 1, 1, 1, 1, 2, 8]);
-        let pace = self.plan.input_gap * if terminal.conduct == Conduct::Regular { 1 } else { LIGHTER };
+        let burst = self.rng.pick(&[1, 1, 1, 1, 1, 1, 2, 8]);
+        let pace = self.plan.input_gap
+            * if terminal.client_kind == ClientKind::Regular { 1 } else { GUEST_SLOWDOWN };
         for _ in 0..burst {
             let terminal = &mut self.terminals[index];
             let usual = if terminal.poisons { app::POISON } else { terminal.ordinary };
             let (kind, length) =
-                (terminal.specials.pop_front().unwrap_or(usual), self.dice.below(self.plan.longest_input));
+                (terminal.specials.pop_front().unwrap_or(usual), self.rng.below(self.plan.longest_input));
             self.offer_one(index, length, kind);
         }
-        let gap = self.dice.span(Duration::ZERO, pace * 2 * burst).min(self.plan.input_gap * 16);
+        let gap = self.rng.span(Duration::ZERO, pace * 2 * burst).min(self.plan.input_gap * 16);
         self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
     }
 
@@ -285,7 +288,7 @@ impl World {
         let (session, client) = (self.sessions[terminal.session].id, terminal.id);
         self.post(End::Terminal(index), End::Host(host), Topic::Other, message, |message| Event::Host {
             host,
-            life: None,
+            boot: None,
             event: HostEvent::Input(Input::Client { session, client, message }),
         });
     }
@@ -324,7 +327,7 @@ impl World {
         self.note_excuse(index);
         let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
         let (waited, input) = (terminal.waited(now, terminal.backlog_work), terminal.acknowledged.next());
-        if self.is_gentle(terminal) {
+        if self.is_owed_service(terminal) {
             let waited = waited.min(now.saturating_sub(terminal.limit_from));
             let waited = waited - terminal.withheld_since(now - waited, now);
             ensure!(
@@ -349,7 +352,7 @@ impl World {
 
     fn on_client_event(&mut self, index: usize, event: ClientEvent) -> Checked {
         if !matches!(event, ClientEvent::Acknowledged(_) | ClientEvent::Output { .. }) {
-            tell!(self, Story, "client {index}: {event:?}");
+            trace!(self, Story, "client {index}: {event:?}");
         }
         let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
         let session = &mut self.sessions[terminal.session];
@@ -363,7 +366,7 @@ impl World {
                     terminal.term
                 );
                 ensure!(
-                    terminal.conduct != Conduct::Liar,
+                    terminal.client_kind != ClientKind::Liar,
                     HonestRefusal,
                     "client {index} is served on a false record"
                 );

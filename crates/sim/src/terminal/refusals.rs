@@ -3,10 +3,10 @@
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal};
 
-use super::{Conduct, MOST_CONNECTED, Terminal};
-use crate::dice::ms;
+use super::{ClientKind, MOST_CONNECTED, Terminal};
 use crate::intensity::Intensity;
 use crate::report::{Checked, ensure};
+use crate::rng::ms;
 use crate::world::World;
 
 impl World {
@@ -18,8 +18,12 @@ impl World {
         let is_own =
             matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
         let excused = self.agenda.now() < terminal.excused_until.max(terminal.limit_from) + ms(500) || is_own;
-        ensure!(excused || !self.is_gentle(terminal), RefusalIsRare, "client {index} was told that {reason}");
-        if terminal.conduct != Conduct::Liar {
+        ensure!(
+            excused || !self.is_owed_service(terminal),
+            RefusalIsRare,
+            "client {index} was told that {reason}"
+        );
+        if terminal.client_kind != ClientKind::Liar {
             self.check_what_is_saved(terminal, &refusal)?;
         }
         self.tally.count(kind);
@@ -32,24 +36,24 @@ impl World {
 
     fn judge_reason(&self, terminal: &Terminal, reason: &Reason) -> (bool, &'static str) {
         let session = &self.sessions[terminal.session];
-        let (oracle, orders) = (&session.oracle, &session.oracle.orders);
+        let (oracle, requests) = (&session.oracle, &session.oracle.requests);
         let mut others = self.terminals.iter().filter(|it| it.session == terminal.session);
         let is_shared = session.shared_tokens.contains(&terminal.id);
-        let is_wrong = oracle.may_lose || terminal.conduct == Conduct::Liar;
+        let is_wrong = oracle.may_lose || terminal.client_kind == ClientKind::Liar;
         match reason {
             Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
             Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
-                (oracle.may_lose || others.any(|it| it.conduct == Conduct::Liar), "refusals: disputed")
+                (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")
             }
             Reason::Overloaded => (self.plan.intensity > Intensity::Single, "refusals: overloaded"),
             Reason::TooManyClients => (others.count() > MOST_CONNECTED, "refusals: too many clients"),
-            Reason::Ended(Ending::Closed) => (orders.closed, "refusals: closed"),
+            Reason::Ended(Ending::Closed) => (requests.closed, "refusals: closed"),
             Reason::Ended(Ending::Lost) => (is_wrong, "refusals: lost"),
             Reason::OutOfStep { .. } => (is_wrong || is_shared, "refusals: out of step"),
             Reason::Displaced { .. } => (is_wrong || is_shared, "refusals: displaced"),
-            Reason::Removed(Removal::Barred) => (orders.barred.contains(&terminal.id), "refusals: barred"),
+            Reason::Removed(Removal::Barred) => (requests.barred.contains(&terminal.id), "refusals: barred"),
             Reason::Removed(Removal::Expired) => {
                 (session.may_have_expired(terminal.id, &self.plan, self.agenda.now()), "refusals: expired")
             }
@@ -64,7 +68,7 @@ impl World {
         let is_shared = self.sessions[terminal.session].shared_tokens.contains(&terminal.id);
         let is_undisturbed = self.plan.intensity == Intensity::Calm && terminal.excused_until.is_zero();
         let is_quick = self.plan.client_settings.confirm_on_delivery && self.plan.always_standby;
-        terminal.conduct == Conduct::Regular && is_undisturbed && is_quick && !is_shared
+        terminal.client_kind == ClientKind::Regular && is_undisturbed && is_quick && !is_shared
     }
 
     /// What a refusal calls saved is as good as acknowledged.

@@ -1,8 +1,8 @@
 //! Everything in one run, and the loop that moves it on.
 
-mod course;
-mod keeping;
+mod retention;
 mod session;
+mod stages;
 
 use std::time::Duration;
 
@@ -12,10 +12,9 @@ use statite_protocol::wire::Request;
 use statite_protocol::{Action, ClientId, Digest, SessionId};
 use statite_sky::Sky;
 
-use self::course::Stage;
 use self::session::Session;
+use self::stages::Stage;
 use crate::agenda::Agenda;
-use crate::dice::{Dice, ms};
 use crate::event::Event;
 use crate::faults::{self, Faults};
 use crate::forger::{Channel, Forger};
@@ -25,16 +24,17 @@ use crate::intensity::Intensity;
 use crate::network::{End, Network, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
-use crate::terminal::{Conduct, Terminal};
-use crate::trace::{Trace, tell};
+use crate::rng::{Rng, ms};
+use crate::terminal::{ClientKind, Terminal};
+use crate::trace::{Trace, trace};
 
 /// More events than this within one inspection mean that messages are breeding.
-const FLOOD: u64 = 500_000;
+const MOST_EVENTS: u64 = 500_000;
 
 pub struct World {
     pub(crate) plan: Plan,
     pub(crate) agenda: Agenda<Event>,
-    pub(crate) dice: Dice,
+    pub(crate) rng: Rng,
     pub(crate) sky: Sky,
     pub(crate) network: Network,
     pub(crate) hosts: Vec<Host>,
@@ -56,7 +56,7 @@ pub struct World {
 
 /// What a run has used so far.
 #[derive(Clone, Copy, Debug)]
-pub struct Footprint {
+pub struct ResourceUse {
     pub handovers: u64,
     pub elections: u64,
     pub events: u64,
@@ -69,21 +69,21 @@ pub struct Footprint {
 impl World {
     pub fn new(plan: Plan, trace: Trace) -> Self {
         // The plan was drawn from the seed itself, so the run takes another stream.
-        let mut dice = Dice::new(Digest(plan.seed).chain(b"run").0);
+        let mut rng = Rng::new(Digest(plan.seed).chain(b"run").0);
         let sky = plan.sky.build().expect("plans hold only valid skies");
         let slowest = if plan.intensity >= Intensity::Storm { 0.2 } else { CAPABLE_SPEED };
-        let hosts = sky.hosts().map(|_| Host::new(dice.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
+        let hosts = sky.hosts().map(|_| Host::new(rng.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
         let mut agenda = Agenda::new();
         [Event::SkyMoves, Event::Begin, Event::Inspect]
             .into_iter()
             .for_each(|event| agenda.at(Duration::ZERO, event));
         let mut faults = Faults::default();
-        faults.waiting = faults::draw(&plan, &mut dice);
+        faults.waiting = faults::draw(&plan, &mut rng);
         Self {
-            network: Network::new(&plan, Dice::new(dice.bits())),
+            network: Network::new(&plan, Rng::new(rng.bits())),
             plan,
             agenda,
-            dice,
+            rng,
             sky,
             hosts,
             terminals: Vec::new(),
@@ -106,10 +106,10 @@ impl World {
     pub fn finish(mut self) -> Report {
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {
-            self.tell_statuses();
+            self.trace_statuses();
         }
         self.tally.add("events", self.events);
-        let honest = self.terminals.iter().filter(|t| t.conduct <= Conduct::Guest);
+        let honest = self.terminals.iter().filter(|t| t.client_kind <= ClientKind::Guest);
         self.tally.add("inputs acknowledged", honest.map(|t| t.acknowledged.0).sum());
         self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
         self.tally.add(
@@ -121,9 +121,9 @@ impl World {
     }
 
     /// Runs until there have been this many handovers in all.
-    pub fn run_until_handover(&mut self, count: u64) -> Result<Footprint, Violation> {
+    pub fn run_until_handover(&mut self, count: u64) -> Result<ResourceUse, Violation> {
         self.run_while(|world| world.tally.get("handovers by fence") < count)?;
-        Ok(Footprint {
+        Ok(ResourceUse {
             handovers: self.tally.get("handovers by fence"),
             elections: self.tally.get("elections won"),
             events: self.events,
@@ -144,16 +144,20 @@ impl World {
         {
             self.events += 1;
             self.fingerprint = self.fingerprint.chain(&self.agenda.now().subsec_nanos().to_le_bytes());
-            ensure!(self.events - self.events_at_inspection < FLOOD, Contract, "events come without end");
+            ensure!(
+                self.events - self.events_at_inspection < MOST_EVENTS,
+                Contract,
+                "events come without end"
+            );
             match event {
-                Event::Host { host, life, event } => self.on_host_event(host, life, event)?,
+                Event::Host { host, boot, event } => self.on_host_event(host, boot, event)?,
                 Event::Terminal { terminal, event } => self.on_terminal_event(terminal, event)?,
                 Event::Sink(request) => self.on_request(request)?,
                 Event::Fault(event) => self.on_fault_event(event)?,
                 Event::Incident(event) => self.on_incident_event(event)?,
                 Event::Begin => self.begin()?,
                 Event::SkyMoves => self.follow_sky()?,
-                Event::OperatorMoves => self.move_something()?,
+                Event::OperatorMoves => self.move_a_session()?,
                 Event::Inspect => self.inspect()?,
             }
         }
@@ -161,7 +165,7 @@ impl World {
     }
 
     fn begin(&mut self) -> Checked {
-        tell!(self, Story, "{:?}", self.plan);
+        trace!(self, Story, "{:?}", self.plan);
         self.sky.hosts().try_for_each(|host| self.start(host))?;
         for number in 0..self.plan.sessions {
             let spec = self.draw_spec(number)?;
@@ -171,9 +175,9 @@ impl World {
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
-                let (joins, clock) = (self.dice.span(Duration::ZERO, latest), Clock::draw(&mut self.dice));
+                let (joins, clock) = (self.rng.span(Duration::ZERO, latest), Clock::draw(&mut self.rng));
                 let names = (self.terminals.len(), number, ClientId(client));
-                self.start_terminal(Terminal::new(names, Conduct::Regular, &self.plan, clock, joins));
+                self.start_terminal(Terminal::new(names, ClientKind::Regular, &self.plan, clock, joins));
             }
         }
         Ok(())
@@ -184,7 +188,7 @@ impl World {
         let next = self.network.follow(&self.sky, self.agenda.now());
         self.agenda.at(next, Event::SkyMoves);
         if before != self.network.in_range() {
-            tell!(
+            trace!(
                 self,
                 Story,
                 "in range: {:?}",

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use statite_protocol::{ClientId, HostId, MemberId, SessionId, SessionSpec};
 
-use crate::dice::ms;
 use crate::incidents::Armed;
 use crate::oracle::Oracle;
 use crate::plan::{Plan, PlannedEnd};
+use crate::rng::ms;
 use crate::sink::Sink;
 use crate::terminal::RESUMPTION;
-use crate::upgrades::Wish;
+use crate::upgrades::UpgradeRequest;
 
 /// Uptime is logged in steps of up to a second, by a clock that may be fast.
 const EXPIRY_SLACK: Duration = ms(1_200);
@@ -29,7 +29,7 @@ pub(crate) struct Session {
     /// Since when the operator has seen it wait for a recovery to be confirmed.
     pub unconfirmed_since: Option<Duration>,
     pub armed: Option<Armed>,
-    pub upgrades: Vec<Wish>,
+    pub upgrades: Vec<UpgradeRequest>,
     pub shared_tokens: BTreeSet<ClientId>,
     /// When it last had a failed turn or a burst. Each counts as a fault: a failed turn costs the source
     /// its copy, and a burst comes while the source is cut off from its followers.

@@ -126,7 +126,7 @@ fn a_follower_hears_its_leader_until_it_has_missed_two_heartbeats() {
 fn a_leader_steps_down_far_beyond_any_term_that_is_not_behind_its_own() {
     let after_seeing = |seen| {
         let mut group = Group::led();
-        group.on(0, |it, _| it.exceed(Term(seen)));
+        group.on(0, |it, _| it.step_down_beyond(Term(seen)));
         (!group.of(0).is_leader()).then(|| group.of(0).term().beyond(Term(seen)))
     };
     for seen in [1, 2, SANE / 2 - 1] {

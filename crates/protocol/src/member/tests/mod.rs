@@ -36,7 +36,7 @@ struct Replica {
 struct Group {
     now: u64,
     replicas: Vec<Replica>,
-    unhurried: Vec<MemberId>,
+    deferred: Vec<MemberId>,
     /// Sent and not yet delivered: from, to and what.
     sent: Vec<(u32, u32, RaftMessage)>,
 }
@@ -57,7 +57,7 @@ impl Group {
             Replica { host, consensus, ticket: Ticket(0), writes: Vec::new(), reads: Vec::new() }
         };
         let replicas = EVERYONE.iter().map(replica).collect();
-        let mut group = Self { now: 1000, replicas, unhurried: Vec::new(), sent: Vec::new() };
+        let mut group = Self { now: 1000, replicas, deferred: Vec::new(), sent: Vec::new() };
         group.settle(EVERYONE);
         group
     }
@@ -85,7 +85,7 @@ impl Group {
         replica.consensus.flush(
             ctx,
             Duration::ZERO,
-            super::Sending { unhurried: &self.unhurried, indirect: &[] },
+            super::Sending { deferred: &self.deferred, indirect: &[] },
         );
         let mut actions = Vec::new();
         replica.host.drain(&mut actions);

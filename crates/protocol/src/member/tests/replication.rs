@@ -91,7 +91,7 @@ fn a_leader_is_backed_up_once_16_mib_beyond_its_cache_cannot_leave_memory() {
 #[test]
 fn entries_gather_only_for_followers_that_no_client_waits_on() {
     let mut group = Group::led();
-    (group.unhurried, group.now) = (vec![member(2)], 1001);
+    (group.deferred, group.now) = (vec![member(2)], 1001);
     (0..2).for_each(|_| group.propose(0, 1));
     assert_eq!([1, 2].map(|to| entries_sent(&mut group, to)), [vec![1, 1], vec![]]);
     group.now = 1005;

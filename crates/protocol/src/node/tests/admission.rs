@@ -90,7 +90,7 @@ fn only_a_restored_sessions_founder_starts_with_a_base() {
             .remove(&spec.id())
             .unwrap()
             .member
-            .dissolve(&mut alone.node.host.at(ms(0), spec.id()))
+            .into_parts(&mut alone.node.host.at(ms(0), spec.id()))
             .0
     };
     let ancestor = Ancestor { session: spec().id(), effects: Seq(0) };

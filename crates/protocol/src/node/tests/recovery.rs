@@ -125,7 +125,7 @@ fn an_answer_that_was_overtaken_is_ignored() {
     asker.poll(1100);
     asker.finds([replica(restarted(1), Some(2))]);
     asker.hear(1, first, nothing(1).unwrap());
-    assert!(asker.recovery.hears_of_life());
+    assert!(asker.recovery.hears_of_leader());
 }
 
 #[test]

@@ -14,9 +14,9 @@ use crate::{MemberId, MoveCause, Time};
 /// A successor this close behind adds next to nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
 /// A successor that is hot but never quite in step is not waited for beyond this.
-const PERFECTION: Duration = Duration::from_millis(1500);
+const LONGEST_IN_STEP_WAIT: Duration = Duration::from_millis(1500);
 /// With this little of its window left, the source takes any hot host that stays longer.
-const LAST_CALL: Duration = Duration::from_millis(300);
+const URGENT_WINDOW: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
 const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
@@ -56,7 +56,7 @@ impl Handover {
         {
             Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) }
         } else if let Some((to, why)) =
-            planned.or_else(|| self.rescue(ctx, member, &candidates, placement, pipeline))
+            planned.or_else(|| self.unplanned(ctx, member, &candidates, placement, pipeline))
         {
             Phase::Stopping { to, why, since: now, possible_since }
         } else {
@@ -85,9 +85,9 @@ impl Handover {
         if placement.window(next.to, now).is_zero() && !window.is_zero() {
             return None;
         }
-        let haste = placement.haste(ctx);
-        // At the last call, `rescue` finds the best host that there is.
-        if !self.would_serve(now, member, successor, follower) && haste.is_none() && !window.is_zero() {
+        let early_cause = placement.early_cause(ctx);
+        // At the last call, `unplanned` finds the best host that there is.
+        if !self.would_serve(now, member, successor, follower) && early_cause.is_none() && !window.is_zero() {
             return None;
         }
 
@@ -98,14 +98,16 @@ impl Handover {
         }
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
         let connected = member.local_clients().keys().all(|client| report.clients.contains(client));
-        let overdue = window < LAST_CALL || (haste.is_none() && next.latest.is_zero());
-        let go = (in_step && connected && is_prepared) || overdue || now.since(waiting_since) > PERFECTION;
-        let why = if window.is_zero() { MoveCause::Unfit } else { haste.unwrap_or(MoveCause::Planned) };
+        let overdue = window < URGENT_WINDOW || (early_cause.is_none() && next.latest.is_zero());
+        let go = (in_step && connected && is_prepared)
+            || overdue
+            || now.since(waiting_since) > LONGEST_IN_STEP_WAIT;
+        let why = if window.is_zero() { MoveCause::Unfit } else { early_cause.unwrap_or(MoveCause::Planned) };
         Some(go.then_some((successor, why)))
     }
 
     /// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
-    fn rescue(
+    fn unplanned(
         &self,
         ctx: &Context,
         member: &Member,
@@ -115,7 +117,7 @@ impl Handover {
     ) -> Option<(MemberId, MoveCause)> {
         let now = ctx.now;
         let window = |candidate: MemberId| placement.window(candidate.host(), now);
-        let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * LAST_CALL);
+        let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * URGENT_WINDOW);
 
         let serving_since = pipeline.and_then(Pipeline::serving_since);
         // The founders all start from nothing. Were the first source to give way to whichever is done
@@ -123,18 +125,18 @@ impl Handover {
         let is_starting = member.consensus.is_first_term();
         let is_cold =
             serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
-        if is_cold || placement.window(ctx.host.id, now) < LAST_CALL {
+        if is_cold || placement.window(ctx.host.id, now) < URGENT_WINDOW {
             let is_running = |follower: &Follower| follower.current(now).is_some_and(|it| !it.is_paused);
             let &(best, _) = lasting.max_by_key(|&&(it, follower)| {
                 (self.would_serve(now, member, it, follower), is_running(follower), window(it))
             })?;
             return Some((best, MoveCause::Unfit));
         }
-        let upheld = |since: Time| {
+        let has_lasted = |since: Time| {
             serving_since.is_some_and(|serving| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT)
         };
         let &(reachable, _) =
-            lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(upheld))?;
+            lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(has_lasted))?;
         // A client cannot tell a source that it does not hear from one that is stuck in its turns.
         let is_stuck =
             pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > HAND_OVER_AFTER_COMPLAINT);

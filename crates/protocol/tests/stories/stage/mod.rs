@@ -40,7 +40,7 @@ pub enum Fate {
     Hold,
 }
 
-type Meddler = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;
+type Interceptor = Box<dyn FnMut(usize, usize, &PeerBody) -> Fate>;
 
 pub struct Stage {
     pub now: u64,
@@ -87,7 +87,7 @@ pub struct Stage {
     client: Client,
     expected: VecDeque<(u64, Digest)>,
     history: Digest,
-    meddler: Meddler,
+    interceptor: Interceptor,
     in_flight: VecDeque<(u64, Packet)>,
     held: Vec<Packet>,
 }
@@ -145,7 +145,7 @@ impl Stage {
             client: Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO),
             expected: VecDeque::new(),
             history: Digest::default(),
-            meddler: Box::new(|_, _, _| Fate::Deliver),
+            interceptor: Box::new(|_, _, _| Fate::Deliver),
             in_flight: VecDeque::new(),
             held: Vec::new(),
         };
@@ -218,16 +218,18 @@ impl Stage {
     }
 
     /// Decides the fate of each message between hosts from now on.
-    pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, &PeerBody) -> Fate + 'static) {
-        self.meddler = Box::new(meddler);
+    pub fn intercept(&mut self, interceptor: impl FnMut(usize, usize, &PeerBody) -> Fate + 'static) {
+        self.interceptor = Box::new(interceptor);
     }
 
     pub fn isolate(&mut self, host: usize) {
-        self.meddle(move |from, to, _| if from == host || to == host { Fate::Lose } else { Fate::Deliver });
+        self.intercept(
+            move |from, to, _| if from == host || to == host { Fate::Lose } else { Fate::Deliver },
+        );
     }
 
     pub fn heal(&mut self) {
-        self.meddle(|_, _, _| Fate::Deliver);
+        self.intercept(|_, _, _| Fate::Deliver);
     }
 
     pub fn release(&mut self) {
@@ -369,7 +371,7 @@ impl Stage {
     }
 
     fn carry(&mut self, from: usize, to: usize, via: Option<usize>, message: PeerMessage) {
-        match (self.meddler)(from, to, &message.body) {
+        match (self.interceptor)(from, to, &message.body) {
             Fate::Deliver if self.link.as_ref().is_some_and(|link| link.to == to) => {
                 self.link.iter_mut().for_each(|link| link.enqueue(from, message.clone()))
             }

@@ -7,14 +7,14 @@ use super::{Session, World};
 use crate::incidents::Operator;
 use crate::plan::PlannedEnd;
 use crate::report::{Checked, ensure};
-use crate::terminal::{Conduct, Terminal};
+use crate::terminal::{ClientKind, Terminal};
 
 impl World {
     /// Until an operator's close has gone through, some disks hold the whole history and a state to replay it on.
     pub(super) fn check_nothing_is_discarded(&mut self, number: usize) -> Checked {
         let Session { id, ref oracle, .. } = self.sessions[number];
         // A stale crew damages none of the real one's disks, but an operator may take its side.
-        let is_overruled = oracle.orders.closed || oracle.orders.resumes > 0 || oracle.rollbacks() > 0;
+        let is_overruled = oracle.requests.closed || oracle.requests.resumes > 0 || oracle.rollbacks() > 0;
         if oracle.may_lose && (self.faults.damaged_disks > 1 || is_overruled) {
             return Ok(());
         }
@@ -51,7 +51,7 @@ impl World {
     pub(crate) fn check_retirement(&mut self, host: HostId, id: SessionId, tombstone: &[u8]) -> Checked {
         let is_the_end = wire::decode::<Tombstone>(tombstone).is_ok_and(|it| it.ending.is_some());
         ensure!(
-            !is_the_end || self.session(id)?.oracle.orders.closed,
+            !is_the_end || self.session(id)?.oracle.requests.closed,
             OnlyAnOperatorDiscards,
             "host {} deletes a session that nobody closed",
             host.0
@@ -70,7 +70,7 @@ impl World {
         self.tally.count("closes");
         let session = self.session(id)?;
         session.oracle.closed(host, log)?;
-        if session.oracle.orders.forced {
+        if session.oracle.requests.forced {
             return Ok(());
         }
         let (applied, effects) = (session.sink.applied(), session.oracle.effects());
@@ -94,7 +94,8 @@ impl World {
 
     /// Whether the session has reason to wait for an operator, who will not come. `None` while no source can say.
     pub(super) fn stays_suspended(&mut self, number: usize) -> Option<bool> {
-        let has_liar = self.terminals.iter().any(|it| it.session == number && it.conduct == Conduct::Liar);
+        let has_liar =
+            self.terminals.iter().any(|it| it.session == number && it.client_kind == ClientKind::Liar);
         let is_doubtful = has_liar || self.sessions[number].oracle.may_lose;
         let waits = match self.state(number)?.1 {
             State::Suspended { .. } => self.sessions[number].suspended_at.is_some(),
@@ -112,7 +113,7 @@ impl World {
     pub(crate) fn may_lack_anyone_to_confirm(&self, number: usize) -> bool {
         let (session, now) = (&self.sessions[number], self.agenda.now());
         let first = self.terminals[session.first_terminal].id;
-        let is_barred = session.oracle.orders.barred.contains(&first);
+        let is_barred = session.oracle.requests.barred.contains(&first);
         let is_removed = is_barred || session.has_burst || session.may_have_expired(first, &self.plan, now);
         is_removed || session.shared_tokens.contains(&first)
     }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
-pub struct Dice(fastrand::Rng);
+pub struct Rng(fastrand::Rng);
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -14,7 +14,7 @@ pub const fn us(microseconds: u64) -> Duration {
     Duration::from_micros(microseconds)
 }
 
-impl Dice {
+impl Rng {
     pub fn new(seed: u64) -> Self {
         Self(fastrand::Rng::with_seed(seed))
     }

@@ -10,7 +10,7 @@ use crate::Time;
 /// A queue is judged by how it changes over this long.
 const SPAN: Duration = Duration::from_millis(700);
 /// Measured rates take about this long to forget a backlog.
-const AFTERMATH: Duration = Duration::from_secs(1);
+const RATES_SETTLE_AFTER: Duration = Duration::from_secs(1);
 /// After an outage, clients keep the queue full from their own backlog, so at first it cannot shrink.
 const INHERITED: Duration = Duration::from_secs(3);
 /// That may go on for this long, if the source is running turns faster than the session has been known to need them.
@@ -21,21 +21,21 @@ pub(super) enum Load {
     Ordinary,
     CatchingUp,
     /// Inputs arrive faster than this host can run them.
-    Outrun,
+    Saturated,
 }
 
-pub(super) struct Strain {
+pub(super) struct LoadMonitor {
     /// When the source began to serve, until it has been seen without a backlog.
     inherited_since: Option<Time>,
     /// When the present span began, and the longest that the queue has been in it.
     span: Option<(Time, usize)>,
-    outrun: bool,
+    saturated: bool,
     catching_up_until: Time,
 }
 
-impl Strain {
+impl LoadMonitor {
     pub fn new(now: Time) -> Self {
-        Self { inherited_since: Some(now), span: None, outrun: false, catching_up_until: Time::ZERO }
+        Self { inherited_since: Some(now), span: None, saturated: false, catching_up_until: Time::ZERO }
     }
 
     /// `backlog` is the length of the queue, if that is long and the copy is busy. `is_gaining` says that it runs
@@ -45,20 +45,20 @@ impl Strain {
         self.inherited_since
             .take_if(|since| now.since(*since) > if backlog.is_some() { excused_for } else { INHERITED });
         match backlog {
-            None => (self.span, self.outrun) = (None, false),
+            None => (self.span, self.saturated) = (None, false),
             Some(queued) => {
                 let (since, longest) = self.span.get_or_insert((now, queued));
                 *longest = queued.max(*longest);
                 if now.since(*since) >= SPAN {
                     // Back-pressure makes a full queue rise and fall a little.
-                    self.outrun = queued * 10 > *longest * 9 && self.inherited_since.is_none();
+                    self.saturated = queued * 10 > *longest * 9 && self.inherited_since.is_none();
                     self.span = Some((now, queued));
                 }
-                self.catching_up_until = now + AFTERMATH;
+                self.catching_up_until = now + RATES_SETTLE_AFTER;
             }
         }
         match () {
-            () if self.outrun => Load::Outrun,
+            () if self.saturated => Load::Saturated,
             () if now < self.catching_up_until => Load::CatchingUp,
             () => Load::Ordinary,
         }

@@ -5,14 +5,14 @@ use std::time::Duration;
 use statite_protocol::Seq;
 
 use super::{Session, World};
-use crate::dice::ms;
 use crate::event::Event;
 use crate::faults::REPAIR;
 use crate::host::CAPABLE_SPEED;
 use crate::intensity::Intensity;
 use crate::report::{Checked, ensure};
-use crate::terminal::{Conduct, Terminal};
-use crate::trace::tell;
+use crate::rng::ms;
+use crate::terminal::{ClientKind, Terminal};
+use crate::trace::trace;
 
 const INSPECTION: Duration = ms(200);
 /// A fault is not single unless the last has been over for this long.
@@ -66,8 +66,8 @@ impl World {
             self.begin_planned_end(planned_end);
         }
         for number in 0..self.sessions.len() {
-            self.attend(number)?;
-            self.press_upgrades(number)?;
+            self.operate_session(number)?;
+            self.repeat_upgrade_requests(number)?;
             self.check_nothing_is_discarded(number)?;
         }
         self.stage = match std::mem::replace(&mut self.stage, Stage::Done) {
@@ -92,10 +92,10 @@ impl World {
         self.agenda.after(self.plan.move_gap.unwrap_or_default(), Event::OperatorMoves);
         self.hosts.iter_mut().for_each(|host| host.disk.back_up());
         if self.plan.intensity >= Intensity::Storm {
-            let within = self.plan.span / self.dice.pick(&[1, 1, 3, 10]);
-            let begins = self.dice.span(Duration::ZERO, self.plan.span - within);
+            let within = self.plan.span / self.rng.pick(&[1, 1, 3, 10]);
+            let begins = self.rng.span(Duration::ZERO, self.plan.span - within);
             for fault in std::mem::take(&mut self.faults.waiting) {
-                let delay = self.dice.span(begins, begins + within);
+                let delay = self.rng.span(begins, begins + within);
                 self.schedule(delay, fault);
             }
         }
@@ -106,7 +106,7 @@ impl World {
 
     fn continue_faults(&mut self, until: Duration) -> Checked<Stage> {
         let (now, over_at) = (self.agenda.now(), self.faults.over_at);
-        if self.plan.intensity != Intensity::Calm && self.dice.percent(10) {
+        if self.plan.intensity != Intensity::Calm && self.rng.percent(10) {
             self.hosts.iter_mut().for_each(|host| host.disk.back_up());
         }
         if let Some(since) = self.faults.unrepaired_since {
@@ -127,7 +127,7 @@ impl World {
             if let Some(defect) = self.defect() {
                 ensure!(now < over_at + GRACE, Progress, "{GRACE:?} after a single fault, {defect}");
             } else if let Some(fault) = self.faults.waiting.pop() {
-                let delay = self.dice.span(Duration::ZERO, self.plan.span / 3);
+                let delay = self.rng.span(Duration::ZERO, self.plan.span / 3);
                 self.schedule(delay, fault);
             }
         }
@@ -139,23 +139,22 @@ impl World {
         living.into_iter().find_map(|session| self.survey(session).defect())
     }
 
-    pub(super) fn move_something(&mut self) -> Checked {
+    pub(super) fn move_a_session(&mut self) -> Checked {
         let (Some(gap), Stage::Faults { .. }) = (self.plan.move_gap, &self.stage) else { return Ok(()) };
-        let (delay, session) =
-            (self.dice.span(Duration::ZERO, 2 * gap), self.dice.below(self.sessions.len()));
+        let (delay, session) = (self.rng.span(Duration::ZERO, 2 * gap), self.rng.below(self.sessions.len()));
         self.agenda.after(delay, Event::OperatorMoves);
         self.request_move(self.sessions[session].id)
     }
 
     fn heal(&mut self) -> Stage {
-        tell!(self, Story, "the faults are over");
+        trace!(self, Story, "the faults are over");
         self.network.heal();
         self.cancel_incidents();
         // Incidents may have left a session with no client, and it must still take one.
         for session in
             (0..self.sessions.len()).filter(|_| !self.plan.incidents.is_empty()).collect::<Vec<_>>()
         {
-            let newcomer = self.newcomer(session, Conduct::Guest);
+            let newcomer = self.newcomer(session, ClientKind::Guest);
             self.start_terminal(newcomer);
         }
         self.terminals.iter_mut().for_each(|terminal| terminal.specials.clear());
@@ -270,8 +269,8 @@ impl World {
         let untidy = (!goal.tidy).then(|| format!("{stragglers:?} still keep the session"));
         let silent = (applied < goal.effect && !may_lose && !goal.is_stopped)
             .then(|| format!("the sink is still at effect {applied}"));
-        let wish = self.sessions[number].upgrades.first().filter(|_| !goal.is_stopped && !may_lose);
-        let undecided = wish.map(|wish| format!("the operator has no outcome of {wish:?}"));
+        let request = self.sessions[number].upgrades.first().filter(|_| !goal.is_stopped && !may_lose);
+        let undecided = request.map(|request| format!("the operator has no outcome of {request:?}"));
         defect.filter(|_| !goal.repaired).or(untidy).or(silent).or(undecided)
     }
 }
