@@ -77,17 +77,18 @@ pub struct Effect {
     pub body: Bytes,
 }
 
-/// Why a turn did not finish. The app's state is useless afterwards, unless it is rolled back.
+/// Why a turn did not finish. The app's state is invalid afterwards, unless it is rolled back.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("{why}")]
 pub struct Trap {
     pub why: String,
-    /// Another host might have finished the turn, so the app is not to blame until a second one has tried.
+    /// Another host might have finished the turn, so the turn counts as failed only once a second host has tried
+    /// it.
     pub depends_on_host: bool,
 }
 
 impl Trap {
-    /// One that every host would meet.
+    /// A trap that would happen on every host.
     pub fn new(why: impl Into<String>) -> Self {
         Self { why: why.into(), depends_on_host: false }
     }
@@ -108,7 +109,7 @@ impl Default for Policy {
     }
 }
 
-/// A deterministic program, whose only other inputs pass through a tape.
+/// A deterministic program. Apart from events, all that it reads from outside is recorded on a tape.
 pub trait App {
     /// Runs a new turn with its capabilities bound, appending what they returned to `tape`, even if it fails.
     ///
@@ -116,10 +117,10 @@ pub trait App {
     /// The app must bound what one turn records and emits, and the effects it leaves unanswered.
     fn record(&mut self, event: &Event, tape: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap>;
 
-    /// Runs a recorded turn with nothing bound. A tape that is not used up exactly is an error.
+    /// Runs a recorded turn with nothing bound. A tape that is not consumed exactly is an error.
     fn replay(&mut self, event: &Event, tape: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap>;
 
-    /// Uses up an event without running the app: a timer is cleared, and an effect counts as answered.
+    /// Consumes an event without running the app: a timer is cleared, and an effect counts as answered.
     fn discard(&mut self, _event: &Event) {}
 
     /// Sets aside a copy of the whole state, in place of any earlier one. Returns whether it could.
@@ -127,7 +128,7 @@ pub trait App {
         false
     }
 
-    /// Returns to the checkpoint, even after a trap, and uses it up. Returns whether it could.
+    /// Returns to the checkpoint, even after a trap, and discards it. Returns whether it could.
     fn roll_back(&mut self) -> bool {
         false
     }
@@ -141,6 +142,6 @@ pub trait App {
     /// The earliest timer, and the time until it is due. Handling its event clears it.
     fn next_timer(&self) -> Option<(u64, Duration)>;
 
-    /// A hash of one small slice of the state. Consecutive numbers sweep all of it, over and over.
+    /// A hash of one small slice of the state. Consecutive numbers cycle through the whole state.
     fn digest_slice(&self, number: u64) -> u64;
 }

@@ -1,4 +1,5 @@
-//! A numbered stream, of which only the part that its receiver has not settled is kept.
+//! A numbered stream that keeps only the items that its receiver has not yet settled, that is, confirmed or
+//! answered.
 //!
 //! Every output passes through two of these on each host that replays it. The items lie end to end
 //! in one buffer, so that costs a short copy and no allocation.
@@ -12,7 +13,7 @@ use crate::{Digest, Seq};
 
 /// Charged for each item beside its bytes, so that empty items are bounded too.
 pub(crate) const ITEM_OVERHEAD: usize = 32;
-/// A buffer that once held a long backlog is given back when it is this much too large.
+/// A buffer is shrunk when it has this much more spare capacity than it needs.
 const SLACK: usize = 256 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,7 +62,7 @@ impl Backlog {
         self.weight_after(self.settled)
     }
 
-    /// What the items after `number` weigh.
+    /// The bytes charged for the items after `number`.
     pub(crate) fn weight_after(&self, number: Seq) -> usize {
         let earlier = (number.beyond(self.settled) as usize).min(self.ends.len());
         let start = earlier.checked_sub(1).map_or(self.start, |last| self.ends[last]);
@@ -70,7 +71,7 @@ impl Backlog {
 
     /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
     ///
-    /// A count below what the receiver has itself settled since is old news, and passes.
+    /// A count below what the receiver has itself settled since is out of date, and is accepted.
     pub(crate) fn accounts_for(&self, count: Seq, digest: Option<Digest>) -> bool {
         let is_ours = |theirs| theirs == self.digest_through(count);
         count < self.settled || (count <= self.last() && digest.is_none_or(is_ours))

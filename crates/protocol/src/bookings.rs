@@ -1,7 +1,8 @@
-//! What the sessions around this process have booked on the links between hosts.
+//! The link capacity that nearby sessions have booked, as far as this process knows.
 //!
-//! A process tells its own sources' bookings to the hosts of their crews, in its own cell. It tells its host's other cells
-//! those and what it has heard that way. So each source hears of the sessions that share its links, whatever their cell.
+//! A process sends its own sources' bookings to the hosts of their crews, in its own cell. To the other cells of
+//! its host it sends both those and the ones that it received from peers. So each source learns of the sessions
+//! that share its links, whatever their cell.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use crate::wire::{PeerBody, PeerMessage};
 use crate::{Action, HostId, SessionId, Time};
 
 const TELL_INTERVAL: Duration = Duration::from_millis(400);
-/// A source books several times in this, for as long as it leads.
+/// A source renews its booking several times within this period, for as long as it leads.
 const OWN_LIFE: Duration = Duration::from_secs(1);
 const HEARD_LIFE: Duration = Duration::from_secs(2);
 const _: () =
@@ -22,7 +23,7 @@ const _: () =
 const VIEW_LIFE: Duration = Duration::from_millis(100);
 const MOST_BOOKINGS: usize = 4096;
 
-/// Nearer is fresher.
+/// Where a booking was learned. One from an earlier variant has passed fewer hosts, so it is more recent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum BookingOrigin {
     Own,
@@ -76,13 +77,14 @@ impl KnownBookings {
         self.view.0.clone()
     }
 
-    /// Those that came from no farther than `origin`.
+    /// The bookings that were learned from `origin` or from nearer.
     pub fn within(&self, now: Time, origin: BookingOrigin) -> Vec<Booking> {
         let held = self.held.values().filter(|held| held.origin <= origin && now < held.until);
         held.map(|held| Booking::clone(&held.booking)).collect()
     }
 
-    /// It needs no timer, since there is something to tell only while sources are being advised.
+    /// Sends this process's bookings to its peers. No timer is needed, since bookings exist only while sources are
+    /// being advised, and that causes polls.
     pub fn tell_if_due(&mut self, now: Time, me: HostId, actions: &mut Vec<Action>) {
         if self.listeners.is_empty() || now < self.tell_at {
             return;

@@ -12,11 +12,11 @@ use crate::{
     Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
 };
 
-/// A route through a site closes this long after it was last asked for, so it outlasts a fence by enough for the
-/// inputs that are passed on.
+/// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
+/// inputs that the old source forwards.
 const FORWARDING_LIFE: Duration = Duration::from_millis(250);
 
-/// For a write that no commit depends on.
+/// How long the sync may be delayed for a write that no commit depends on.
 const LONGEST_SYNC_DELAY: Duration = Duration::from_millis(20);
 
 /// What a session needs of its copy and its bases. The driver turns these into actions.
@@ -43,13 +43,13 @@ pub(crate) struct Host {
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
-    /// Its own, once it has run a trial.
+    /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
     pub bookings: KnownBookings,
     /// By session and receiver, with when each closes.
     forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
-    /// Until when the sending of old log to followers is booked.
+    /// When the last booked slot for sending old entries to a follower ends.
     old_log_booked: Time,
     random: u64,
     copies: u64,
@@ -110,7 +110,7 @@ impl Host {
         }
     }
 
-    /// Hands over everything to be done, with the writes of all sessions as one batch.
+    /// Moves all pending actions to `out`, with the writes of all sessions as one batch.
     pub fn drain(&mut self, out: &mut Vec<Action>) {
         if let Some(longest_delay) = self.longest_delay.take() {
             out.push(Action::Write {
@@ -156,7 +156,7 @@ impl Context<'_> {
         });
     }
 
-    /// For a while, copies of this session's messages to `to` go through `site` and then `via`.
+    /// For a while, duplicates of this session's messages to `to` go through `site` and then `via`.
     pub fn route_via_site(&mut self, site: SiteName, to: HostId, via: HostId) {
         let open = self.site_route_to(to);
         let route = SiteRoute { site, via, opened: open.map_or(self.now, |route| route.opened) };

@@ -115,19 +115,20 @@ impl Crew {
     }
 
     /// Whether this crew was recovered without an entry that was `committed` after the given `recovery`. It then
-    /// came from old disks, and whoever holds that entry may hold the only copy of acknowledged inputs.
+    /// came from old disks, and any host that holds that entry may hold the only copy of acknowledged inputs.
     ///
-    /// Two crews that both live can come to use the same terms, so only their recoveries tell them apart.
+    /// Two live crews of one session can end up using the same terms, so only their recoveries tell them apart.
     pub(crate) fn was_recovered_without(&self, committed: Position, recovery: Term) -> bool {
         let is_known = recovery == Term(0) || self.gaps.iter().any(|&(_, term)| term == recovery);
         !is_known || self.gaps.iter().any(|&(end, term)| term > recovery && committed > end)
     }
 
-    /// Earlier gaps are kept, since a crew from old disks is no newer for having been recovered again.
-    /// The oldest are merged, which can only make a host hold on to data that it need not.
+    /// The gaps of a crew that is recovered now. Earlier gaps are kept, because recovering a crew from old disks a
+    /// second time does not make it current. The oldest gaps are merged, which at worst makes a host keep data that
+    /// it could delete.
     pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
         let mut gaps = self.gaps.clone();
-        // A recovery that began after this log's end has left nothing in it, so this one takes its place.
+        // An earlier recovery that started from this same end wrote nothing to the log, so this one replaces it.
         gaps.pop_if(|&mut (earlier_end, _)| earlier_end == end);
         gaps.push((end, term));
         if gaps.len() > MOST_GAPS {
@@ -204,7 +205,8 @@ mod tests {
         assert_eq!((gaps.len(), &gaps[..3]), (MOST_GAPS, &[(5, 20), (25, 30), (35, 40)][..]));
     }
 
-    /// Simulator seed 21015796, in which they pushed an earlier recovery out, and its members were never released.
+    /// Simulator seed 21015796, in which such recoveries pushed an earlier one out of the list, and its members
+    /// were never released.
     #[test]
     fn recoveries_that_add_nothing_to_the_log_count_as_one() {
         let mut crew = Crew { gaps: vec![(at(1, 1), Term(9))], ..crew(at(9, 2), &[0, 1, 2]) };

@@ -62,8 +62,8 @@ counter! {
 }
 
 impl Term {
-    /// A term far past this one. Terms are never synced, so after a recovery any of those that
-    /// follow closely on a known one may have been used already.
+    /// A term far beyond this one. Terms are never written to disk, so after a recovery the next few terms may
+    /// already have been used.
     pub(crate) fn jump(self, random: u64) -> Self {
         const JUMP: u64 = 1_000_000;
         self + (JUMP + random % JUMP)

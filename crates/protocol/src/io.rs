@@ -82,7 +82,7 @@ pub enum Action {
         to: HostId,
         message: PeerMessage,
     },
-    /// As `Send`, with a copy by `route`. The message is delivered by whichever comes first.
+    /// As `Send`, with a duplicate sent by `route`. The message is delivered by whichever comes first.
     SendViaSite {
         to: HostId,
         message: PeerMessage,
@@ -95,7 +95,8 @@ pub enum Action {
         message: HostMessage,
         not_after: Time,
     },
-    /// The sync may wait `longest_delay` for other writes to share it. An empty batch hurries earlier ones.
+    /// The sync may wait `longest_delay` for other writes to share it. An empty batch only brings forward the sync
+    /// of earlier ones.
     Write {
         longest_delay: Duration,
         ticket: Ticket,
@@ -119,9 +120,9 @@ pub enum Action {
     },
     /// Have the donor cut a base from its live copy, and store it here. The session has no other fetch.
     FetchBase(TransferId, Fetch),
-    /// The session's fetch is needed sooner than it was.
+    /// The base that the session is fetching is needed sooner than it was.
     HurryFetch(Fetch),
-    /// Nobody waits for the session's fetch any more. If it is not over, cancel it; it need not be answered then.
+    /// The session's fetch is no longer needed. If it is still running, cancel it. It then needs no answer.
     EndFetch {
         session: SessionId,
     },
@@ -170,7 +171,7 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CopyId(pub u64);
 
-/// Tells a base that is awaited from one that arrives late.
+/// Distinguishes the transfer that the node is waiting for from an abandoned one that finishes late.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransferId(pub u64);
 
@@ -224,8 +225,8 @@ pub enum Origin {
 pub enum Order {
     /// [`Runner::run`](crate::Runner::run); reports `Ran`.
     Run(Batch),
-    /// [`Runner::replay`](crate::Runner::replay); reports `Replayed` or `Diverged`.
-    /// If `eager`, the copy has no time to lose: a fence is near, or it can only just keep up.
+    /// [`Runner::replay`](crate::Runner::replay); reports `Replayed` or `Diverged`. If `eager`, replay must not be
+    /// delayed: a fence is near, or it can only just keep up.
     Replay { entries: Vec<Entry>, eager: bool },
     /// Jump to `donor`'s state by fetching the pages that differ. Reports `Ready`, with the old
     /// position if nothing was changed, or `Failed` if the copy was left half patched.
@@ -281,7 +282,7 @@ pub struct ServicePosition {
     pub term: Term,
 }
 
-/// What a host says of itself, for logs, metrics and aiming faults. It proves nothing.
+/// An event that a host reports for logs, metrics and fault injection. Checkers do not rely on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
     /// This host became the source, by a fence from the given host or by election.
@@ -333,7 +334,7 @@ pub enum Notice {
         why: String,
     },
     CopyFailed(String),
-    /// This host has stopped its copy for want of processor time, or has started it again.
+    /// This host has stopped its copy for lack of processor time, or has started it again.
     Paused(bool),
     /// This host gave up its identity, because the crew has lost its majority.
     Sealed,
@@ -342,7 +343,8 @@ pub enum Notice {
         term: Term,
         log: Position,
     },
-    /// The app failed on this event here. If `blamed` is false, another host is to try it.
+    /// The app failed on this event here. If `blamed` is false, the fault may be this host's, and another host is
+    /// to try it.
     TurnFailed {
         event: String,
         why: String,
@@ -380,12 +382,13 @@ pub enum Exclusion {
     TooSlow,
 }
 
-/// The way that copies of one session's messages take to one host.
+/// The route by which duplicates of one session's messages reach one host.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SiteRoute {
     pub site: SiteName,
     /// The host to which the site's forwarder sends them. It is the receiver, or passes them on.
     pub via: HostId,
-    /// Every message since then has had a copy. None may overtake a message from before.
+    /// Every message since this time has had a duplicate. No duplicate may overtake a message from before this
+    /// time.
     pub opened: Time,
 }

@@ -33,11 +33,13 @@ pub struct Batch {
     pub upgrade: Option<BundleHash>,
     pub events: Vec<Event>,
     pub notes: Vec<Note>,
-    /// It stops short once it has recorded and emitted this much. With zero it runs no turn at all.
+    /// The batch stops early once it has recorded and emitted this much. With zero it runs no turn at all.
     pub most_bytes: usize,
-    /// It was made before the last batch had been reported. If that one stopped short, this runs nothing.
+    /// This batch was sent before the previous one had been reported. If the previous one stopped early, this one
+    /// runs nothing.
     pub sent_ahead: bool,
-    /// It works off a reopened client's backlog, so other sessions' turns should have the processor first.
+    /// The batch holds the backlog of a client that was refused, so other sessions' turns should have the processor
+    /// first.
     pub is_backlog: bool,
 }
 
@@ -60,7 +62,8 @@ pub struct Ran {
 pub struct Divergence {
     pub position: Position,
     pub why: String,
-    /// It does not disagree. This host could not run an upgrade, for want of the bundle or of memory.
+    /// The copy has not really diverged. This host could not run an upgrade, because it lacks the bundle or the
+    /// memory.
     pub is_hosts_fault: bool,
 }
 
@@ -99,8 +102,8 @@ impl Subject {
     }
 }
 
-/// An event that was never logged may be followed by another in its place: the input of a process that has taken over
-/// the token, or the answer to a repeated call.
+/// A digest of the event's bytes. An event that was never logged may be replaced by a different one: the input of a
+/// process that has taken over the token, or the answer to a repeated call.
 fn contents(event: &Event) -> Digest {
     match event {
         Event::Input { payload, .. } => Digest::default().chain(payload),
@@ -111,7 +114,7 @@ fn contents(event: &Event) -> Digest {
     }
 }
 
-/// A timer needs no queueing, since it is still set.
+/// The event to queue again after an attempt that did not finish. A timer is not queued, since it is still set.
 fn event_to_retry(note: &Note) -> Option<Event> {
     let Note::Attempted { failure, .. } = note else { return None };
     Some(failure.event.clone()).filter(|event| !matches!(event, Event::Timer { .. }))
@@ -147,7 +150,7 @@ impl<A: App> Machine<A> {
     /// Runs the timers that are due and then the batch's events.
     ///
     /// A turn that traps ends the entry with a note, and leaves the app half changed unless it can be
-    /// [undone](crate::undo). Projections never run that turn, so they still hold the state before it.
+    /// undone (`undo.rs`). Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
         let Batch { position, host, upgrade, events, mut notes, most_bytes, sent_ahead, .. } = batch;
         self.note_expiries(&mut notes);
@@ -211,7 +214,8 @@ impl<A: App> Machine<A> {
         Ran { data, outcome, left_over, next_timer, is_spoiled }
     }
 
-    /// Unlike any other turn, one that fails spoils nothing, so it is noted once and left to the operator.
+    /// Unlike any other turn, an upgrade that fails leaves the app unchanged, so it is noted once and left to the
+    /// operator.
     fn upgrade(&mut self, bundle: BundleHash, tape: &mut Vec<u8>, outcome: &mut Outcome) -> Result<(), Trap> {
         let event = Event::Upgrade { bundle };
         self.undo.release(&mut self.app);
@@ -232,8 +236,8 @@ impl<A: App> Machine<A> {
         }
     }
 
-    /// The app is blamed only for what every host would see, or two hosts have seen. A session carries on
-    /// without an input, whose client can be told, but not without any other event.
+    /// A turn counts as failed only if it would fail on every host, or has failed on two. A failed input is
+    /// skipped, since its client can be told. Any other failed event suspends the session.
     fn judge(&self, host: HostId, event: Event, tape: Vec<u8>, trap: Trap) -> Note {
         let BaseMetadata { attempts, ledger, .. } = &self.base_metadata;
         let this = (Subject::of(&event), contents(&event));

@@ -1,4 +1,5 @@
-//! What other hosts have said of their speed. All of a host's sessions share it, so one question serves them all.
+//! The speeds that other hosts have reported. All of a host's sessions share this table, so one request serves them
+//! all.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,7 +37,7 @@ impl PeerSpeeds {
         peer.report.is_none().then(|| now.since(peer.heard_at))
     }
 
-    /// Whether `host` should be asked now. If so, it is taken to have been.
+    /// Whether `host` should be asked now. If so, the request is recorded as sent.
     pub fn take_question(&mut self, now: Time, host: HostId) -> bool {
         let Some(peer) = self.0.get_mut(&host).filter(|peer| now >= peer.ask_at) else { return false };
         peer.ask_at = now + if peer.report.is_some() { ASK_AGAIN } else { RETRY };

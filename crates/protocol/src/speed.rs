@@ -57,9 +57,9 @@ pub struct Workload {
 /// A host's processor, as of a trial.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cores {
-    /// All that its copies could ever have.
+    /// The most that its copies could use.
     pub total: f32,
-    /// How many nothing has used, on average since the trial before.
+    /// How many were idle, on average since the previous trial.
     pub idle: f32,
 }
 
@@ -76,7 +76,7 @@ pub struct Room {
     pub first_to_go: Option<Footprint>,
 }
 
-/// The processor time that a copy takes, and the state that this keeps in service.
+/// The processor time that a copy takes, and the size of its state.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Footprint {
     pub cores: f32,
@@ -93,7 +93,7 @@ impl Room {
     pub const NONE: Self = Self { as_source: 0.0, as_follower: 0.0, first_to_go: None };
 
     /// Whether the host would run this copy as a successor. It displaces another only if it is far cheaper for its
-    /// state, so that sessions which are much alike do not chase each other from host to host.
+    /// state, so that sessions which are much alike do not keep displacing each other.
     pub(crate) fn takes_source(&self, copy: Footprint) -> bool {
         let displaced = self.first_to_go.filter(|it| it.cores_per_byte() > 1.5 * copy.cores_per_byte());
         copy.cores <= self.as_source + displaced.map_or(0.0, |it| it.cores)
@@ -106,7 +106,7 @@ impl Default for Room {
     }
 }
 
-/// What a host tells those who consider it for a session.
+/// What a host tells the sources that consider it for a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SpeedReport {
     pub speed: Speed,

@@ -17,7 +17,7 @@ const WINDOW_ITEMS: u64 = 4096;
 const HOLES_REPORTED: usize = 4;
 /// About what the encoding adds to each item.
 const ITEM_OVERHEAD: usize = 2;
-/// How long a report of progress may wait for a message to ride on.
+/// How long a report of progress may wait for another message to carry it.
 const REPORT_DELAY: Duration = Duration::from_millis(10);
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(15);
 
@@ -112,7 +112,7 @@ struct Flight {
     spare: bool,
 }
 
-/// The sending end. It holds no items, only what it knows of their fate.
+/// The sending end. It holds no items, only which were sent, received or lost.
 #[derive(Debug)]
 pub(crate) struct Outbound {
     through: Seq,
@@ -173,8 +173,8 @@ impl Outbound {
         }
     }
 
-    /// Has the items that were sent last go once more, ahead of the new ones about to be sent. One
-    /// lost datagram then costs the wait for the next, and not a round trip.
+    /// Marks the items that were sent last to be sent once more, ahead of the next new ones. A lost datagram is
+    /// then repaired by the next one, without a round trip.
     pub fn send_spares(&mut self, now: Time) {
         let from = self.spared.max(self.through).next();
         for (offset, flight) in
@@ -188,7 +188,7 @@ impl Outbound {
         self.spared = self.next_unsent() - 1;
     }
 
-    /// When the oldest item is sent again for want of any news of it.
+    /// When the oldest item is sent again if no report about it has arrived.
     pub fn deadline(&self) -> Time {
         self.flights
             .front()

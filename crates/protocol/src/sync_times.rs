@@ -7,14 +7,14 @@ use crate::{Ticket, Time};
 
 /// A follower that takes this long to acknowledge does not count as keeping up.
 const SLOW: Duration = Duration::from_millis(150);
-/// Slow syncs with less than this between them belong to one spell.
+/// Slow syncs with less than this between them belong to one slow period.
 const GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SyncTimes {
     /// Each unsynced batch, and when it was submitted. Members bound how much they leave unsynced.
     pending: VecDeque<(Ticket, Time)>,
-    /// When the first slow sync of the latest spell began, and when the last ended.
+    /// When the first slow sync of the latest slow period began, and when the last ended.
     slow_period: Option<(Time, Time)>,
 }
 

@@ -66,7 +66,7 @@ impl Undo {
     }
 }
 
-/// The ledger has had these emissions already.
+/// Replays an entry, and discards its emissions, which the ledger already has.
 fn redo(app: &mut impl App, data: &Bytes) -> Option<()> {
     let recording: Recording = wire::decode(data).ok()?;
     let mut tape = &recording.tape[..];

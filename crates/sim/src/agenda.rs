@@ -1,4 +1,4 @@
-//! True time, and what is due to happen. Events at one instant keep the order they were added in.
+//! The event queue, and the simulation's true time. Events at one instant keep the order in which they were added.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -10,7 +10,7 @@ use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy,
 
 use crate::rng::ms;
 
-/// Each input's last byte says what it asks for.
+/// Each input's last byte selects what the app does with it.
 pub const ORDINARY: u8 = 0;
 pub const POISON: u8 = 1;
 /// Half a megabyte of output, for the sender or for everyone.
@@ -61,7 +61,7 @@ pub struct State {
     unanswered: u64,
 }
 
-/// What a host binds. A projection never looks at it.
+/// The host's clock and randomness, as the app sees them. A projection never reads them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Environment {
     pub monotonic: Duration,
@@ -74,7 +74,7 @@ pub struct Environment {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct TurnFault {
     pub target: Target,
-    /// It runs out of time, where it would otherwise trap.
+    /// If true, the turn runs out of time. Otherwise it traps.
     pub depends_on_host: bool,
 }
 
@@ -250,5 +250,5 @@ impl App for SimulatedApp {
     }
 }
 
-/// How an injected divergence describes itself.
+/// The error message of an injected divergence.
 pub const GLITCH: &str = "a bit flipped";

@@ -68,7 +68,7 @@ pub struct SinkRequest {
     pub call: Call,
     /// When the host gives up. A request that is held up may still arrive after that.
     pub expires: Duration,
-    /// False of a double, and of one that has been given up.
+    /// False for a duplicate, and for a request that arrives after the host has given up.
     pub awaited: bool,
 }
 

@@ -1,5 +1,5 @@
-//! Corruption of messages in flight, for fuzzing. No seed draws it: it is outside the fault model,
-//! and all that is asked of its victims is that they do not crash.
+//! Corruption of messages in flight, for fuzzing. No seed draws it: it is outside the fault model, and the only
+//! requirement is that receivers do not crash.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -1,7 +1,7 @@
 //! Far handovers, and a forwarder that cannot be trusted.
 //!
-//! A real host delivers each message once and in order, whatever becomes of its copy. Here a forwarder that misbehaves
-//! is given more: the protocol sees its repeats and its late copies, and must not mind.
+//! A real host delivers each message once and in order, whatever happens to its duplicate. The simulation is
+//! harsher: the protocol sees a faulty forwarder's repeated and late duplicates, and must tolerate them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use statite_sky::{FarHandovers, SkyConfig, WrittenLink};
 
 use crate::rng::{Rng, ms};
 
-/// Apart from the seed's other draws, which so stay what they are without far handovers.
+/// Gives this module its own random stream, so that far handovers do not change a seed's other draws.
 const SEED_MASK: u64 = 0xf0a7;
 
 /// For one seed in four, puts hosts in groups of near neighbours that are 20 to 80 ms from each other.
@@ -38,8 +38,9 @@ enum State {
 
 pub(crate) struct Forwarder {
     rng: Rng,
-    /// What it may be doing, and until when it does what it does now.
+    /// The states that it can be in.
     states: &'static [State],
+    /// Its present state, and when that ends.
     state: (State, Duration),
     /// Between two hosts, when the last message with a copy was sent and when it was delivered.
     last: BTreeMap<(HostId, HostId), (Duration, Duration)>,

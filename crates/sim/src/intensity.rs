@@ -1,6 +1,6 @@
 //! How severe the faults of a run are.
 
-/// How hard a run is, and so what may be demanded of it.
+/// How severe a run's faults are, which decides what is required of the system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Intensity {
     /// Handovers and operator's moves only.

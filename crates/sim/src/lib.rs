@@ -2,10 +2,9 @@
 //! [`Client`](statite_protocol::Client) and [`Machine`](statite_protocol::Machine) under a virtual
 //! clock, network, disk and transfers.
 //!
-//! A seed decides everything: the sky, the load, the settings, the faults, and what clients, the app
-//! and the operator get up to (a [`Plan`]), and then every delay.
-//! A run injects its faults while an oracle that sees everything checks each promise,
-//! then heals and demands progress. Nothing here opens a socket or reads a clock.
+//! A seed decides everything: the sky, the load, the settings, the faults, and what clients, the app and the
+//! operator do (a [`Plan`]), and then every delay. A run injects its faults while an oracle that sees everything
+//! checks each promise, then heals and demands progress. Nothing here opens a socket or reads a clock.
 
 mod agenda;
 mod app;

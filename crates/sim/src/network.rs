@@ -1,4 +1,4 @@
-//! Delays, loss, and the harm that faults do to packets.
+//! Delays, loss, and the faults that affect packets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -59,14 +59,14 @@ pub enum PacketFault {
     Hold,
     /// Packets get through, and again, long after, when the rule ends.
     Echo,
-    /// One packet in five is held, or doubled, for up to five seconds of its own.
+    /// One packet in five is delayed, or duplicated with a delay, by up to five seconds.
     Straggle,
     /// Packets are kept, and each is delivered at some time in the second after the rule ends.
     Linger,
 }
 
-/// What a message between hosts is about. Harming one topic alone opens races that harming all
-/// packets alike hardly ever does.
+/// What a message between hosts is about. A fault on one topic alone exposes races that a fault on all packets
+/// rarely does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
     Entries,
@@ -181,7 +181,7 @@ impl Network {
         rules.all(|rule| !matches!(rule.packet_fault, PacketFault::Cut | PacketFault::Hold))
     }
 
-    /// When a packet sent now arrives, and when its double does. The second needs the first.
+    /// When a packet sent now arrives, and when its duplicate does. A lost packet has no duplicate.
     pub fn carry(
         &mut self,
         from: End,
@@ -231,8 +231,8 @@ impl Network {
         Some((arrival, double))
     }
 
-    /// The same for a message with a copy through the site and `via`, and what became of the copy. Whatever harms
-    /// the packets between two hosts harms their copies alike.
+    /// The same for a message with a copy through the site and `via`, and what became of that copy. A fault on the
+    /// packets between two hosts affects their copies too.
     pub fn carry_forwarded(
         &mut self,
         [from, via, to]: [HostId; 3],

@@ -54,7 +54,7 @@ impl Survey {
             .voters
             .iter()
             .find(|voter| !sound(voter))
-            .map(|voter| format!("voter {voter:?} is not sound"))
+            .map(|voter| format!("voter {voter:?} lacks the current crew, the log, a base or a copy"))
     }
 
     /// Hosts outside the crew that still keep the session.
@@ -153,8 +153,8 @@ impl World {
         self.terminals[session.first_terminal].poisons = planned_end == PlannedEnd::Trap;
     }
 
-    /// Closes or resumes a session. An operator whose request dies with the source asks again, so this is
-    /// called repeatedly.
+    /// Closes or resumes a session. An operator whose request is lost with the source asks again, so this is called
+    /// repeatedly.
     pub(crate) fn operate_session(&mut self, number: usize) -> Checked {
         let (now, id) = (self.agenda.now(), self.sessions[number].id);
         let survey = self.survey(id);

@@ -24,7 +24,7 @@ pub enum PlannedEnd {
 pub struct Plan {
     pub seed: u64,
     pub intensity: Intensity,
-    /// For how long faults and moves are begun.
+    /// The period during which faults and moves begin.
     pub span: Duration,
     pub sky: SkyConfig,
     /// Two hosts are in range at all times.
@@ -79,7 +79,7 @@ impl Plan {
         }
     }
 
-    /// The same seed's sky, load and faults, with clients and an app that behave themselves, and near hosts.
+    /// The same seed's sky, load and faults, with clients and an app that cause no incidents, and near hosts.
     pub fn without_incidents(seed: u64) -> Self {
         use Intensity::{Calm, Disaster, Single, Storm};
         let mut rng = Rng::new(seed);

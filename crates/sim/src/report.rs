@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::intensity::Intensity;
 use statite_protocol::Digest;
 
-/// What a check stands for.
+/// The promise that a check belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     OneEmitter,
@@ -22,7 +22,7 @@ pub enum Promise {
     /// Served or refused within two seconds.
     Resumption,
     RefusalIsRare,
-    /// Once the faults are over, clients are served, the crew is whole and former members have let go.
+    /// Once the faults are over, clients are served, the crew is whole and former members have deleted their data.
     Progress,
     /// The protocol misused a disk, a copy or its own deadline.
     Contract,

@@ -1,11 +1,11 @@
-//! A run told line by line. Tracing never changes what happens.
+//! A line-by-line trace of a run. Tracing never changes what happens.
 
 use std::fmt;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Detail {
-    /// Faults, what hosts say of themselves, and what clients are told besides outputs.
+    /// Faults, hosts' notices, and what clients are told besides outputs.
     Story,
     /// Also every input to a state machine, and every action.
     Everything,

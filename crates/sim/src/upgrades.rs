@@ -9,7 +9,7 @@ use crate::event::HostEvent;
 use crate::report::{Checked, ensure};
 use crate::world::World;
 
-/// What an operator has yet to learn the outcome of.
+/// An upgrade whose outcome the operator has yet to learn.
 #[derive(Clone, Copy, Debug)]
 pub struct UpgradeRequest {
     pub bundle: BundleHash,

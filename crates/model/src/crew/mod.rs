@@ -37,7 +37,7 @@ pub enum Flaw {
     IgnoreTombstones,
     /// Recovery goes ahead although most of the crew has no log.
     RecoverFromMinority,
-    /// A founding needs only an ordinary majority of votes.
+    /// Re-forming a crew needs only an ordinary majority of votes.
     FoundByMajority,
     /// A recovered session runs without a client's confirmation.
     SkipConfirmation,
@@ -170,7 +170,7 @@ impl Model for CrewModel {
         vec![world]
     }
 
-    /// Offers steps generously. Each one checks its own conditions.
+    /// Offers more steps than are enabled. Each step checks its own conditions.
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         let left = world.left;
         let removed =
@@ -251,7 +251,7 @@ impl Model for CrewModel {
         let mut properties = vec![
             Property::<Self>::always("one history", |_, world| !world.diverged),
             Property::<Self>::always("one leader per term", |_, world| {
-                // A founding that committed nothing may be forgotten, and its term used again.
+                // A re-formed crew that committed nothing may be forgotten, and its term used again.
                 let spoke = |leadership: &&state::Leadership| {
                     leadership.commit > 0 || leadership.term < recovery::EPOCH
                 };

@@ -47,7 +47,7 @@ pub fn append(
 ) -> Enabled {
     let me = world.identity(by);
     let leadership = world.leadership(from, term)?;
-    // The leader has no use for an acknowledgement of less than it has committed or written itself.
+    // The leader ignores an acknowledgement of less than it has committed or written itself.
     for (i, holders) in leadership.holders[..upto].iter_mut().enumerate().skip(leadership.commit) {
         if leadership.log[i].term == term {
             *holders = holders.with(me);
@@ -94,7 +94,7 @@ pub fn commit(model: &CrewModel, world: &mut World, by: HostId, upto: usize) -> 
     Some(())
 }
 
-/// Shows a history to the clients. Across a founding, they first confirm that it holds all they saw.
+/// Shows a history to the clients. After a crew has been re-formed, they first confirm that it holds all they saw.
 pub fn release(model: &CrewModel, world: &mut World, history: Vec<Entry>) {
     if history.starts_with(&world.released) {
         world.released = history;
@@ -134,7 +134,7 @@ pub fn vote(world: &mut World, by: HostId, candidate: HostId, term: Term) -> Ena
     let ballot = *ballot;
 
     let host = world.host_mut(by);
-    // An identity is pledged to one founding only.
+    // An identity may vote for only one re-formed crew.
     require(ballot.founding == (host.role == Role::Recovered))?;
     require(host.term < term || host.vote.is_none_or(|vote| vote == candidate))?;
     require(ballot.end >= end(&host.log))?;

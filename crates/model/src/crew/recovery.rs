@@ -4,7 +4,7 @@ use super::state::{Ballot, Crew, Host, HostId, Members, News, Role, Survey, Term
 use super::state::{crews, end, in_force};
 use super::{CrewModel, Enabled, Flaw, require, shortcut, spend};
 
-/// A founding skips to the next multiple of this, past any term that no disk remembers.
+/// A re-formed crew's term skips to the next multiple of this, past any term that no disk remembers.
 pub const EPOCH: Term = 16;
 
 /// The host gives up its identity for good.

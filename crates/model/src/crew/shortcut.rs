@@ -16,7 +16,7 @@ pub enum Shortcut {
     LeaseUntilAnswers,
     /// A majority survived, of both halves if the crew is joint.
     MajoritySurvived,
-    /// The same, counting only members that had received the log of the crew's founding.
+    /// The same, counting only members that had received the log of the host that re-formed the crew.
     FollowingMajoritySurvived,
 }
 

@@ -157,7 +157,7 @@ pub enum Role {
     /// Has no identity that votes: sealed, restarted, or never a member. It may have a log.
     #[default]
     Recovered,
-    /// Has voted for a founding, and does not hold its entry yet.
+    /// Has voted for a re-formed crew, and does not hold its entry yet.
     Pledged,
     Follower,
     Leader,
@@ -189,7 +189,7 @@ pub struct Survivor {
     /// The term that it believed itself to lead.
     pub led: Option<Term>,
     pub had_lease: bool,
-    /// It had voted for a founding and not received its log, so what it holds may be from an old disk.
+    /// It had voted for a re-formed crew and not received its log, so what it holds may be from an old disk.
     pub pledged: bool,
 }
 
@@ -274,7 +274,7 @@ pub struct World {
     pub diverged: bool,
     /// A client found that a recovered session lacks something it saw.
     pub refused: bool,
-    /// The foundings, by term and founder, that a shortcut lets serve unconfirmed.
+    /// The re-formed crews, by term and first leader, that a shortcut lets serve unconfirmed.
     pub trusted: Vec<(Term, HostId)>,
 }
 

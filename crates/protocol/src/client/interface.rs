@@ -22,7 +22,7 @@ pub struct ClientSettings {
     pub datagram_bytes: usize,
     /// The least time between two datagrams of new inputs.
     pub batch_interval: Duration,
-    /// How much unacknowledged input is kept before [`Client::offer`](super::Client::offer) pushes back.
+    /// How much unacknowledged input is kept before [`Client::offer`](super::Client::offer) refuses more.
     pub buffer_bytes: usize,
     /// Whether taking an output confirms it. Otherwise call [`Client::confirm`](super::Client::confirm).
     pub confirm_on_delivery: bool,
@@ -54,7 +54,7 @@ pub enum ClientEvent {
         number: Seq,
         payload: Bytes,
     },
-    /// The source began or stopped pushing back. Inputs are kept meanwhile.
+    /// The source began or stopped applying back-pressure. Inputs are kept meanwhile.
     Congested(bool),
     Refused(Refusal),
     /// Service is back after a refusal.

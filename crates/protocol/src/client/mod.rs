@@ -27,7 +27,7 @@ pub struct Client {
     settings: ClientSettings,
     fresh: bool,
     holder: Holder,
-    /// The term of the source from which it learned what generation to claim.
+    /// The term of the source that told this client which generation to claim.
     claimed_in: Option<Term>,
     term: Term,
     /// See [`Emit::since`].
@@ -52,7 +52,7 @@ pub struct Client {
     inbound: Inbound,
     digest: Option<Digest>,
     confirmed: Seq,
-    /// What each output after `confirmed` weighs at the source, and their sum.
+    /// The bytes that the source charges for each output after `confirmed`, and their sum.
     unconfirmed: VecDeque<usize>,
     unconfirmed_weight: usize,
     /// The source has not been told of `confirmed`, as far as its messages show.
@@ -64,14 +64,14 @@ pub struct Client {
     send_at: Time,
     /// Whether inputs were waiting for service when last polled.
     waiting: bool,
-    /// The most hopeful thing that a host which does not serve the session has lately said.
+    /// The reason with the highest priority that a host which does not serve the session has recently given.
     refusal_hint: Option<(Reason, Time)>,
     refusal: Option<Refusal>,
     /// See [`Hello::behind`].
     behind: bool,
     /// When a source last sent anything.
     heard_at: Time,
-    /// Whether it was holding back its inputs and their repeats when last polled.
+    /// Whether the client was sending only hellos when it was last polled.
     is_quiet: bool,
 }
 
@@ -145,10 +145,10 @@ impl Client {
         Some(event)
     }
 
-    /// Lets the session forget outputs up to `through`. A client that stops confirming is pushed back.
+    /// Lets the session forget outputs up to `through`. A client that stops confirming meets back-pressure.
     pub fn confirm(&mut self, through: Seq) {
         let through = through.min(self.inbound.through());
-        // The source may be waiting for this, and no input is going that it could ride on.
+        // The source may be waiting for this confirmation, and no input is about to be sent that could carry it.
         if through > self.confirmed && self.congested && !self.settings.confirm_on_delivery {
             self.inbound.report_now(Time::ZERO);
         }
@@ -183,10 +183,10 @@ impl Client {
     }
 
     fn on_crew(&mut self, now: Time, from: HostId, term: Term, hosts: Vec<HostId>, recovery: Term) {
-        // A client that is being served has no use for a crew that came back from old disks.
+        // A client that is being served ignores a recovery: that crew came back from old disks.
         if recovery > self.recovery && self.is_searching(now) {
             (self.recovery, self.hello_at) = (recovery, now);
-            // Outputs that wait behind a hole may be of a history that was lost.
+            // Outputs that arrived after a gap may belong to a history that the recovery lost.
             self.inbound = Inbound::after(self.inbound.through());
         }
         if term > self.heard_of || (term >= self.term && self.source == Some(from)) {
@@ -272,7 +272,7 @@ impl Client {
     fn say_hello(&mut self, now: Time, unserved: Duration, out: &mut Vec<(HostId, ClientMessage)>) {
         self.hello_at = now + HELLO_INTERVAL;
         let searching = self.is_searching(now);
-        // Moving the session would not help a client that its source has turned away.
+        // Moving the session would not help a client that its source has refused on purpose.
         let is_turned_away = matches!(
             self.recent_hint(now),
             Some(Reason::TooManyClients | Reason::Suspended(_) | Reason::Overloaded)

@@ -42,16 +42,17 @@ impl Client {
         }
     }
 
-    /// Whether to take the token from its holder. So that two processes cannot go on displacing each other,
-    /// one gives way once it has been served, or once a source has let another outbid it. A tie is not enough:
-    /// the other claim may be from a process that had ended before this one began.
+    /// Whether to take the token from the process that holds it. Two processes must not keep displacing each other.
+    /// So this one gives up once it has been served, or once a source has accepted a higher generation than it
+    /// claimed. An equal generation is not enough: that claim may be from a process that ended before this one
+    /// began.
     fn may_claim(&self, term: Term, held_by: u32) -> bool {
         let is_outbid = self.claimed_in == Some(term) && held_by > self.holder.generation;
         self.source.is_none() && !is_outbid
     }
 
-    /// Reports the first refusal of an outage, any that makes it final, and any that needs an operator.
-    /// An overloaded source may first serve what its predecessor left, so its refusal is repeated after that.
+    /// Reports the first refusal of an outage, any final refusal, and any that needs an operator. An overloaded
+    /// source may first deliver what the previous source committed, so its refusal is reported again after that.
     pub(super) fn refuse(&mut self, mut refusal: Refusal) {
         let needs_operator = matches!(refusal.reason, Reason::Suspended(_) | Reason::Disputed { .. });
         let follows_service = refusal.reason == Reason::Overloaded && self.has_advanced;

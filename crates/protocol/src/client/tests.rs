@@ -109,8 +109,8 @@ fn steady_acknowledgements_without_their_outputs_are_not_service() {
     assert!(is_refused_in_time(&answers));
 }
 
-/// The simulator met this after a liar was barred. The client reported inputs as lost that had been
-/// acknowledged since.
+/// The simulator found this after a client with a false record was barred. The client reported inputs as lost that
+/// had been acknowledged since.
 #[test]
 fn a_dispute_is_not_reported_once_its_term_has_served() {
     let at = |ms| Time::at(Duration::from_millis(ms));

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::{Action, CopyId, CopySpec, Job, JobReport, Order, Origin, SessionId};
 
-/// A few keep a disk busy. With more, all would end together at the last moment, and none could be replaying meanwhile.
+/// A few loads are enough to keep a disk busy. With more, all would finish late and together, and no copy could
+/// replay while the others load.
 const LOADS_AT_ONCE: usize = 4;
 
 #[derive(Default)]

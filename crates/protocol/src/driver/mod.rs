@@ -1,9 +1,10 @@
-//! Everything that a host decides, free of I/O. The real host, the simulator and the tests all run this, and differ only
-//! in how they carry out an [`Action`], none of which needs them to remember or to choose anything.
+//! Everything that a host decides, free of I/O. The real host, the simulator and the tests all run this, and differ
+//! only in how they carry out an [`Action`], which never requires them to keep state or to make a decision.
 //!
-//! The node decides about sessions, as if its copies and bases did what it said at once. The rest stands between that and
-//! threads which finish late or out of order: [`copies`] numbers jobs and reports and limits loads, [`transfers`]
-//! tracks the bases on disk and on their way there, and a [`Runner`] does a copy's jobs on whichever thread has them.
+//! The node decides about sessions, as if its copies and bases did what it said at once. Real threads finish late
+//! or out of order, and the other modules here hide that from the node: [`copies`] numbers jobs and reports and
+//! limits loads, [`transfers`] tracks the bases on disk and on their way there, and a [`Runner`] does a copy's jobs
+//! on whichever thread has them.
 
 mod copies;
 mod runner;
@@ -22,9 +23,10 @@ use crate::node::Node;
 use crate::wire::{HostStatus, Request, Response, Role};
 use crate::{Action, BundleHash, HostId, Input, Notice, SessionId, SessionSpec, Settings, Stored, Time};
 
-/// Also how soon a connection to a host that has restarted is made again.
+/// How often connections to other members' hosts are checked, and so how soon one to a restarted host is made
+/// again.
 const GREET_EVERY: Duration = Duration::from_secs(1);
-/// How often a host that is leaving looks whether it may.
+/// How often a host that is leaving checks whether it can stop.
 const DRAIN_CHECK: Duration = Duration::from_millis(50);
 
 pub struct Driver {
@@ -36,7 +38,7 @@ pub struct Driver {
     needs: Vec<Need>,
     disk: DiskState,
     greet_at: Time,
-    /// When the host stops at the latest, and when it next looks whether it can sooner.
+    /// When the host stops at the latest, and when it next checks whether it can stop sooner.
     leaving: Option<(Time, Time)>,
 }
 
@@ -119,8 +121,8 @@ impl Driver {
         }
     }
 
-    /// Followers have nothing to say to each other until a fence or an election, and a handshake then would be paid
-    /// for in the pause.
+    /// Opens connections between all members. Followers exchange no messages until a fence or an election, and a
+    /// handshake at that moment would add to the pause.
     fn greet(&mut self, now: Time, actions: &mut Vec<Action>) {
         let mut hosts: BTreeSet<_> =
             self.node.crews().flat_map(|crew| crew.members()).map(|it| it.host()).collect();
@@ -180,7 +182,7 @@ impl Driver {
         self.node.set_disk_failing(self.is_disk_unfit());
     }
 
-    /// The same for being nearly full.
+    /// The disk has become nearly full, or no longer is.
     pub fn set_disk_cramped(&mut self, cramped: bool) {
         self.disk.cramped = cramped;
         self.node.set_disk_failing(self.is_disk_unfit());
@@ -190,7 +192,8 @@ impl Driver {
         self.disk.failing || self.disk.cramped
     }
 
-    /// Hands every session on, and has the host stop when that is done or `time` is up. With no time, it just stops.
+    /// Hands over every session, and has the host stop when that is done or `time` is up. With zero time, it stops
+    /// without handing over.
     pub fn leave_within(&mut self, now: Time, time: Duration) {
         if !time.is_zero() {
             self.node.operate(now, Request::Drain(true));
@@ -199,7 +202,7 @@ impl Driver {
         self.leaving = Some((latest, now));
     }
 
-    /// Once the host should stop, how many sessions still count on it. Its vote matters as much as its turns.
+    /// Once the host should stop, returns how many sessions still depend on it, as their source or as a follower.
     pub fn has_left(&mut self, now: Time) -> Option<usize> {
         let (latest, _) = self.leaving.filter(|&(_, check_at)| now >= check_at)?;
         self.leaving = Some((latest, now + DRAIN_CHECK));

@@ -1,4 +1,4 @@
-//! The other end of a copy's jobs: its instance, and what each job does to it.
+//! Holds a copy's instance, and carries out the jobs that the driver sends to it.
 
 use crate::{App, Batch, CopyId, CopyReport, Entry, JobReport, Machine, SessionId, Usage};
 
@@ -7,7 +7,7 @@ use crate::{App, Batch, CopyId, CopyReport, Entry, JobReport, Machine, SessionId
 pub struct Runner<A> {
     session: SessionId,
     copy: CopyId,
-    /// `None` until the copy is built, during a delta sync, and once nothing more may be run on it or cut from it.
+    /// `None` until the copy is built, during a delta sync, and once its state is invalid.
     machine: Option<Box<Machine<A>>>,
     next_job: u64,
 }

@@ -1,4 +1,4 @@
-//! The bases on this host's disk, and the one that each session has on its way there.
+//! The bases on this host's disk, and for each session the one that is being fetched or saved.
 //!
 //! The node waits for one base at a time. One that it has stopped waiting for is never reported, and is deleted if it
 //! arrives all the same.
@@ -21,7 +21,7 @@ pub(super) struct Transfers {
 
 #[derive(Default)]
 struct Held {
-    /// Those that the node knows of.
+    /// The bases that the node knows of.
     known: BTreeSet<Position>,
     /// To be deleted once no transfer could be bringing one of the same name.
     unwanted: BTreeSet<Position>,
@@ -54,7 +54,7 @@ impl Transfers {
         self.waiting_saves.push_back((session, transfer));
     }
 
-    /// The node gives a save up with the copy that it is cut from.
+    /// A save is abandoned when the copy that it is cut from is dropped.
     pub fn copy_dropped(&mut self, session: SessionId, actions: &mut Vec<Action>) {
         if self.held(session).awaited.is_some_and(|(_, donor)| donor.is_none()) {
             self.abandon(session, actions);

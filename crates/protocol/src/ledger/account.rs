@@ -45,7 +45,7 @@ pub struct Account {
     pub failed: VecDeque<FailedInput>,
     /// A hash of each of the latest inputs, ending with number `inputs`.
     hashes: VecDeque<[u8; 4]>,
-    /// An output, and an input that had been run before it.
+    /// Once the client confirms this output (first), the hashes up to this input (second) can be dropped.
     checkpoint: Option<(Seq, Seq)>,
     pub(super) outbox: Outbox,
 }
@@ -87,7 +87,7 @@ impl Account {
         }
     }
 
-    /// Marks the latest input.
+    /// Records that the app failed on the latest input.
     pub(super) fn fail(&mut self, why: &str) {
         if self.failed.len() == FAILURES_REMEMBERED {
             self.failed.pop_front();
@@ -96,7 +96,7 @@ impl Account {
         self.failed.push_back(FailedInput { number: self.inputs, why });
     }
 
-    /// What it holds beside the broadcasts.
+    /// The bytes held for this client alone, without the shared broadcasts.
     pub(super) fn own_weight(&self) -> usize {
         self.outbox.own_weight() + 4 * self.hashes.len() + LONGEST_REASON * self.failed.len()
     }

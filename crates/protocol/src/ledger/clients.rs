@@ -1,4 +1,5 @@
-//! Every client that a session has had. Their number has no limit, and what is kept for them has one.
+//! Every client that a session has had. Their number is unlimited, but the memory that their accounts use is
+//! limited.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,7 @@ const ACCOUNTS: usize = 1024;
 pub struct Clients {
     accounts: BTreeMap<ClientId, Account>,
     departed: BTreeMap<ClientId, Departed>,
-    /// Those that some account has yet to confirm.
+    /// The broadcasts that some client has yet to confirm.
     broadcasts: Backlog,
     /// The sum of every account's own weight.
     own_weight: usize,
@@ -35,7 +36,8 @@ pub struct Departed {
 }
 
 impl Departed {
-    /// Any other process may have other bytes under the same numbers.
+    /// Whether the saved inputs came from this process. Another process may have sent other bytes under the same
+    /// numbers.
     pub(crate) fn has_inputs_of(self, holder: Holder) -> bool {
         self.sender == Some(Self::mark(holder))
     }
@@ -81,7 +83,7 @@ impl Clients {
         self.iter().map(|(client, account)| (client, account.inputs)).chain(departed)
     }
 
-    /// What is held of this client's unconfirmed outputs.
+    /// The bytes held for this client's unconfirmed outputs.
     pub(crate) fn unconfirmed(&self, client: ClientId) -> usize {
         self.get(client).map_or(0, |account| self.outputs(account).weight())
     }

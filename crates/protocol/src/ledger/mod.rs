@@ -43,12 +43,13 @@ pub struct Ledger {
     pub suspension: Option<Suspension>,
     /// The latest recovery that has been confirmed to hold all that the outside world saw.
     pub vouched: Term,
-    /// The latest for which an operator has accepted that it may not.
+    /// The latest recovery for which an operator has accepted that something may have been lost.
     pub loss_accepted: Term,
-    /// Who says that it does not. It stays in force when they go away.
+    /// The clients, or the service, that have contradicted the recovered log. A dispute stays in force when they
+    /// disconnect.
     pub dispute: Dispute,
     pub closure: Closure,
-    /// It is closing, and is known to hold every turn that the session ever committed.
+    /// The session is closing, and this log is known to hold every turn that it ever committed.
     pub is_final: bool,
     pub ownership: Ownership,
     pub upgrades: Upgrades,
@@ -86,7 +87,7 @@ impl Ledger {
         self.failed_at.len()
     }
 
-    /// The uptime at the last of those.
+    /// The uptime at the latest failure in the last minute.
     pub(crate) fn last_failure(&self) -> Option<Duration> {
         self.failed_at.back().copied()
     }

@@ -28,7 +28,7 @@ impl Outbox {
         Outputs { outbox: self, broadcasts }
     }
 
-    /// What it holds beside the broadcasts.
+    /// The bytes held for this client alone, without the shared broadcasts.
     pub fn own_weight(&self) -> usize {
         self.own.weight()
     }
@@ -83,7 +83,7 @@ impl<'a> Outputs<'a> {
 
     /// Whether the client could have been shown `count` outputs that hash to `digest`.
     ///
-    /// A count below what it has confirmed since is out of date, and passes.
+    /// A count below what it has confirmed since is out of date, and is accepted.
     pub(crate) fn accounts_for(self, count: Seq, digest: Option<Digest>) -> bool {
         count < self.settled() || (count <= self.last() && digest.is_none_or(|it| it == self.digest(count)))
     }

@@ -16,7 +16,7 @@ pub struct Outcome {
     pub(crate) steps: Vec<Step>,
     /// The bytes of every output, end to end.
     pub(crate) outputs: Vec<u8>,
-    /// What its outputs and effects will weigh in the ledger.
+    /// The bytes that the ledger will charge for its outputs and effects.
     pub(crate) weight: usize,
 }
 
@@ -85,7 +85,7 @@ pub enum Note {
     Served {
         millis: u32,
     },
-    /// The app failed on this event. The event is used up, and the app's state is as it was before.
+    /// The app failed on this event. The event is consumed, and the app's state is as it was before.
     Failed {
         failure: Box<Failure>,
         suspends: bool,
@@ -102,7 +102,7 @@ pub enum Note {
     /// The log that was recovered in this term holds all that the outside world saw, or an operator has
     /// accepted that it may not.
     Vouched(Term),
-    /// It was an operator, so hosts that hold more than that log may be emptied.
+    /// An operator accepted the loss, so hosts that hold more than the recovered log may be emptied.
     LossAccepted(Term),
     /// The service answered this effect while the session was closing, so the app is not told.
     Answered(Seq),
@@ -122,7 +122,7 @@ pub enum Note {
 }
 
 impl Note {
-    /// The event that this note uses up without the app's hearing of it.
+    /// The event that this note consumes without running the app.
     pub(crate) fn discarded_event(&self) -> Option<Event> {
         match self {
             // Nothing can run before the start, so a session that is resumed tries that again.
@@ -155,8 +155,8 @@ pub struct Failure {
     pub why: String,
 }
 
-/// Who claims to have seen something that a recovered log does not hold. They may be right, so the session
-/// must not carry on. They may be wrong, so nothing may be deleted.
+/// The clients, or the service, that claim to have seen something which a recovered log does not hold. They may be
+/// right, so the session must not serve. They may be wrong, so nothing may be deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Dispute {
     pub clients: BTreeMap<ClientId, Objection>,
@@ -171,7 +171,8 @@ impl Dispute {
     }
 }
 
-/// One client's record beside the log's. If its numbers are no larger, its outputs' bytes differ.
+/// What one client has seen, and what the log holds for it. If the client's numbers are no larger, the bytes of its
+/// outputs differ.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Objection {
     pub inputs_acknowledged: Seq,

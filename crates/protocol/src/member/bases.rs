@@ -1,4 +1,4 @@
-//! The bases on a member's disk, and the one on its way there.
+//! The bases on a member's disk, and the one that is being fetched or saved.
 
 use std::time::Duration;
 
@@ -69,7 +69,7 @@ impl Bases {
         self.job.is_none() && ctx.now >= self.retry_at
     }
 
-    /// Each failure moves on to the next donor.
+    /// The donor to ask. After each failed fetch, the next one is tried.
     pub fn donor(&self, donors: &[HostId]) -> Option<HostId> {
         donors.get(self.failures.checked_rem(donors.len())?).copied()
     }
@@ -107,7 +107,7 @@ impl Bases {
         self.job = Some(BaseJob::Save);
     }
 
-    /// A save dies with the copy that it is cut from.
+    /// A save is abandoned when the copy that it is cut from is dropped.
     pub fn copy_dropped(&mut self) {
         self.job.take_if(|job| matches!(job, BaseJob::Save));
     }

@@ -34,7 +34,7 @@ const APPENDS_IN_FLIGHT: usize = 1024;
 /// How a leader's entries leave, for the followers that do not get them directly and at once.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sending<'a> {
-    /// Their entries gather first.
+    /// The followers whose appends are delayed and batched.
     pub deferred: &'a [MemberId],
     pub indirect: &'a [(MemberId, Via)],
 }
@@ -75,8 +75,8 @@ impl Consensus {
             id: me.0,
             election_tick: ELECTION_TICKS,
             heartbeat_tick: HEARTBEAT_TICKS,
-            // Raft draws its timeouts from the thread's generator. Put them out of reach, and
-            // decide in `tick` when to stand.
+            // Raft draws its timeouts from the thread's generator. Make them too long to expire, and decide in
+            // `election.rs` when to stand.
             min_election_tick: usize::MAX - 1,
             max_election_tick: usize::MAX,
             pre_vote: true,
@@ -137,7 +137,7 @@ impl Consensus {
         (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id))
     }
 
-    /// The latest leader that this member has heard from, even if it has since given that one up.
+    /// The latest leader that this member has heard from, even if it has since stopped following it.
     pub fn last_followed(&self) -> Option<MemberId> {
         self.last_followed
     }
@@ -193,8 +193,8 @@ impl Consensus {
         (self.is_leader() && ctx.is_due(self.lease.wait_until()) && ctx.now < expiry).then_some(expiry)
     }
 
-    /// Whether the crew may change: one change at a time, and none before the term's first commit.
-    /// Nor before earlier leases have run out, since a new member's vote knows nothing of those.
+    /// Whether the crew may change. Changes go one at a time, and none comes before the term's first commit. None
+    /// comes before earlier leases have run out either, because a new member's vote carries no promise about them.
     pub fn can_change_crew(&self, now: Time) -> bool {
         self.has_committed_own_term() && self.log().proposed.is_empty() && now >= self.lease.wait_until()
     }
@@ -289,7 +289,7 @@ impl Consensus {
         }
     }
 
-    /// Takes what Raft has appended or committed into the log, the disk and the crew.
+    /// Copies Raft's new entries to the log and the disk, and applies the changes of crew that it has committed.
     pub(super) fn store_raft_changes(&mut self, ctx: &mut Context) {
         if let Some(snapshot) = self.raft.raft_log.unstable_snapshot() {
             let start = translate::position(snapshot.get_metadata().term, snapshot.get_metadata().index);
@@ -325,7 +325,7 @@ impl Consensus {
                 ctx.notice(Notice::CrewChanged(crew));
             }
         }
-        // The library leaves a leader that has removed itself in office, and then panics.
+        // The `raft` crate lets a leader that has removed itself go on leading, and later panics.
         if self.is_leader() && !self.crew().contains(self.me) {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
@@ -369,7 +369,8 @@ impl Consensus {
         self.tombstone.is_some()
     }
 
-    /// Only a live copy can read a close from the log, and a restart or a loss of the majority takes that away.
+    /// Records the close in the metadata. Only a live copy can read it from the log, and a restart or a lost
+    /// majority drops the copy.
     pub fn record_closed(&mut self, ctx: &mut Context, tombstone: Tombstone) {
         (self.tombstone, self.in_metadata) = (Some(tombstone), None);
         self.write_metadata(ctx);
@@ -386,7 +387,7 @@ impl Consensus {
         self.relays.add(leader, relay);
     }
 
-    /// Sends whatever may leave. Unsynced writes are hurried to within `longest_delay`.
+    /// Sends the messages that are ready, and asks for unsynced writes to be synced within `longest_delay`.
     pub fn flush(&mut self, ctx: &mut Context, longest_delay: Duration, sending: Sending) {
         let Sending { deferred, indirect } = sending;
         self.relays.flush(ctx, self.raft.store());
@@ -401,7 +402,8 @@ impl Consensus {
                     self.held.push_back((newest.unwrap_or_default(), message));
                     continue;
                 }
-                // On a grid, so that all of a host's sessions share packets and the follower's sync.
+                // Due times are rounded up to a common interval, so that all of a host's sessions share packets and
+                // the follower's sync.
                 MessageType::MsgAppend => {
                     let due = ctx.now.round_up(ctx.host.settings.gather_interval);
                     [self.gathering.add(message, due), None]

@@ -1,9 +1,9 @@
 //! Entries that are in a log, and that its disk can no longer read.
 //!
 //! The log keeps its length, so that an election or a recovery never takes an older log for the newest. But it
-//! continues no base from before the damage. The member therefore reports that it has no base, is not counted as
-//! a disk that holds the session, and gets a new base from its own copy or from another member's. Only then does
-//! it trim the damage away. Until then it gives up nothing that it can still read.
+//! continues no base from before the damage. The member therefore reports that it has no base, does not count as
+//! holding the session, and gets a new base from its own copy or from another member's. Only then does it trim the
+//! damage away. Until then it deletes nothing that it can still read.
 
 use super::outline::Verdict;
 use crate::{Index, Position, StoredLog};

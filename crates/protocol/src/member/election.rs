@@ -32,7 +32,7 @@ impl Consensus {
     fn election_timeout(&self, duty: Duty) -> usize {
         let rank = self.crew().electors().position(|member| member == self.me).unwrap_or(0);
         let by_duty = match duty {
-            // A member on its way out would have to step down again at once.
+            // A member that is being removed would have to step down again at once.
             _ if !self.log().newest_crew().voters.contains(&self.me) => OUTGOING_DELAY_TICKS + rank,
             Duty::Standby | Duty::Successor { standby: true, .. } => STANDBY_DELAY_TICKS,
             Duty::Successor { .. } | Duty::Follower => VOTER_DELAY_TICKS + rank,
@@ -43,7 +43,7 @@ impl Consensus {
         if split { SPLIT_VOTE_TICKS + shuffle as usize % SPLIT_VOTE_TICKS } else { ELECTION_TICKS + by_duty }
     }
 
-    /// Begins a pre-vote, which disturbs nobody who still hears a leader.
+    /// Begins a pre-vote, which has no effect on a member that still hears a leader.
     pub fn stand(&mut self, ctx: &mut Context) {
         if self.raft.promotable() && self.is_synced() {
             self.step_raft(ctx, pb::Message { msg_type: MessageType::MsgHup, ..Default::default() });

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::wire::{Fence, RaftMessage};
 use crate::{MemberId, Time};
 
-/// A successor that lacks more of the log than this is in no state to take over.
+/// A successor that lacks more of the log than this is too far behind to take over.
 const TAIL_BYTES: usize = 4 << 20;
 
 impl Consensus {
@@ -47,7 +47,8 @@ impl Consensus {
         if entries.last().map_or(matched, |entry| entry.position) != at {
             return None;
         }
-        // Whoever holds the end of a change must know that its beginning is committed, or it might stand in the old crew.
+        // A member that holds the entry which ends a change must know that the joint crew is committed, or it might
+        // stand for election in the old crew.
         let (kind, commit) = (MessageType::MsgAppend as u8, self.committed_position());
         let tail = RaftMessage { kind, term: at.term, log: matched, commit, entries, ..Default::default() };
 
@@ -77,8 +78,8 @@ impl Consensus {
         self.step(ctx, source, tail);
     }
 
-    /// Whether a fence from `source` can still be taken, now or after a sync. A vote for the next
-    /// term is worth nothing once this member has gone on to that term or a later one.
+    /// Whether a fence from `source` can still be taken, now or after a sync. A vote for the next term is useless
+    /// once this member has gone on to that term or a later one.
     pub fn fence_is_current(&self, source: MemberId, fence: &Fence) -> bool {
         self.term() == fence.at.term
             && self.end() == fence.at

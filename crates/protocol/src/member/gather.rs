@@ -7,7 +7,7 @@ use raft::eraftpb::{self as pb, MessageType};
 
 use crate::Time;
 
-/// Beyond this, joining saves nothing more and the burst would get in others' way.
+/// Beyond this, joining saves nothing more and the burst would delay other traffic.
 const MOST_BYTES: usize = 32 << 10;
 
 struct Held {
@@ -41,12 +41,12 @@ impl Gathering {
         earlier
     }
 
-    /// What must go ahead of any other message to this follower.
+    /// Takes this follower's held append, which must be sent before any other message to it.
     pub fn take_for(&mut self, follower: u64) -> Option<pb::Message> {
         self.take(|to, _| to == follower)
     }
 
-    /// One append that is `ready`, which is told whom it is for and when it is due.
+    /// Takes one append for which `ready(follower, due)` is true.
     pub fn take(&mut self, mut ready: impl FnMut(u64, Time) -> bool) -> Option<pb::Message> {
         let place = self.0.iter().position(|held| ready(held.message.to, held.due))?;
         Some(self.0.swap_remove(place).message)

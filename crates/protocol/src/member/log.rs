@@ -16,12 +16,13 @@ const READ_BYTES: usize = 1 << 20;
 /// Runs of old entries kept at once, so that readers at different places do not evict each other.
 const COLD_RUNS: usize = 4;
 const COLD_LIFE: Duration = Duration::from_secs(2);
-/// Followers catch up over links that carry live traffic, and all of a host's sessions do so at once. So
-/// they take turns, for this much each.
+/// Followers catch up over links that carry live traffic, and all of a host's sessions do so at once. So the
+/// sessions take turns, and each reads this much in its turn.
 const FOLLOWER_READ_BYTES: usize = 256 << 10;
 const FOLLOWER_READ_INTERVAL: Duration = Duration::from_millis(4);
 const REREAD_AFTER: Duration = Duration::from_millis(250);
-/// The budget falls by a minute of log when a copy gets hot, and freeing that in one go would stall the host.
+/// The cache budget drops by about a minute of log when a copy becomes hot, and freeing all of that at once would
+/// stall the host.
 const EVICT_AT_ONCE: usize = 256;
 const ENTRY_OVERHEAD: usize = 64;
 
@@ -152,7 +153,7 @@ impl Log {
         }
     }
 
-    /// Has the run after the one that holds `at` read, so that a copy need not wait for it.
+    /// Prefetches the run of entries after the one that holds `at`, so that a copy need not wait for the disk.
     pub fn read_ahead(&mut self, ctx: &mut Context, at: Index) {
         let mut ends = self
             .cold

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Tombstone;
 use crate::{BundleHash, Crew, HostId, MemberId, Position, SessionId, SessionSpec};
 
-/// What a restarted host must know to make sense of a log.
+/// What a restarted host must know to interpret a log.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReplicaMetadata {
     pub spec: Arc<SessionSpec>,

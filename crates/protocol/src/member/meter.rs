@@ -32,9 +32,9 @@ pub(crate) struct Activity {
 
 #[derive(Default)]
 pub(crate) struct Meter {
-    /// Since it was last taken.
+    /// The work done since `Member::take_work` was last called.
     pub work: Work,
-    /// How many turns, and how many entries, would have fitted one order's time at the last one's pace.
+    /// How many turns, and how many entries, fit in `ORDER_TIME` at the speed of the last order.
     fitting: Option<(usize, usize)>,
     /// An entry that the copy has yet to reach, and when that entry was the log's last.
     target: Option<(Index, Time)>,
@@ -65,7 +65,7 @@ pub(crate) struct Forecast {
 }
 
 impl Meter {
-    /// Starts again after the copy has jumped. What a turn costs is still true.
+    /// Discards the measurements after the copy's position has jumped, except for the cost of a turn.
     pub fn restart(&mut self) {
         *self = Self { turn_cost: self.turn_cost, fitting: self.fitting, ..Self::default() };
     }
@@ -114,7 +114,7 @@ impl Meter {
             let seconds = span.as_secs_f64() * end.beyond(done) as f64 / entries_per_window as f64;
             Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
         };
-        // A copy that did nothing was waiting for its disk or for one long turn, which says nothing.
+        // A copy that replayed nothing was waiting for its disk or for one long turn, so no forecast can be made.
         self.forecast = (done < end && replayed > 0).then(|| Forecast {
             behind: lasting(arrived),
             replay_needs: lasting(replayed.saturating_sub(arrived)),

@@ -65,10 +65,11 @@ pub(crate) struct LocalClient {
     pub hello: Hello,
     pub at: Time,
     pub answered: bool,
-    /// It has been told that the session waits to be confirmed. The hello is still to be answered after that.
+    /// The client has been told that the recovered log is unconfirmed. Its hello must still be answered after the
+    /// confirmation.
     pub warned: bool,
     /// The nonce of a process with this token that has just said that it is not served, and when. Only that process
-    /// can take it back, or a second one's hellos would hide it.
+    /// can withdraw the complaint. Otherwise the hellos of a second process with the token would hide it.
     pub complaint: Option<(u64, Time)>,
 }
 
@@ -130,12 +131,12 @@ impl Member {
         self.needs
     }
 
-    /// A follower takes the source's word.
+    /// A follower uses the needs that the source has measured.
     pub fn set_needs(&mut self, needs: Needs) {
         self.needs = needs;
     }
 
-    /// A source goes by its own copy.
+    /// A source measures the needs from its own copy.
     pub fn measure_needs(&mut self) {
         self.needs.state_bytes = self.needs.state_bytes.max(self.copy().map_or(0, |copy| copy.state_bytes));
     }
@@ -145,7 +146,7 @@ impl Member {
         self.copy.as_mut().map(|copy| std::mem::take(&mut copy.meter.work)).unwrap_or_default()
     }
 
-    /// The same for how long it waited.
+    /// How long the copy has run and waited since this was last called.
     pub fn take_activity(&mut self, now: Time) -> Activity {
         self.copy.as_mut().map(|copy| copy.take_activity(now)).unwrap_or_default()
     }
@@ -164,7 +165,8 @@ impl Member {
         self.local_clients.values_mut().for_each(|local_client| local_client.answered = false);
     }
 
-    /// What a source may emit from, unless that is older than `least`: the committed ledger, and those whom it answers.
+    /// The committed ledger that a source emits from, with its clients. `None` while that ledger is older than
+    /// `least`.
     pub fn serving_state(&mut self, least: Index) -> Option<(&mut Consensus, &Ledger, &mut LocalClients)> {
         let (ledger, at) = self.copy.as_ref()?.committed_ledger(&self.consensus)?;
         (at.index >= least).then_some((&mut self.consensus, ledger, &mut self.local_clients))
@@ -197,8 +199,8 @@ impl Member {
         self.ledger().map_or(Term(0), |ledger| ledger.vouched) >= self.consensus.crew().reformed
     }
 
-    /// Whether this crew may empty a host that holds entries which its recovery lacked. Clients' word is not enough,
-    /// since those that saw the entries may be away.
+    /// Whether this crew may empty a host that holds entries which its recovery lacked. That needs an operator: a
+    /// confirmation by clients is not enough, since the clients that saw the entries may be away.
     pub fn may_overwrite(&self) -> bool {
         self.ledger().map_or(Term(0), |ledger| ledger.loss_accepted) >= self.consensus.crew().reformed
     }
@@ -214,7 +216,7 @@ impl Member {
         self.ledger().map_or(self.consensus.versions().current, logged)
     }
 
-    /// What this member will leave behind, once the session's close is committed.
+    /// The tombstone that this member will store, once the session's close is committed.
     pub fn tombstone(&self) -> Option<Tombstone> {
         let ledger = self.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
         // A recovered log that nobody confirmed may show less than was acknowledged.
@@ -316,7 +318,7 @@ impl Member {
         }
     }
 
-    /// Makes sure that there is a base and a copy, and lets old log go.
+    /// Makes sure that there is a base and a copy, and trims the log.
     pub fn meet_requirements(&mut self, ctx: &mut Context, requirements: &Requirements) {
         self.bases.delete_obsolete(ctx, &self.consensus);
         self.preparation.want(ctx, &self.consensus, requirements.bundle);
@@ -371,7 +373,7 @@ impl Member {
 
         if let Some(base) = held {
             let copy_needs = self.copy.as_ref().map_or(base, Projection::needs_log_after);
-            // Nobody can be sent the log across entries that cannot be read, so nobody is waited for.
+            // No follower can be sent entries that cannot be read, so trimming them does not wait for any follower.
             let unwanted = requirements.trim_through.max(self.consensus.log().readable_after());
             self.consensus.trim(ctx, unwanted.min(base.index).min(copy_needs.index));
         }

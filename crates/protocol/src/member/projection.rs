@@ -17,34 +17,37 @@ use crate::{
 
 const ORDER_BYTES: usize = 64 << 10;
 const ORDERS_IN_FLIGHT: usize = 2;
-/// A copy with little speed to spare tries changed pages if replay needs longer than this.
+/// A copy that only just keeps up makes a delta sync if replay needs longer than this.
 const LONGEST_STRAINED_REPLAY: Duration = Duration::from_millis(1500);
-/// Any other copy troubles nobody by replaying, whereas a delta sync costs a donor a cut and the link a burst.
+/// The same for any other copy. Its replay affects no other host, whereas a delta sync loads the donor and the
+/// link.
 const LONGEST_REPLAY: Duration = Duration::from_millis(2500);
-/// How long a copy that clients are waiting for is watched, before it is judged. The log stands still meanwhile, so
-/// its backlog looks endless.
+/// How long to measure a copy that clients are waiting for, before choosing between replay and a delta sync. The
+/// log does not grow meanwhile, so the forecast overstates the backlog.
 const URGENT_MEASURING: Duration = Duration::from_millis(300);
-/// Such a copy makes a delta sync rather than replay for longer than this.
+/// A copy that clients are waiting for makes a delta sync if replay needs longer than this.
 const LONGEST_AWAITED_REPLAY: Duration = Duration::from_millis(500);
-/// With less of a backlog, such a copy is slow only because the host is busy, and a delta sync is more work.
+/// A copy with a shorter backlog than this is slow only because its host is busy, and a delta sync would add work.
 const LEAST_BACKLOG: Duration = Duration::from_secs(3);
-/// The same after an outage, when every copy on the host is behind at once, until replay has had its time.
+/// The same after an outage, when every copy on the host is behind at once, for the first `LONGEST_REPLAY` after
+/// loading.
 const LEAST_BACKLOG_FROM_DISK: Duration = Duration::from_secs(45);
 /// Without delta syncs, a new base is fetched if replay would end this long after that base was due.
 const WORTH_A_BASE: Duration = Duration::from_secs(5);
-/// No delta sync ends nearer than this, and over so short a backlog the forecast is mostly noise.
+/// A delta sync leaves a copy at least this far behind, and the forecast for so short a backlog is mostly noise.
 const LEAST_DELTA_SYNC: Duration = Duration::from_millis(150);
-/// A copy that has been hot and is less far behind than this has only met a busy moment on its host.
+/// A copy that has been hot and is less far behind than this was only delayed by a short burst of load on its host.
 const LEAST_LAG_ONCE_HOT: Duration = Duration::from_millis(800);
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
 const STRAINED: f32 = 0.6;
-/// A delta sync may be slow only because memory was cold or the link busy, so one that gained nothing is
-/// not the last. This many in a row are.
+/// A delta sync may be slow only because memory was cold or the link busy, so a copy gives up only after this many
+/// in a row have gained nothing.
 const FUTILE_DELTA_SYNCS: u32 = 3;
-/// A base that took this long has crossed a thin link, or a crowded one. So will each delta sync, at the cost of other bases.
-/// A full-size base that is early is paced to take 5 s, or twice that beside another.
+/// A base that took this long came over a slow or busy link. A delta sync would use the same link, and delay other
+/// bases. A full-size base that is early is paced to take 5 s, or twice that beside another.
 const SLOW_FETCH: Duration = Duration::from_secs(13);
-/// A copy that cannot keep up is started again no sooner than this. Its source may find a better host meanwhile.
+/// A copy that cannot keep up is rebuilt from a new base no sooner than this. Its source may find a better host
+/// meanwhile.
 const LEAST_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,7 +67,7 @@ pub(crate) struct Projection {
     fed: Position,
     done: Position,
     orders: usize,
-    /// Since it was last taken, and up to when its time with orders has been counted.
+    /// The activity since `take_activity` was last called, and the time up to which it has been counted.
     activity: (Activity, Time),
     feed_at: Time,
     /// The ledger as of `released_at`, and the outcomes after that, which await commit.
@@ -72,7 +75,7 @@ pub(crate) struct Projection {
     released_at: Position,
     unreleased: VecDeque<Outcome>,
     unreleased_weight: usize,
-    /// When the copy had its base, until it is first hot.
+    /// When the copy finished loading its base. `None` once it has been hot.
     cold_since: Option<Time>,
     /// A delta sync leaves the copy about as far behind as it took.
     last_delta_sync: Duration,
@@ -118,7 +121,7 @@ impl Projection {
     }
 
     pub fn lag(&self, now: Time) -> Option<Duration> {
-        // An empty log is no sign of being in step: the first turn, which builds the state, is to come.
+        // A copy of an empty log is not in step yet: it has still to run the first turn, which builds the state.
         let least = if self.released.started { Duration::ZERO } else { HOT };
         self.meter.lag(now).filter(|_| self.phase == Phase::Running).map(|lag| lag.max(least))
     }
@@ -164,7 +167,7 @@ impl Projection {
         (committed && !self.is_building()).then_some((&self.released, self.released_at))
     }
 
-    /// What clients have been promised, or can be once the copy's position is committed.
+    /// The ledger as of `released_at`, which may not be committed yet just after a build.
     pub fn released(&self) -> &Ledger {
         &self.released
     }
@@ -184,7 +187,7 @@ impl Projection {
         self.unreleased.iter().rev().find_map(Outcome::upgrade)
     }
 
-    /// What the outputs and effects that await commit will weigh in the ledger.
+    /// The bytes that the ledger will charge for the outputs and effects that await commit.
     pub fn unreleased_weight(&self) -> usize {
         self.unreleased_weight
     }
@@ -255,8 +258,8 @@ impl Projection {
         self.unreleased.extend(outcomes);
     }
 
-    /// Releases what has been committed. Returns false if the copy ran something that the log has
-    /// since replaced, as a deposed source's may have: then it is useless.
+    /// Releases what has been committed. Returns false if the copy ran something that the log has since replaced,
+    /// as a deposed source's may have: such a copy must be dropped.
     pub fn release(&mut self, ctx: &mut Context, consensus: &Consensus) -> bool {
         if self.is_building() {
             return true;
@@ -296,7 +299,7 @@ impl Projection {
             self.fed = last.position;
             consensus.log_mut().read_ahead(ctx, from);
             if self.fed == consensus.end() {
-                // On a grid, so that all of a host's projections are fed in one go.
+                // Rounded up to a common interval, so that all of a host's projections are fed together.
                 self.feed_at =
                     (ctx.now + Duration::from_micros(1)).round_up(ctx.host.settings.replay_interval);
             }
@@ -308,7 +311,8 @@ impl Projection {
 
     /// Skips turns by fetching changed pages, when replay would take too long.
     pub fn delta_sync_if_behind(&mut self, ctx: &mut Context, donor: HostId, requirements: &Requirements) {
-        // Every copy falls behind a source that runs flat out, and a delta sync would only slow the source.
+        // Every copy falls behind a source that is running a backlog at full speed, and a delta sync would only
+        // slow the source.
         if requirements.catching_up {
             return;
         }
@@ -324,10 +328,11 @@ impl Projection {
         let gains = is_far && (promising || forecast.behind > self.last_delta_sync * 5 / 4);
         // A copy that cannot keep up would only fall behind again.
         let Some(load) = load.filter(|&load| load < 1.0) else { return };
-        // One window's forecast is at the mercy of a busy moment, and the load is measured over several.
+        // One window's forecast can be distorted by a short burst of load. The load is averaged over several
+        // windows, so it gives a steadier estimate.
         let at_load = forecast.behind.saturating_sub(HOT).as_secs_f32() * load / (1.0 - load);
         let at_load = Duration::try_from_secs_f32(at_load).unwrap_or(Duration::MAX);
-        // The longer the backlog, the more a needless delta sync would take of the link.
+        // A longer backlog is measured for longer, because a needless delta sync would then use more of the link.
         let is_awaited = requirements.urgency.vital && requirements.urgency.within.is_zero();
         let measuring =
             (forecast.behind / 20).min(if is_awaited { URGENT_MEASURING } else { LONGEST_REPLAY });
@@ -372,7 +377,7 @@ impl Projection {
         ctx.notice(Notice::DeltaSyncing { donor, behind });
     }
 
-    /// Whether a copy that may not delta-sync had better start again from a donor's state. A base on this host's own
+    /// Whether a copy that may not delta-sync should be rebuilt from a donor's state. A base on this host's own
     /// disk can be as old as the log, and a fetched one is never given up in this way.
     pub fn needs_newer_base(&self, ctx: &Context, requirements: &Requirements) -> bool {
         let applies = ctx.host.settings.catch_up == CatchUp::Replay && self.origin != Origin::Fetch;
@@ -386,7 +391,7 @@ impl Projection {
         applies && is_measured && can_keep_up && self.meter.forecast.is_some_and(is_far)
     }
 
-    /// Whether the copy is far behind, and is held there or too slow ever to make that up.
+    /// Whether the copy is far behind, and is either paused or too slow ever to catch up.
     pub fn cannot_catch_up(&self, now: Time, requirements: &Requirements, is_held: bool) -> bool {
         let is_far = self.phase == Phase::Running && self.lag(now).is_none_or(|lag| lag > LEAST_BACKLOG);
         let is_old_enough = now.since(self.began) > LEAST_LIFE;

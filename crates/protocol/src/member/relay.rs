@@ -1,4 +1,5 @@
-//! Appends that reach a follower by way of other hosts, to spare a crowded link. To Raft this is only a slower link.
+//! Appends that reach a follower by way of other hosts, to keep traffic off a busy link. To Raft this is only a
+//! slower link.
 //!
 //! A member that is nearer to the follower is sent the append without its entries, and fills them in from its own log. Two
 //! logs that hold the same position are equal up to it, so the follower gets exactly what the leader would have sent.
@@ -13,7 +14,7 @@ use crate::context::Context;
 use crate::wire::{Forwarded, MemberMessage, PeerBody, RaftMessage, Relay};
 use crate::{MemberId, Position};
 
-/// A relay waits for the entries that it names. They were sent first, so few ever do.
+/// A relay waits for the entries that it names. The leader sent those entries first, so few relays have to wait.
 const MOST_WAITING: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +40,7 @@ pub(crate) fn forward(ctx: &mut Context, mut forwarded: Forwarded) {
     ctx.send(next, PeerBody::Forwarded(Box::new(forwarded)));
 }
 
-/// Each with the leader that sent it.
+/// The waiting relays, each with the leader that sent it.
 #[derive(Default)]
 pub(super) struct Relays(VecDeque<(MemberId, Relay)>);
 
@@ -51,7 +52,8 @@ impl Relays {
         self.0.push_back((leader, relay));
     }
 
-    /// One whose entries this log lacks, or has let out of memory, is dropped. The leader then sends them itself.
+    /// Forwards the relays whose entries have arrived. A relay is dropped if this log has other entries there, or
+    /// has evicted them from memory. The leader then sends them itself.
     pub fn flush(&mut self, ctx: &mut Context, log: &Log) {
         let is_decided = |(_, relay): &mut (_, Relay)| log.outline.judge(relay.last) != Verdict::NotYet;
         while let Some((from, Relay { to, mut append, last })) = self.0.pop_front_if(is_decided) {

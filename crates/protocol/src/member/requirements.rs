@@ -15,7 +15,7 @@ pub(crate) struct Requirements<'a> {
     pub bundle: Option<BundleHash>,
 }
 
-/// How badly a base is needed.
+/// How soon a base is needed, and whether the session stops if it is late.
 #[derive(Clone, Copy)]
 pub(crate) struct Urgency {
     pub within: Duration,

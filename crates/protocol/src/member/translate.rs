@@ -1,4 +1,4 @@
-//! Between our types and the `raft` crate's. Raft panics on nonsense, so whatever comes from the
+//! Between our types and the `raft` crate's. That crate panics on invalid messages, so whatever comes from the
 //! network is checked here first.
 
 use protobuf::ProtobufEnum;

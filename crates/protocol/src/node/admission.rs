@@ -1,4 +1,4 @@
-//! The three ways to get a replica: founding a session, joining its crew, and re-forming it.
+//! The three ways in which a host becomes a member: founding a session, joining its crew, and re-forming the crew.
 
 use std::sync::Arc;
 
@@ -46,8 +46,9 @@ impl Node {
         .find_map(|(short, why)| short.then_some(why))
     }
 
-    /// Why this host has no processor time for a new session, if it has none. A session that is running is not turned away
-    /// for that: it hears how much room there is, and comes only if it has nowhere else to keep its state.
+    /// Why this host has no processor time for a new session, if it has none. An invitation from a running session
+    /// is not declined for that reason. Its source is told how much room there is, and invites this host only if it
+    /// has no alternative.
     pub(super) fn lacks_time_for(&self, now: Time, needs: Needs) -> Option<&'static str> {
         let promised = self.offers.promised(now).chain([needs]);
         let cores: f32 = promised.map(|needs| self.host.busy_share(&needs).min(1.0)).sum();
@@ -123,7 +124,7 @@ impl Node {
         let reformer =
             crew.electors().find(|member| member.host() == from && crew.since.term == crew.reformed);
         let is_sound = crew.is_well_formed() && crew.contains(me) && welcome.is_of(session);
-        // A welcome that was held up must not cost this host a log from a later term.
+        // A welcome that was held up must not make this host discard a log from a later term.
         let is_stale =
             self.recovered_replicas.get(&session).is_some_and(|recovered| recovered.log.end() > crew.since);
         if let Some((Purpose::Joining(offered) | Purpose::Reforming(offered), needs)) =
@@ -151,8 +152,8 @@ impl Node {
         self.add_replica(now, session, welcome, needs).found(true);
     }
 
-    /// Reuses what the disk holds if the crew's log can continue it. Raft then finds out how much
-    /// of it is right, before this member's log counts for anything.
+    /// Reuses what the disk holds if the crew's log can continue it. Raft then finds out how much of it is right,
+    /// before this member counts towards a commit.
     fn add_replica(&mut self, now: Time, session: SessionId, welcome: Welcome, needs: Needs) -> &mut Replica {
         let Welcome { member, spec, crew, start, continues_from } = welcome;
         self.offers.take(member, session);

@@ -1,5 +1,4 @@
-//! One host's share of the protocol: every session that it has a replica of, data from, or a
-//! tombstone of.
+//! The protocol on one host, for every session of which it holds a replica, a recovered replica or a tombstone.
 
 mod admission;
 mod offers;
@@ -43,7 +42,8 @@ pub(crate) struct Node {
     host: Host,
     replicas: BTreeMap<SessionId, Replica>,
     recovered_replicas: BTreeMap<SessionId, RecoveredReplica>,
-    /// Kept for good: one is all that stops an old disk from resurrecting a session that moved on.
+    /// Never deleted. Only a tombstone stops hosts with old disks from recovering a session that has moved
+    /// elsewhere.
     tombstones: BTreeMap<SessionId, Tombstone>,
     /// The last write of a tombstone, until it is on disk.
     unsynced_tombstone: Option<Ticket>,
@@ -71,7 +71,7 @@ impl Node {
             operator_draining: false,
             disk_failing: false,
         };
-        // What cannot be read is as good as wiped, and is survived in the same way.
+        // Unreadable metadata is treated like an empty disk.
         for stored in stored {
             match stored {
                 Stored::Member { session, metadata, log, bases } => {
@@ -241,7 +241,7 @@ impl Node {
             replica.wake = now;
             return replica.on_client(ctx, client, message);
         }
-        // Opening never creates. A host that knows nothing of the session says nothing.
+        // A hello never creates a session. A host that knows nothing of the session does not answer.
         let ClientMessage::Hello(hello) = message else { return };
         let ending = self.tombstones.get(&session).and_then(|tombstone| tombstone.ending);
         let certain = ending.map(|ending| (hello.term.next(), Reason::Ended(ending)));
@@ -348,8 +348,8 @@ impl Node {
         joined.or(self.recovered_replicas.get(&session).map(|recovered| recovered.recovery.crew()))
     }
 
-    /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that
-    /// the recovered replica's account of it is true; if it is not, the reason to seal will come again.
+    /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that the recovered
+    /// replica reports it truthfully. If it is not synced, this does nothing, and the caller will try again.
     fn seal(&mut self, now: Time, session: SessionId) {
         if !self.replicas.get(&session).is_some_and(|replica| replica.member.consensus.is_synced()) {
             return;

@@ -40,7 +40,7 @@ struct Offer {
 pub(super) struct Offers(BTreeMap<MemberId, Offer>);
 
 impl Offers {
-    /// An offer that does not fit is still made, but can never be taken.
+    /// If the table is full, the identity is still returned but not recorded, so it can never be used.
     pub fn make(&mut self, now: Time, host: &mut Host, purpose: Purpose, needs: Needs) -> MemberId {
         self.0.retain(|_, offer| now < offer.until);
         let member = MemberId::new(host.id, host.random());

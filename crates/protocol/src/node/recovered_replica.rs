@@ -1,8 +1,8 @@
 //! A session's data on a host that has no identity in its crew: what a restart leaves.
 //!
-//! The host cannot tell whether its disk is current, so a recovered replica never votes and never serves. It
-//! is reused when the host is invited back, counted when the whole crew is recovered, and deleted
-//! only on a source's word.
+//! The host cannot tell whether its disk is current, so a recovered replica never votes and never serves. It is
+//! reused when the host is invited back, counted when the whole crew is recovered, and deleted only when a source
+//! releases it.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use crate::member::{Damage, Projection, ReplicaMetadata};
 use crate::wire::{Holding, Reason, Role, SessionStatus, State};
 use crate::{Ending, MemberId, Needs, Position, StoredLog, Time};
 
-/// A recovery, or an invitation back, follows a sealing within this if it comes at all.
+/// How long a sealed member's copy is kept. A recovery or an invitation usually comes within this time, or not at
+/// all.
 const COPY_LIFE: Duration = Duration::from_secs(10);
 
 pub(super) struct RecoveredReplica {

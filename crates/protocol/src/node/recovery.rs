@@ -15,7 +15,7 @@ use crate::wire::{Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
 use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
-/// After this long the session is probably far away, and is asked after less often.
+/// After this long the session is probably far away, and probes are sent less often.
 const ASK_OFTEN_FOR: Duration = Duration::from_secs(20);
 const ANSWER_LIFE: Duration = Duration::from_secs(1);
 const _: () = assert!(
@@ -35,7 +35,7 @@ pub(super) enum Finding {
     Lost,
 }
 
-/// What a recovered replica that is asking holds itself.
+/// What the asker holds, if it is a recovered replica.
 pub(super) struct Own<'a> {
     pub log: &'a StoredLog,
     pub readable_after: Index,
@@ -180,7 +180,8 @@ impl Recovery {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
 
-        // Every host, not a majority: any one disk may be old, and only another's can show it.
+        // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
+        // reveal that.
         let mut logs = BTreeMap::from([(me, (Some(own.log.end()), own.has_base))]);
         let mut fresh = BTreeMap::new();
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
@@ -193,7 +194,8 @@ impl Recovery {
             fresh.insert(host, Some(spare).filter(|spare| spare.host() == host)?);
         }
 
-        // "I know nothing" is no vote for an old log: that host may have held a newer one.
+        // A host that holds nothing does not count towards the majority: it may have held a newer log before it
+        // lost its disk.
         if !self.crew.majority(|member| logs[&member.host()].0.is_some()) {
             return Some(Finding::Lost);
         }

@@ -31,7 +31,7 @@ pub(super) struct Replica {
     probe_at: Time,
 }
 
-/// Makes this member the first to stand, once every other has joined.
+/// While it is set, this member stands for election at once when no other member is `absent`.
 struct Founding {
     absent: Vec<MemberId>,
 }

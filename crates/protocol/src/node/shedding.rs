@@ -1,9 +1,11 @@
 //! Chooses which copies run, when this host has too little processor time for all of them.
 //!
-//! A paused copy keeps its log, its base and its vote, so nothing is lost. A paused follower only stops being ready to take
-//! over, and goes first. A paused source refuses its clients, and that frees its followers' hosts as well.
+//! A paused copy keeps its log, its base and its vote, so nothing is lost. Followers are paused first, since a
+//! paused follower only stops being ready to take over. A paused source refuses its clients, and that frees its
+//! followers' hosts as well.
 //!
-//! An estimate is enough to keep a copy from starting. To stop a source that is serving, work must be seen to wait.
+//! An estimate is enough to keep a copy from starting. A source that is serving is stopped only if the host has
+//! measured that work is delayed.
 
 use std::time::Duration;
 
@@ -15,7 +17,8 @@ use crate::{Cores, Footprint, Notice, Room, SessionId, Time};
 const FILL: f32 = 0.75;
 /// A copy that runs is stopped only beyond this many times that share, so that noise does not stop and start it.
 const SLACK: f32 = 1.15;
-/// On a machine that others keep busy no core is ever idle. So a host that has waited little for this long tries more.
+/// On a machine that others keep busy no core is ever idle. So a host that has seen no long waits for this long
+/// raises its budget.
 const TRY_MORE_AFTER: Duration = Duration::from_secs(10);
 
 /// Why a copy should run, the strongest first.
@@ -42,14 +45,14 @@ impl CpuClaim {
         Footprint { cores: self.cores, state_bytes: self.state_bytes }
     }
 
-    /// Of equal priority, the copies that keep the most state in service for their time go first. All hosts agree on that,
-    /// so they choose the same sessions.
+    /// Among copies of equal priority, those that need the least processor time per byte of state run first. All
+    /// hosts use this order, so they choose the same sessions.
     fn cost(&self) -> f32 {
         self.footprint().cores_per_byte() / if self.is_running { SLACK } else { 1.0 }
     }
 }
 
-/// By the copies that run.
+/// The cores that the running copies need.
 fn cores_needed(claims: &[CpuClaim]) -> f32 {
     claims.iter().filter(|it| it.is_running).map(|it| it.cores).sum()
 }
@@ -57,9 +60,9 @@ fn cores_needed(claims: &[CpuClaim]) -> f32 {
 #[derive(Default)]
 pub(super) struct Shedder {
     pub waiting: Waiting,
-    /// All that the host has, once it knows.
+    /// The host's cores, once a trial has counted them.
     cores: Option<f32>,
-    /// What it has found that it really gets, while that is less, and since when work has not waited long.
+    /// The cores that the host really gets, while that is fewer, and since when no work has waited long.
     measured: Option<(f32, Time)>,
     /// Whether the next choice may stop sources that are serving.
     may_refuse: bool,
@@ -114,7 +117,7 @@ impl Shedder {
         let mut first_to_go = None;
         for claim in claims {
             let limit = if claim.is_running && !may_refuse { budget * SLACK } else { budget };
-            // A copy that is alone harms no other.
+            // The first copy always runs, since it takes time from no other.
             let fits = is_protected(claim) || taken == 0.0 || taken + claim.cores <= limit;
             if fits {
                 taken += claim.cores;
@@ -144,7 +147,8 @@ impl Node {
         self.shedder
             .waiting
             .judge(now, copies.map(|(it, replica)| (it.cores, replica.member.take_activity(now))));
-        // Idle cores are counted from one trial to the next, so two bracket the shortfall.
+        // Idle cores are counted from one trial to the next, so one trial runs when the shortfall begins and
+        // another when it has lasted.
         if self.shedder.waiting.shortfall_has_begun() || self.shedder.falls_short(&claims) {
             self.start_trial();
         }

@@ -1,5 +1,5 @@
-//! Has this host's speed measured, answers those who ask for it, and turns what its copies took into figures that hold
-//! on other hosts too. [`crate::speed`] has the idea.
+//! Runs trials of this host's speed, answers requests for the result, and converts the processor time of copies
+//! into figures that are valid on other hosts too. [`crate::speed`] explains the method.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::{Action, Cores, Correction, HostId, Needs, Room, SessionId, Speed, Sp
 
 /// A result is current for this long. A host with no copies runs a trial only when it is asked.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
-/// Two results that differ by more than this factor show a change of speed. Any nearer, they show noise.
+/// Two results that differ by more than this factor show a change of speed. A smaller difference is noise.
 const CHANGE: f32 = 1.6;
 /// Copies that took less of a core than this show mostly the cost of waking them.
 const LEAST_EVIDENCE: f32 = 0.1;
@@ -23,7 +23,7 @@ const MOST_ASKERS: usize = 256;
 pub(super) struct Trials {
     latest: Option<(Speed, Time)>,
     is_running: bool,
-    /// Those who wait for the result.
+    /// The hosts that are waiting for the result.
     askers: Vec<(HostId, SessionId)>,
     /// Each with the time at which it was last measured, the oldest first.
     corrections: Vec<(Correction, Time)>,
@@ -61,7 +61,7 @@ impl Trials {
 }
 
 impl Node {
-    /// `None` while that is being measured.
+    /// This host's speed, or `None` while it is being measured.
     pub(super) fn speed_report(&mut self, now: Time) -> Option<SpeedReport> {
         if now < self.trials.due() {
             return self.trials.report(self.shedder.room());

@@ -1,7 +1,8 @@
 //! Tells from how long copies' work waits whether this host is short of processor time.
 //!
-//! How busy the host looks says little: its live thread is never idle long before it is full. Nor does one long wait,
-//! which is what a stall of the machine looks like. A host is short only if it goes on doing work, and that is not enough.
+//! Utilisation is a poor signal, because the live thread looks fully busy long before it is overloaded. One long
+//! wait is a poor signal too, because a stall of the machine causes one. A host is overloaded only if it keeps
+//! doing work and still falls behind.
 
 use std::time::Duration;
 
@@ -11,13 +12,14 @@ use crate::member::Activity;
 const WINDOW: Duration = Duration::from_millis(250);
 /// A host with copies is polled every tick. After a longer gap than this, it was the whole process that waited.
 const STALL: Duration = Duration::from_millis(100);
-/// A sign counts once it has been seen in this many windows in a row.
+/// A long wait or a shortfall counts once it has been seen in this many windows in a row.
 const WINDOWS: u32 = 3;
 /// The same for a host whose own cores would be enough. Something else has taken them, and may soon give them back.
 const WINDOWS_IF_CONTENDED: u32 = 16;
-/// With orders waiting this long on average, the host takes no more. Replay gathers for a few milliseconds by design.
+/// With orders waiting this long on average, the host accepts no more sessions. Replay gathers for a few
+/// milliseconds by design.
 const LONG_WAIT: Duration = Duration::from_millis(10);
-/// Copies that get less of a core than this between them are not what the host is busy with.
+/// Copies that get less of a core than this between them are not the cause of the host's load.
 const LEAST_USED: f32 = 0.25;
 
 #[derive(Default)]
@@ -40,7 +42,8 @@ impl Waiting {
     pub fn judge(&mut self, now: Time, copies: impl Iterator<Item = (f32, Activity)>) {
         let span = now.since(std::mem::replace(&mut self.opened, now));
         let (mut used, mut waited, mut orders) = (0.0, Duration::ZERO, 0);
-        // Of the copies that always had work, and often no core. One that is catching up gets more than it needs.
+        // Summed over the copies that always had work and often had no core. A copy that is catching up gets more
+        // than it needs.
         let (mut needed, mut got) = (0.0, 0.0);
         for (need, it) in copies.filter(|(_, it)| it.orders > 0) {
             let [running, occupied] = [it.running, it.occupied].map(|time| time.div_duration_f32(span));
@@ -56,17 +59,17 @@ impl Waiting {
         self.shortfalls = count(self.shortfalls, got < 0.95 * needed);
     }
 
-    /// Whether more work would harm what the host has.
+    /// Whether orders wait so long that more work would delay the sessions already here.
     pub fn is_long(&self) -> bool {
         self.long_waits >= WINDOWS
     }
 
-    /// Whether copies have just begun to fall behind for want of a core.
+    /// Whether copies have just begun to fall behind for lack of a core.
     pub fn shortfall_has_begun(&self) -> bool {
         self.shortfalls == 1
     }
 
-    /// Whether that has gone on.
+    /// Whether copies have been falling behind for several windows in a row.
     pub fn falls_short(&self, has_enough_cores: bool) -> bool {
         self.shortfalls >= if has_enough_cores { WINDOWS_IF_CONTENDED } else { WINDOWS }
     }

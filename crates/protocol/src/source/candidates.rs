@@ -1,4 +1,4 @@
-//! How hard each host would have to work for this session, which the sky weighs in its advice.
+//! Estimates the share of a core that this session would need on each host. The sky uses that in its advice.
 //!
 //! Only the hosts that the advice names are asked, since they would be dialled anyway. One that turns out slow changes the
 //! advice, and the next is asked. None is invited before the advice has taken its answer into account.
@@ -14,9 +14,9 @@ use crate::{Footprint, HostId, MemberId, Needs, Room};
 
 /// A host that has not answered by then is invited all the same. Its first trial has to be compiled.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
-/// A figure stands until it is out by this factor, so that noise does not make the advice waver.
+/// An estimate is kept until it is wrong by this factor, so that noise does not change the advice.
 const TOLERANCE: f32 = 1.15;
-/// From here on a host's speed may be why it is not advised, so its report must not lapse.
+/// With a share of at least this, a host's speed may be why it is not advised, so its report must be kept current.
 const NOTABLE: f32 = 0.4;
 /// A copy that is hot is keeping up, whatever was predicted.
 const MOST_IF_HOT: f32 = 0.9;
@@ -25,7 +25,8 @@ const MOST_IF_HOT: f32 = 0.9;
 pub(super) struct Candidates {
     /// What the sky was last told.
     shares: BusyShares,
-    /// The hosts that the latest advice names without having been told of them, and that may yet answer.
+    /// The hosts that the latest advice names although the sky has no estimate for them, and that may still report
+    /// their speed.
     unmeasured: Vec<HostId>,
     last_resorts: Vec<HostId>,
 }
@@ -62,7 +63,8 @@ impl Candidates {
         !self.unmeasured.is_empty() && ctx.host.peer_speeds.reports().any(|(host, _)| is_news(host))
     }
 
-    /// What to tell the sky now. A source that `is_saturated` has shown what it is, whatever was predicted.
+    /// The estimates to give the sky now. A source that `is_saturated` needs at least a whole core, whatever was
+    /// predicted.
     pub fn shares(
         &mut self,
         ctx: &mut Context,

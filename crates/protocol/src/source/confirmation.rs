@@ -9,7 +9,7 @@ use crate::member::LocalClients;
 use crate::wire::{Hello, Resume};
 use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
 
-/// How long the other clients get to object once one has vouched for the log.
+/// How long the other clients get to object once one has confirmed the log.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
 
 pub(super) struct Confirmation {
@@ -18,12 +18,12 @@ pub(super) struct Confirmation {
     vouched_at: Option<Time>,
     /// As of the newest entry.
     dispute: Dispute,
-    /// The operator's word, which stands in for the clients'.
+    /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
 }
 
 impl Confirmation {
-    /// `None` if the log needs none.
+    /// `None` if the log needs no confirmation.
     pub fn of(newest: &Ledger, reformed: Term) -> Option<Self> {
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
         (newest.vouched < reformed).then_some(Self {
@@ -107,8 +107,8 @@ impl Confirmation {
             return None;
         }
         if effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service) {
-            // Asking shuts earlier terms out of the service too. It comes last, so that a crew which the
-            // clients would have contradicted cannot cut off the real one.
+            // Asking for the position also shuts earlier terms out of the service. It comes last, so that a crew
+            // which the clients would have contradicted cannot cut off the real one.
             effects.ask_position(ctx, term, lease);
             return None;
         }
@@ -121,7 +121,8 @@ impl Confirmation {
         let mut vouching = 0;
         for (&client, local_client) in local_clients.iter().filter(|(_, it)| it.hello.is_final(self.reformed))
         {
-            // A newcomer has seen nothing, and nor has a process that lost the client's state.
+            // A new client cannot confirm the log, since it has seen nothing. Nor can a process that lost the
+            // client's state.
             let remembers = clients.get(client).is_some_and(|it| local_client.hello.remembers(clients, it));
             vouching += usize::from(remembers);
             if remembers || clients.iter().len() == 0 {

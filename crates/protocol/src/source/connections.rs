@@ -1,4 +1,4 @@
-//! The clients that are connected to the source: who is let in, and the events that wait for the app.
+//! The clients that are connected to the source: which are admitted, and the events that wait for the app.
 //!
 //! A client's first hello becomes an event for the app. Each process that opens its token must then claim
 //! it in the log, and is served only once that claim is committed. So everything that an earlier holder
@@ -17,8 +17,8 @@ use crate::wire::{Hello, HostMessage, Inputs, Reason, Received, Refusal};
 use crate::{Account, ClientId, Clients, Closure, Ending, Event, Holder, Ledger, Note, Seq, Term, Time};
 
 const MOST_CONNECTED: usize = 16;
-/// In a full session a goodbye frees a place at once. But it takes this much silence too, if another process has
-/// tried that token, since the goodbye may be that one's.
+/// In a full session, a goodbye frees a place at once. If another process has tried the same token, the goodbye may
+/// be from that process, so the client must also have been silent for this long.
 const SHARED_AWAY_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ struct TokenClaim {
 }
 
 impl Connections {
-    /// `newest` includes entries that are not committed yet. Whoever those touch needs a channel or a claim from
-    /// the start, since one that is made later is made from the committed ledger.
+    /// `newest` includes entries that are not committed yet. A client that those entries affect needs a channel or
+    /// a claim from the start, since a channel that is made later is made from the committed ledger.
     pub fn new(now: Time, committed: &Clients, newest: &Clients) -> Self {
         let mut connections = Self::default();
         for (client, account) in newest.iter() {
@@ -119,7 +119,7 @@ impl Connections {
         let claims =
             self.claims.iter().filter(|&(&client, it)| !it.logged && committed.get(client).is_some());
         let confirming = self.channels.iter().filter(|(_, channel)| channel.has_confirmation());
-        // Only a confirmation that is in the log lets a braked client go on.
+        // Only a confirmation that is in the log releases a client's held inputs.
         let is_held_back =
             |client| committed.unconfirmed(client) > HOLD_CLIENT_BYTES || self.queue.is_held(client);
         let confirmations = confirming.map(|(&client, _)| is_held_back(client));
@@ -205,7 +205,8 @@ impl Connections {
         }
     }
 
-    /// A channel may go only when all that it let through is committed, because the next starts from there.
+    /// A channel is dropped only once every input that it passed to the app is committed, because the client's next
+    /// channel starts from the committed ledger.
     fn disconnect_absent(&mut self, clients: &Clients, is_away: impl Fn(ClientId, &ClientChannel) -> bool) {
         while let Some((&client, channel)) = self.channels.iter_mut().find(|(client, channel)| {
             let has_settled =
@@ -230,7 +231,7 @@ impl Connections {
         if let Some(departed) = clients.departed(client) {
             return Err(Reason::Removed(departed.why));
         }
-        // A client that is told leaves for good, so from then on a recovery must not need its word.
+        // A client that is told leaves for good, so from then on a recovery must not need its confirmation.
         if (ledger.is_final || ledger.closure == Closure::Closed) && !hello.lacks_outputs(clients, client) {
             return Err(Reason::Ended(Ending::Closed));
         }
@@ -275,7 +276,8 @@ impl Connections {
     }
 }
 
-/// Whether this process may be served as `client`. One that may not does not disturb the one that is.
+/// Whether this process may be served as `client`. A process that is refused does not affect the process that is
+/// being served.
 fn check(
     hello: &Hello,
     ledger: &Ledger,

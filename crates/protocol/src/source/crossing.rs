@@ -16,13 +16,15 @@ use crate::{Crew, HostId, MemberId, Time};
 
 /// How long before the fence the route opens.
 const LEAD: Duration = Duration::from_millis(450);
-/// Copies overtake nothing that was sent before the route opened, so it is quick only after a round trip over the mesh.
+/// Duplicates never overtake a message that was sent before the route opened, so the route is fast only after one
+/// round trip over the mesh.
 const OPENING: Duration = Duration::from_millis(300);
 const _: () = assert!(
     OPENING.as_millis() < LEAD.as_millis(),
     "the route must be fast by the time that the fence is due"
 );
-/// How long a successor that has no nearer voter goes on using the route. The ground link is the scarce one.
+/// How long a successor that has no nearer voter goes on using the route. It is limited because capacity on the
+/// ground link is scarce.
 const LINGER: Duration = Duration::from_secs(5);
 
 pub(super) struct CrossingState {
@@ -75,7 +77,7 @@ impl CrossingState {
         }
     }
 
-    /// Whether a planned fence would gain nothing by waiting. That is always so if it is no crossing.
+    /// Whether a planned fence would gain nothing by waiting. That is always so if the successor is not far away.
     pub fn is_prepared(
         &self,
         now: Time,

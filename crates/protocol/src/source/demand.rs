@@ -1,4 +1,4 @@
-//! How much processor time the session needs, in terms that hold on any host.
+//! How much processor time the session needs, in a unit that is valid on any host.
 
 use std::time::Duration;
 

@@ -9,15 +9,15 @@ use crate::context::Context;
 use crate::member::{Member, Requirements, Urgency};
 use crate::wire::{Directive, Duty, MemberMessage};
 
-/// If clients have a backlog, it has shown by this long after they are first served.
+/// A client's backlog has reached the source by this long after the client is first served.
 const BACKLOG_SHOWS_WITHIN: Duration = Duration::from_millis(600);
 /// While a session lacks a steady source or its standby, transfers that are due later than this are postponed.
 const POSTPONE_BEYOND: Duration = Duration::from_secs(4);
-/// The crew is a disk short until a voter has its base, whatever the sky says that it will be needed for.
+/// A voter without a base reduces the crew's redundancy, so it gets one within this, however late the sky needs it.
 const VOTER_BASE_WITHIN: Duration = Duration::from_secs(10);
 
 impl Source {
-    /// Tells each follower what to hold, and holds itself to the same.
+    /// Tells each follower what to hold, and applies the same requirements to this member.
     pub(super) fn send_directives(&mut self, ctx: &mut Context, member: &mut Member, load: Load) {
         let turn_rate = member.copy().map_or(0.0, |copy| copy.meter.turn_rate);
         if self.pipeline.is_some() {
@@ -30,7 +30,7 @@ impl Source {
         let serving_since = self.pipeline.as_ref().and_then(Pipeline::serving_since);
         let is_steady = load != Load::CatchingUp
             && serving_since.is_some_and(|since| ctx.now.since(since) > BACKLOG_SHOWS_WITHIN);
-        // A source that has set runs nothing, and its clients are waiting for a follower to catch up.
+        // A source that is out of range runs nothing, and its clients are waiting for a follower to catch up.
         let catching_up = self.pipeline.is_some() && !is_steady && !self.is_stopped(ctx, member);
         let is_hot = |host| hot_followers.contains(&host);
         let is_degraded = !is_steady || self.placement.standby().is_some_and(|standby| !is_hot(standby));

@@ -11,9 +11,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
     answered: Seq,
-    /// When the next call may go. [`Time::NEVER`] while one is out.
+    /// When the next call may go. [`Time::NEVER`] while a call is in progress.
     call_at: Time,
-    /// What the service said of itself, once it has been asked after a recovery.
+    /// The service's position, once it has answered after a recovery.
     pub position: Option<Option<ServicePosition>>,
 }
 

@@ -117,7 +117,7 @@ impl Follower {
 pub(super) struct FollowerTracker {
     followers: BTreeMap<MemberId, Follower>,
     nearest: Option<(MemberId, Duration)>,
-    /// Their entries go by way of other hosts, so they are farther than their round trips say.
+    /// Followers whose entries go through other hosts, so that they get them later than their round trips suggest.
     indirect: Vec<MemberId>,
     /// When the followers were last looked at.
     observed: Time,
@@ -156,7 +156,7 @@ impl FollowerTracker {
             }
         }
         let end = consensus.end().index;
-        // Time that this host spent frozen is not held against anyone else.
+        // Time that this host spent frozen does not count as a follower's stall.
         let slept = now.since(std::mem::replace(&mut self.observed, now)) > LOST_AFTER / 4;
         for member in crew.members().filter(|&member| member != consensus.me) {
             let follower = self.followers.entry(member).or_insert_with(|| Follower::new(now));
@@ -174,7 +174,7 @@ impl FollowerTracker {
         let voters =
             self.iter().filter(|&(member, follower)| crew.voters.contains(&member) && follower.keeps_up(now));
         let round_trips = voters.filter_map(|(member, follower)| Some((member, follower.round_trip?)));
-        // The favour for the incumbent keeps two equally near followers from taking turns.
+        // The current choice gets a 10% advantage, so that two equally near followers do not alternate.
         let incumbent = self.nearest.map(|(member, _)| member);
         self.nearest = round_trips.min_by_key(|&(member, trip)| {
             (self.indirect.contains(&member), if Some(member) == incumbent { trip * 9 / 10 } else { trip })
@@ -187,7 +187,7 @@ impl FollowerTracker {
             return;
         }
         if report.echo != Time::ZERO {
-            // Queues only ever add to the light time, so rise slowly and fall at once.
+            // Queues only ever add to the light time, so the estimate rises slowly and falls at once.
             let sample = now.since(report.echo);
             follower.round_trip =
                 Some(follower.round_trip.map_or(sample, |old| sample.min((old * 7 + sample) / 8)));
@@ -219,7 +219,8 @@ impl FollowerTracker {
     /// Whether this follower should get and sync each entry at once.
     ///
     /// A commit needs only the nearest voter. But a second whose round trip is `within` so much of that one's hides
-    /// its short stalls. Turning to the second once a commit is late would not: that takes another round trip.
+    /// its short stalls. Sending to the second only once a commit is late would not hide them, since that takes
+    /// another round trip.
     pub fn is_prompt(&self, member: MemberId, crew: &Crew, within: Duration) -> bool {
         let (Some((nearest, least)), Some(follower)) = (self.nearest, self.get(member)) else { return true };
         let is_near = follower.round_trip.is_none_or(|trip| trip.saturating_sub(least) < within);
@@ -287,13 +288,14 @@ impl FollowerTracker {
         self.bases(member).into_iter().map(|(holder, _)| holder).collect()
     }
 
-    /// The log may go up to a base that two voters have reached, and that every member's log has.
+    /// The log may be trimmed up to a base that two voters have reached, and that every member's log has reached.
     pub fn trim_point(&self, member: &Member) -> Index {
         let mut bases: Vec<_> = self.bases(member).into_iter().map(|(_, base)| base).collect();
         bases.sort();
         let second_newest = bases.iter().rev().nth(1).copied().unwrap_or_default();
         // A member that has been gone for long is not waited for. It would need a new base anyway. Nor is a lost
-        // one while another is draining, perhaps for want of disk: the crew would stop if that one filled up too.
+        // one while another is draining, perhaps because its disk is nearly full: the crew would stop if that disk
+        // filled up.
         let now = self.observed;
         let drains = |f: &Follower| f.current(now).is_some_and(|report| report.draining);
         let another_drains = |lost: MemberId| self.iter().any(|(member, f)| member != lost && drains(f));

@@ -4,8 +4,8 @@ use crate::wire::Hello;
 use crate::{Account, ClientId, Clients, Digest, Holder, Seq, Term};
 
 impl Hello {
-    /// An output from before a recovery may still be on its way, though the log has lost it. So a hello
-    /// shows all that its client will have seen only once the client has shut earlier terms out.
+    /// An output from before a recovery may still be on its way, though the log has lost it. So a hello is a
+    /// complete record only once its client ignores all terms before the recovery.
     pub(super) fn is_final(&self, reformed: Term) -> bool {
         self.term.max(self.recovery) >= reformed
     }
@@ -46,7 +46,7 @@ impl Hello {
         if are_its_own { saved } else { saved.min(self.acknowledged) }
     }
 
-    /// The news that one of this process's inputs failed counts as an output.
+    /// Whether this process lacks any outputs. A report that one of its inputs failed counts as an output.
     pub(crate) fn lacks_outputs(&self, clients: &Clients, client: ClientId) -> bool {
         let Some(account) = clients.get(client) else { return false };
         let unreported = self.acknowledged.next()..=self.saved_through(clients, client);

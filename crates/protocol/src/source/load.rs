@@ -1,7 +1,7 @@
 //! Tells a source that is too slow from one that is only working off a backlog.
 //!
-//! Both run flat out with a long queue. But after an outage the queue shrinks, and the rate of turns
-//! says nothing about what the session needs. Judged by that rate, every host would be too slow.
+//! Both run at full speed with a long queue. But after an outage the queue shrinks, and the rate of turns says
+//! nothing about what the session needs. Judged by that rate, every host would be too slow.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use crate::Time;
 
 /// A queue is judged by how it changes over this long.
 const SPAN: Duration = Duration::from_millis(700);
-/// Measured rates take about this long to forget a backlog.
+/// Measured rates return to normal about this long after a backlog has ended.
 const RATES_SETTLE_AFTER: Duration = Duration::from_secs(1);
 /// After an outage, clients keep the queue full from their own backlog, so at first it cannot shrink.
 const INHERITED: Duration = Duration::from_secs(3);

@@ -1,4 +1,5 @@
-//! Which followers get their entries by way of other hosts. The advice proposes, and a path that is not working is dropped.
+//! Which followers get their entries by way of other hosts. The sky advises the paths, and the source abandons any
+//! that stalls.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

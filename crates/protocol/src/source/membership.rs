@@ -1,4 +1,4 @@
-//! Moves the crew across the sky, one ordinary membership change at a time.
+//! Replaces members as satellites rise and set, one ordinary membership change at a time.
 //!
 //! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
 //! consensus. A planned swap waits until the learner has its base, and its copy has caught up. One
@@ -20,11 +20,12 @@ const MAX_LEARNERS: usize = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that has not answered an invitation by then is passed over.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
-/// Changes that can wait do so this long after a fence, while clients settle on the new source.
+/// Changes that are not urgent wait for this long after a fence, while clients switch to the new source.
 const SETTLE: Duration = Duration::from_millis(600);
 /// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
 const HOT_VOTER_WITHIN: Duration = Duration::from_millis(150);
-/// Advice can waver, and dismissing a learner throws away as much of its base as has been sent.
+/// How long a learner that is no longer advised is kept. The advice may change back, and removing the learner
+/// wastes the part of its base that has been sent.
 const KEEP_UNWANTED_FOR: Duration = Duration::from_secs(2);
 
 struct Invitation {
@@ -34,7 +35,7 @@ struct Invitation {
 
 pub(super) struct MembershipManager {
     invitations: BTreeMap<HostId, Invitation>,
-    /// The learners that the advice has no use for.
+    /// The learners that the advice does not include.
     spare_since: BTreeMap<MemberId, Time>,
     resend_at: Time,
     settled_at: Time,
@@ -133,7 +134,7 @@ impl MembershipManager {
         let now = ctx.now;
         let is_member =
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
-        // A host that waits for its base is spared the log too, unless its vote is needed.
+        // A host that waits for its base is not sent the log either, unless its vote is needed.
         let voters = &member.consensus.crew().voters;
         let lacks_voter = tracker.iter().any(|(it, follower)| voters.contains(&it) && follower.is_lost(now));
         let can_wait =
@@ -156,7 +157,8 @@ impl MembershipManager {
         self.resend_at = now + RESEND_INTERVAL;
         self.welcome(ctx, member, tracker);
 
-        // An invitation displaces a former member, whose vote counts until the others know of its removal.
+        // An invitation makes a former member give up its identity. Its vote is needed until the voters know of its
+        // removal, so wait for that.
         let crew = member.consensus.crew();
         let voters =
             tracker.iter().filter(|(voter, follower)| crew.voters.contains(voter) && !follower.is_lost(now));

@@ -62,8 +62,8 @@ const LINGER: Duration = Duration::from_secs(10);
 pub(crate) struct Source {
     pub term: Term,
     since: Time,
-    /// The end of the log when this term began, or when its last service was lost. Nothing is emitted from an
-    /// earlier ledger, which may lack inputs that have been run and that the present service never saw.
+    /// The end of the log when this term began, or when its last pipeline was dropped. Nothing is emitted from an
+    /// earlier ledger, which may lack inputs that were run before the present pipeline opened.
     inherited: Index,
     /// The source whose silence led to this one's election.
     predecessor: Option<MemberId>,
@@ -78,7 +78,7 @@ pub(crate) struct Source {
     upgrader: Upgrader,
     /// Opens once the copy has reached the end of the log.
     pipeline: Option<Pipeline>,
-    /// What an operator has asked for, which is logged once the service is open.
+    /// What an operator has asked for, which is logged once the pipeline is open.
     closure: Closure,
     turns_wait: Duration,
     barred: BTreeSet<ClientId>,
@@ -235,8 +235,8 @@ impl Source {
         }
     }
 
-    /// A former member may go once the crew no longer needs its vote or its data. One that may
-    /// be invited back keeps its base meanwhile, or a short fault would cost a transfer for each session.
+    /// A former member may go once the crew no longer needs its vote or its data. One that may be invited back
+    /// keeps its base meanwhile, because a short fault would otherwise cost a transfer for each session.
     pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
         let crew = member.consensus.crew();
         if crew.contains(probe.member) {
@@ -278,7 +278,7 @@ impl Source {
         (self.pipeline, self.inherited) = (None, member.consensus.end().index);
     }
 
-    /// Opens the service if it can be. Returns whether it is open.
+    /// Opens the pipeline if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
         if self.pipeline.as_ref().is_some_and(|pipeline| !member.has_copy(pipeline.copy)) {
             self.drop_pipeline(member);
@@ -328,7 +328,8 @@ impl Source {
             }
         }
         if handover.is_stopping() {
-            // Each source lingers afresh, so a closed session that kept moving would never be deleted.
+            // Each new source would wait for `LINGER` again, so a closed session that kept moving would never be
+            // deleted.
             if let Some(tombstone) = member.tombstone().filter(|_| self.inherits_close) {
                 return Some(Departure::Disbanded(tombstone));
             }
@@ -351,7 +352,8 @@ impl Source {
         self.pipeline.is_none() || self.is_out_of_range(ctx) || member.is_paused
     }
 
-    /// Nothing else deletes a whole session, and only an operator's request leads here.
+    /// Once a closed session has lingered, returns the tombstone for all of its members. This is the only way that
+    /// a source deletes a session, and only an operator can close one.
     fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {
         member.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
         let ended_at = *self.ended_at.get_or_insert_with(|| {

@@ -26,7 +26,7 @@ impl Source {
             .resume(resume)
     }
 
-    /// Does nothing while the service is not open, since the operator asks until the owner is committed.
+    /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.
     pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
         // The next owner can be recorded only in tombstones, and the state is not served until it is.
         if self.ended_at.is_some() {
@@ -35,14 +35,15 @@ impl Source {
         self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
     }
 
-    /// Does nothing while the service is not open, since the operator asks until the outcome is committed.
+    /// Does nothing while the pipeline is not open, since the operator asks until the outcome is committed.
     pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
         let Some(pipeline) = &self.pipeline else { return Ok(()) };
-        // One that has been run is only waiting for its commit, and must not be reported as refused.
+        // An upgrade that has been run is only waiting for its commit, and must not be reported as refused.
         if upgrade.number <= pipeline.upgrades() {
             return Ok(());
         }
-        // One that cannot be run yet is not held, since that keeps former members from leaving.
+        // An upgrade that cannot be run yet is not kept pending, since a pending one stops former members from
+        // being released.
         let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
         if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
     }

@@ -1,6 +1,7 @@
 //! When a source that its host has paused tells its clients so.
 //!
-//! A source that is merely too slow is not stopped. That would help no other session, so it pushes back and serves what it can.
+//! A source that is merely too slow is not stopped. That would help no other session, so it applies back-pressure
+//! and serves what it can.
 
 use crate::Time;
 use crate::timing::PAUSED_HANDOVER_WITHIN;

@@ -1,7 +1,7 @@
 //! How fast the backlog of a client that was refused may be run.
 //!
-//! Run flat out, a backlog takes many times its session's share of every link to a follower, and so gets other
-//! sessions refused in turn. It should take only what they leave. The sign that nothing is left is a standing queue:
+//! Run at full speed, a backlog takes many times its session's share of every link to a follower, and so gets other
+//! sessions refused in turn. It should use only spare capacity. The sign that nothing is left is a standing queue:
 //! a follower's reports take longer to come back than they can. A live thread that is behind delays them too.
 
 use std::collections::BTreeMap;
@@ -15,20 +15,22 @@ const FIRST_RATE: f64 = (2 << 20) as f64;
 const LEAST_RATE: f64 = (64 << 10) as f64;
 /// The rate is changed once in this long, which is time for a report from each follower.
 const ROUND: Duration = Duration::from_millis(50);
-/// What a round multiplies it by: at first, and on meeting a queue.
+/// The most that a round multiplies the rate by, which is also the initial growth, and the factor after a queue is
+/// seen.
 const MOST_GROWTH: f64 = 1.5;
 const BACK_OFF: f64 = 0.7;
-/// After a queue, each round without one adds this to the growth. The longer none comes, the likelier it is that
-/// whoever caused it has gone.
+/// After a queue, each round without one adds this to the growth. The longer no queue appears, the likelier it is
+/// that the competing traffic has stopped.
 const GROWTH_STEP: f64 = 0.02;
 const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
-/// Delay that remains at the least rate is not of the backlog's making. It may be a busy machine's, and last for ever.
-/// So each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
+/// Delay that remains at the least rate is not caused by the backlog. A busy machine may cause it, indefinitely. So
+/// each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
 const ALLOWANCE_STEP: Duration = Duration::from_millis(1);
 const MOST_ALLOWANCE: Duration = Duration::from_millis(50);
 /// A standing queue delays this many reports in a row. A burst or a late thread does not.
 const SAMPLES: usize = 3;
-/// One report that is this much later again is enough, since the next would come too late.
+/// A single report that is this much later still also counts as a queue, since waiting for more would take too
+/// long.
 const LONG_QUEUE: Duration = Duration::from_millis(20);
 /// Routes change, so the least round trip is forgotten after between one and two of these.
 const BASELINE_LIFE: Duration = Duration::from_secs(5);
@@ -36,7 +38,7 @@ const BASELINE_LIFE: Duration = Duration::from_secs(5);
 const OVERDUE: Duration = Duration::from_millis(60);
 /// A follower that has not reported for this long is lost, and says nothing about any link.
 const STALE: Duration = Duration::from_secs(1);
-/// A batch holds this long's worth at the present rate.
+/// A batch holds as many bytes as the present rate allows in this time.
 const BURST: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -147,7 +149,7 @@ impl Path {
         let usual = self.least[0].min(self.least[1]) + allowance;
         let is_late = |sample: Duration| sample > usual + TOLERATED_QUEUE;
         let [newest, before, ..] = self.latest;
-        // A queue that is draining has been answered already.
+        // A queue that is shrinking needs no further back-off.
         let is_standing = self.latest.into_iter().all(is_late) || is_late(newest.saturating_sub(LONG_QUEUE));
         if is_standing && newest + TOLERATED_QUEUE > before {
             Signal::Queue

@@ -1,4 +1,4 @@
-//! The way of an input through the source: queued in [`Pipeline::on_inputs`], handed to the copy in
+//! The path of an input through the source: queued in [`Pipeline::on_inputs`], handed to the copy in
 //! [`Pipeline::run`], and, once its entry is committed, answered in [`Pipeline::emit`].
 //!
 //! Running never waits for the log. Emitting always does, and needs the lease as well.
@@ -46,9 +46,9 @@ pub(super) struct Pipeline {
     is_final: bool,
     ownership: Ownership,
     upgrades: u64,
-    /// The clients that this service has barred, whether or not that is committed yet.
+    /// The clients that this pipeline has barred, whether or not that is committed yet.
     barred: BTreeSet<ClientId>,
-    /// For the next entry, which they do not wait for.
+    /// Notes for the next entry. They cause one to be written at once.
     notes: Vec<Note>,
     /// How many batches the copy has been given and has not reported.
     running: u64,
@@ -146,7 +146,8 @@ impl Pipeline {
         }
     }
 
-    /// Lifts one thing that stops the session: the doubt about a recovery if there is one, or else a failure.
+    /// Clears one reason why the session is stopped: an unconfirmed recovery if there is one, or else a failed
+    /// turn.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
         if self.closure == Closure::Open && self.ownership.tenure != Tenure::Current {
             return Err("another session with this state has taken it over".into());
@@ -186,8 +187,8 @@ impl Pipeline {
         self.upgrades
     }
 
-    /// A suspended session may be upgraded, since that is how its app is mended. False while a recovered log
-    /// waits to be confirmed, which may need no operator.
+    /// A suspended session may be upgraded, since that is how its app is fixed. False while a recovered log waits
+    /// to be confirmed, which may need no operator.
     pub fn may_upgrade(&self) -> Result<bool, &'static str> {
         match () {
             () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
@@ -233,7 +234,7 @@ impl Pipeline {
         if self.closure == Closure::Closing && !self.is_running() {
             self.wind_down(committed, member.local_clients());
         }
-        // Notes apply after an entry's turns, which would still be judged by the failures that a resumption forgives.
+        // Notes apply after an entry's turns, which would still be judged by the failures that a resumption clears.
         let is_serving = may_run_turns && self.is_open_for_turns() && !self.notes.contains(&Note::Resumed);
         let runs_turns =
             self.connections.apply_back_pressure(ctx.now, &committed.clients, copy.unreleased_weight())
@@ -293,8 +294,8 @@ impl Pipeline {
         uptime.into_iter().chain(timer).fold(notes, Time::min)
     }
 
-    /// The first input of a batch waits for the last, so only a long queue is worth a `full` one. Also returns
-    /// what the events that are part of a paced backlog will add to the log.
+    /// Takes the events for a batch. Its first input waits for its last to run, so a batch has `full` events only
+    /// if the queue is long. Also returns how many bytes of the batch belong to a paced backlog.
     fn take_events(&mut self, now: Time, full: usize, most_bytes: usize) -> (Vec<Event>, usize) {
         let waiting = self.connections.waiting();
         let most = if waiting > full.saturating_mul(2) { full } else { full.div_ceil(4) }.min(BATCH_EVENTS);
@@ -373,8 +374,8 @@ impl Pipeline {
         self.connections.serve(ctx, (term, reformed, since), ledger, local_clients, is_overloaded);
     }
 
-    /// Judges a recovered log by what clients and the service have seen. Returns a term that this source's
-    /// must exceed, if all of them are to listen to it.
+    /// Checks a recovered log against what clients and the service have seen. Returns a term that this source's
+    /// must exceed, or some of them would ignore it.
     fn confirm(
         &mut self,
         ctx: &mut Context,
@@ -405,7 +406,7 @@ impl Pipeline {
         clients.chain(self.effects.position.flatten().map(|seen| seen.term - 1)).max().unwrap_or_default()
     }
 
-    /// The length of the queue, if the copy is busy and it holds more than a moment's work.
+    /// The length of the queue, if the copy is busy and it holds more than `BACKLOG` of work.
     pub fn backlog(&self, member: &Member) -> Option<usize> {
         let meter = &member.copy().filter(|_| self.is_open_for_turns())?.meter;
         let busy = meter.load(meter.turn_rate)? > BUSY;

@@ -23,10 +23,11 @@ const SETTING: Duration = Duration::from_millis(1500);
 const REQUEST_LIFE: Duration = Duration::from_secs(120);
 /// For a member that the advice gives no deadline.
 const SEED_WITHIN: Duration = Duration::from_secs(10);
-/// How long a host is passed over, and how long if trying it again would cost a base.
+/// How long a host is passed over, and how long if it was too slow, since trying it again then costs a base.
 const EXCLUDE_FOR: Duration = Duration::from_secs(3);
 const EXCLUDE_SLOW_FOR: Duration = Duration::from_secs(20);
-/// A host is taken back early only once in this long. It may answer invitations and nothing else.
+/// An exclusion is lifted early at most once in this period, because a host may answer invitations and nothing
+/// else.
 const PROBATION: Duration = Duration::from_secs(10);
 
 pub(super) struct Placement {
@@ -44,7 +45,8 @@ pub(super) struct Placement {
     log_bytes: u64,
     log_bytes_per_second: Option<f64>,
     request: Option<(Option<HostId>, Time)>,
-    /// A successor was chosen for being in range, and must not wait for advice to know it.
+    /// This source took over by a fence. It was chosen for being in range, so it may serve before its first advice
+    /// arrives.
     by_fence: bool,
 }
 
@@ -68,7 +70,7 @@ impl Placement {
     }
 
     pub fn exclude(&mut self, ctx: &mut Context, host: HostId, why: Exclusion) {
-        // The advice has such a member only for want of a better, and its replacement would be as slow.
+        // The advice has such a member only because there is no better host, and its replacement would be as slow.
         if why == Exclusion::TooSlow && host != ctx.host.id && self.candidates.is_last_resort(host) {
             return;
         }
@@ -89,7 +91,7 @@ impl Placement {
         silent.map(|(&host, _)| host).filter(|host| !self.on_probation.contains_key(host))
     }
 
-    /// An acceptance shows that messages pass both ways, which nothing that the host says unasked would.
+    /// An acceptance shows that messages pass both ways, which an unsolicited message from the host would not.
     pub fn on_accept(&mut self, now: Time, host: HostId) {
         if self.awaited().any(|awaited| awaited == host) {
             self.excluded.remove(&host);
@@ -107,12 +109,12 @@ impl Placement {
         self.excluded.contains_key(&host)
     }
 
-    /// Whether the advice may yet turn away from `host`, on hearing how fast it is.
+    /// Whether the advice may still drop `host`, once its speed is known.
     pub fn is_unmeasured(&self, host: HostId) -> bool {
         self.candidates.is_unmeasured(host)
     }
 
-    /// Whether `host` is about to be invited, or may be as soon as its silence is forgiven.
+    /// Whether `host` is about to be invited, or may be as soon as it answers or its exclusion ends.
     pub fn may_invite(&self, host: HostId) -> bool {
         match self.excluded.get(&host) {
             Some(&(why, _)) => why == Exclusion::Silent,
@@ -124,7 +126,7 @@ impl Placement {
         (self.request, self.asked_at) = (Some((to, now + REQUEST_LIFE)), None);
     }
 
-    /// Why the source wants to leave before its window makes it, if it does.
+    /// Why the source wants to leave before its window ends, if it does.
     pub fn early_cause(&self, ctx: &Context) -> Option<MoveCause> {
         if self.request.is_some() {
             Some(MoveCause::Operator)
@@ -284,11 +286,12 @@ impl Placement {
 
     pub fn duty(&self, ctx: &Context, member: MemberId, tracker: &FollowerTracker) -> Duty {
         let (now, host) = (ctx.now, member.host());
-        // Until the advised standby is hot, any copy that is in range stays on in its place.
+        // Until the advised standby is hot, any follower in range that has a copy acts as the standby.
         let relieved = tracker.iter().any(|(other, f)| Some(other.host()) == self.standby() && f.is_hot(now));
         let has_copy =
             tracker.get(member).and_then(|f| f.report.as_ref()).is_none_or(|report| report.lag.is_some());
-        // With the source about to set, it is even worth making one: whichever is hot first will serve.
+        // With the source about to set, a follower without a copy builds one too: whichever is hot first will
+        // serve.
         let setting = self.window(ctx.host.id, now) < SETTING;
         let stands_in = !relieved && (has_copy || setting) && !self.window(host, now).is_zero();
         let standby = self.standby() == Some(host) || stands_in;

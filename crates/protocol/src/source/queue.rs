@@ -12,8 +12,8 @@ use crate::{ClientId, Event};
 pub(super) struct Queue {
     urgent: VecDeque<Event>,
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
-    /// Clients that have been served, the most recent last. Going round by number would start again after each turn
-    /// of a client that is never held, and the held ones with high numbers would get none.
+    /// Clients that have been served, the most recent last. A round robin by client number would restart after each
+    /// turn of a client that is never held, and starve often-held clients with high numbers.
     served: Vec<ClientId>,
     /// Clients whose inputs must wait, and do not count as work meanwhile.
     held: Vec<ClientId>,
@@ -88,7 +88,7 @@ impl Queue {
 mod tests {
     use super::*;
 
-    /// The simulator met one client's backlog starving another, and an effect's answer, for seconds.
+    /// In the simulator, one client's backlog starved another, and an effect's answer, for seconds.
     #[test]
     fn clients_take_turns_and_other_events_go_first() {
         let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };

@@ -15,9 +15,9 @@ use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
 const REPORTS_WITHIN: Duration = Duration::from_millis(200);
-/// Nobody waits longer than this for each of those ahead, whose disks may be slow or damaged.
+/// A member waits at most this long for each member ahead of it, whose disk may be slow or damaged.
 const LOAD_WITHIN: Duration = Duration::from_secs(4);
-/// A host with this much of its window left can load, serve and hand on.
+/// A host with this much of its window left can load, serve and hand over.
 const LONG_ENOUGH: Duration = Duration::from_secs(10);
 
 /// The members that should not load yet, when a source has lacked steady service or a standby for `waited`.

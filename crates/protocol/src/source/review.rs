@@ -42,7 +42,7 @@ impl Source {
         if self.is_stopped(ctx, member) {
             self.tracker.reset_all_slow_timers();
         } else if load == Load::CatchingUp {
-            // It runs turns faster than they arrive, which is no fair test of the others.
+            // It runs turns faster than they arrive, so a follower that falls behind is not necessarily too slow.
             self.tracker.reset_slow_timers();
         }
         for (host, why) in self.tracker.unfit_hosts(ctx.now) {

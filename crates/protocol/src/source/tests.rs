@@ -1,4 +1,5 @@
-//! What the source does with one message, at each of its thresholds. The test plays the log and the clients.
+//! What the source does with one message, at each of its thresholds. The test stands in for the log and the
+//! clients.
 
 use bytes::Bytes;
 
@@ -135,7 +136,7 @@ fn the_app_hears_of_a_client_once_even_if_another_process_comes_while_it_is_away
     assert_eq!(it.connections.pop(), None);
 }
 
-/// One has seen a later source. The other may yet take an output from before the recovery.
+/// The first client has seen a later source. The second may still accept an output from before the recovery.
 #[test]
 fn a_hello_from_a_later_term_or_from_before_a_recovery_is_not_answered() {
     for (term, recovery, is_answered) in
@@ -305,7 +306,7 @@ fn inputs_that_were_not_run_are_handed_on_under_their_own_numbers() {
     );
 }
 
-/// A call that an earlier service of this term made can be answered at any time.
+/// A call that an earlier pipeline of this term made can be answered at any time.
 #[test]
 fn only_the_answer_that_is_awaited_is_logged() {
     let mut effects = Effects::after(Seq(4));

@@ -1,8 +1,8 @@
 //! An upgrade, from an operator's request until it is logged.
 //!
-//! No copy can get past that entry without the new bundle. So the source asks every member to fetch it, and runs the
-//! upgrade only once a majority of the voters have it on disk. Nothing is logged before that, and a request that
-//! dies with its source is simply repeated to the next.
+//! No copy can get past that entry without the new bundle. So the source asks every member to fetch it, and runs
+//! the upgrade only once a majority of the voters have it on disk. Nothing is logged before that, and a request
+//! that is lost with its source is repeated to the next source.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::{BundleHash, MemberId, Note, Notice, Outcome, Step, Time, Upgrade};
 const REQUEST_LIFE: Duration = Duration::from_secs(3);
 /// An earlier failure to load the bundle may be from before the operator gave it to this host.
 const LOAD_WITHIN: Duration = Duration::from_secs(2);
-/// A member that is not ready goes cold while it compiles, so it is waited for this long beyond the majority.
+/// A member that is not ready falls behind while it compiles, so it is waited for this long beyond the majority.
 const WAIT_FOR_MINORITY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]

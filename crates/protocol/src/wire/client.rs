@@ -31,14 +31,15 @@ pub struct Hello {
     pub outputs: Seq,
     /// Chained over outputs `1..=outputs`; `None` if the client did not keep it.
     pub digest: Option<Digest>,
-    /// The latest recovery that a member has named. The client takes nothing more from earlier
-    /// terms, so this hello shows all that it will ever have seen of them.
+    /// The latest recovery that a member has named. The client takes nothing more from earlier terms, so this hello
+    /// is a complete record of what it saw in them.
     pub recovery: Term,
     /// The source of `term` has stopped serving this client.
     pub unserved: bool,
     /// The link keeps losing packets, so outputs should be sent twice.
     pub lossy: bool,
-    /// It was refused, and has not yet worked off the inputs that collected. They give way to other sessions.
+    /// The client was refused, and is still sending the inputs that built up meanwhile. The source paces them so
+    /// that they do not delay other sessions.
     pub behind: bool,
 }
 
@@ -91,7 +92,8 @@ pub struct Emit {
     pub acknowledged: Seq,
     /// The inputs on which the app failed, unless the client has shown that it knows.
     pub failed: Vec<FailedInput>,
-    /// What this source holds in memory. That is no promise, and counts only with this `term` and `since`.
+    /// The inputs that this source has received. They are not saved yet, and the report is valid only for this
+    /// `term` and `since`.
     pub inputs: Received,
     /// The session has forgotten outputs up to here, because the client confirmed them.
     pub confirmed: Seq,

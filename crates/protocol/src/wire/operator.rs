@@ -11,7 +11,7 @@ use crate::{
     SpeedReport, Term, Upgrade,
 };
 
-/// Ends a refusal to reserve that may not be given a moment later.
+/// The reason given when a reservation is refused for a cause that may soon pass.
 pub const OVERLOADED: &str = "its processors are overloaded";
 
 /// Every request may be repeated safely.
@@ -28,8 +28,9 @@ pub enum Request {
         session: SessionId,
         to: Option<HostId>,
     },
-    /// To the source: run no more turns, deliver what is owed, and then delete the session. With `force`, delete
-    /// it whatever is owed. Like `Resume`, it can die with the source: repeat it until the session's state changes.
+    /// To the source: run no more turns, deliver what is owed, and then delete the session. With `force`, delete it
+    /// whatever is owed. Like `Resume`, it is lost if the source fails: repeat it until the session's state
+    /// changes.
     Close {
         session: SessionId,
         force: bool,
@@ -39,14 +40,14 @@ pub enum Request {
         session: SessionId,
         resume: Resume,
     },
-    /// Hand every session on and decline new ones, or stop doing so.
+    /// Hand over every session and decline new ones, or stop doing so.
     Drain(bool),
     /// Keep a reservation open while a restored session's base is uploaded.
     Renew(MemberId),
     /// Answered with `Trace`.
     Inspect(SessionId),
-    /// Close a session that has no source to log it: delete what this host holds, and leave a
-    /// tombstone that ends the session on any host that asks after it.
+    /// Close a session that has no source to log it: delete what this host holds, and leave a tombstone that ends
+    /// the session on any host that probes for it.
     Discard(SessionId),
     /// To any member: record in the log who owns the state. The source refuses to give it away while it can run.
     /// Answered with `Pending` until that is committed. A closed log takes no more, and is deleted at once instead.
@@ -105,7 +106,7 @@ pub enum Trace {
         spec: Box<SessionSpec>,
         /// What is committed, if the host has a live copy.
         progress: Option<Progress>,
-        /// If not, the log was recovered from disks and may show less than was acknowledged.
+        /// If false, the log was recovered from disks and may show less than was acknowledged.
         confirmed: bool,
         /// The newest owner of its state that is committed, if the host has a live copy.
         owner: Option<Owner>,
@@ -143,7 +144,7 @@ pub struct SessionStatus {
     pub lag: Option<Duration>,
     pub needs: Needs,
     pub clients: usize,
-    /// `None` while the host has no copy to read it from. The source's word is the newest and fullest.
+    /// `None` while the host has no copy to read it from. The source's answer is the most recent and complete.
     pub state: Option<State>,
     pub unanswered_effects: u64,
 }

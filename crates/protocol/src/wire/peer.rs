@@ -101,7 +101,7 @@ pub struct Relay {
 pub struct Forwarded {
     /// The hosts that it has yet to pass.
     pub by: Vec<HostId>,
-    /// The leader. The follower takes the last host's word for that.
+    /// The leader. The follower trusts the last host to report it correctly.
     pub from: MemberId,
     pub to: MemberId,
     pub append: RaftMessage,
@@ -150,7 +150,8 @@ pub struct Directive {
 }
 
 impl Directive {
-    /// The rate that will go on once any backlog has been run. The session's usual rate may date from an idle spell.
+    /// The rate that will go on once any backlog has been run. The session's usual rate may date from an idle
+    /// period.
     pub(crate) fn lasting_rate(&self) -> f32 {
         let usual = self.needs.turn_rate.max(self.turn_rate / 4.0);
         if self.catching_up { usual.min(self.turn_rate) } else { self.turn_rate }
@@ -186,7 +187,7 @@ pub struct Report {
     pub lag: Option<Duration>,
     /// The share of a core that its copy needs to keep up, once that has been measured.
     pub load: Option<f32>,
-    /// The clients that are in touch with it.
+    /// The clients that have recently said hello to it.
     pub clients: Vec<ClientId>,
     /// One of them says that the source has stopped serving it.
     pub unserved: bool,

@@ -124,7 +124,7 @@ fn inputs_that_cannot_be_run_yet_are_pushed_back_and_none_is_lost() {
     assert!(!stage.processes[pid].congested);
 }
 
-/// Each new source gave the client that was behind a second's credit, and held up every turn for it. The
+/// Each new source treated the client that was behind as prompt for a second, and held up every turn for it. The
 /// others complained within that second, so the session moved again, without end.
 #[test]
 fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
@@ -146,8 +146,8 @@ fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
     }
 }
 
-/// A confirmation usually rides on the next input or hello, and on the next entry. Here none is coming, and
-/// the simulator once found a client unserved for the 300 ms that those waits can add.
+/// A confirmation is usually sent with the next input or hello, and logged with the next entry. Here none is
+/// coming, and the simulator once found a client unserved for the 300 ms that those waits can add.
 #[test]
 fn a_confirmation_that_ends_back_pressure_is_sent_and_logged_at_once() {
     // One of these falls just after a hello.

@@ -116,7 +116,7 @@ fn a_close_waits_for_a_connected_client_to_have_its_outputs_but_not_for_an_absen
     assert_eq!(stage.final_refusal(connected).reason, CLOSED);
 }
 
-/// Its effects may be of a history that the service has seen otherwise.
+/// Its effects may be from another history than the service has seen.
 #[test]
 fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
     for force in [false, true] {
@@ -190,7 +190,7 @@ fn a_close_that_old_disks_hold_proves_nothing_by_itself() {
     assert_eq!(stage.applied.len(), 20);
 }
 
-/// The refusal would otherwise call the input saved, with no word that it changed nothing.
+/// The refusal would otherwise call the input saved, without saying that it changed nothing.
 #[test]
 fn a_client_hears_of_its_failed_input_before_it_hears_of_the_close() {
     let mut stage = Stage::without_clients();
@@ -206,7 +206,7 @@ fn a_client_hears_of_its_failed_input_before_it_hears_of_the_close() {
     assert_eq!(stage.processes[pid].failed, [1]);
 }
 
-/// It takes no more inputs, so a new process could never repeat its way up to the failure.
+/// It takes no more inputs, so a new process could never repeat the earlier inputs and so learn of the failure.
 #[test]
 fn a_close_does_not_wait_to_tell_one_process_of_anothers_failed_input() {
     for delay in [0, 200] {

@@ -109,7 +109,7 @@ fn the_crew_does_not_change_before_the_terms_first_commit() {
     stage.run_until("the crew has moved", |stage| stage.voters(1) == Some(vec![1, 3, 4]));
 }
 
-/// With one base and no log before it, one bad sector would be the end of the session.
+/// With one base and no log before it, one bad sector would lose the session.
 #[test]
 fn the_log_is_trimmed_only_below_a_base_on_two_disks() {
     let mut stage = Stage::serving();
@@ -149,7 +149,7 @@ fn a_member_retires_only_once_two_others_hold_a_base() {
     stage.run_until("host 1 has retired", |stage| stage.hosts[1].disk.is_retired());
 }
 
-/// Hasty replacements once left three voters with logs and no base, and a recovery asks nobody else.
+/// Early replacements once left three voters with logs and no base, and a recovery asks nobody else.
 #[test]
 fn a_lost_voter_is_not_replaced_while_it_holds_one_of_two_bases() {
     let mut stage = with_bases_on_hosts_0_and_2_only();

@@ -1,4 +1,4 @@
-//! Entries that rot on a member's disk, and disks that fill up.
+//! Entries that become unreadable on a member's disk, and disks that fill up.
 
 use statite_protocol::{Notice, Position};
 

@@ -81,7 +81,7 @@ fn a_wrong_resume_during_recovery_deletes_nothing_and_holds_the_session_until_it
         assert_eq!(stage.resume(barring(&[client])), Response::Done);
         stage.expect_exact_service(honest);
 
-        // A client that is barred has no say in the next recovery.
+        // A client that is barred cannot contradict the next recovery.
         stage.cut_power();
         let wrong = stage.open(client, start);
         assert_eq!(stage.final_refusal(wrong).reason, Reason::Removed(Removal::Barred));

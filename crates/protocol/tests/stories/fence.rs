@@ -1,4 +1,4 @@
-//! The fence, the lease, and the gate in front of every acknowledgement.
+//! The fence, the lease, and the conditions for every acknowledgement.
 
 use statite_protocol::Notice;
 
@@ -46,8 +46,8 @@ fn a_source_that_the_client_cannot_hear_is_not_handed_the_session_straight_back(
     assert!(stage.refusals.is_empty() && stage.worst_wait < 1200, "waited {} ms", stage.worst_wait);
 }
 
-/// The source has the entry on its own disk, and has run it. Were it to acknowledge now and then
-/// burn up, the input would be gone.
+/// The source has the entry on its own disk, and has run it. If it acknowledged now and was then destroyed, the
+/// input would be gone.
 #[test]
 fn nothing_is_acknowledged_until_a_second_disk_has_it() {
     let mut stage = Stage::serving();

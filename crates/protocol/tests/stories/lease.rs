@@ -1,9 +1,9 @@
 //! The rules that keep a new source silent while an old one may still emit.
 //!
-//! An election normally begins only after every lease has run out, which hides these rules. So most of
-//! these stories first give host 1 a later term, unknown to the others, with which it can win at once.
-//! The client is kept from hearing the new source, and so goes on greeting the old one. The stage
-//! fails the story if the old source answers after the new one has emitted.
+//! An election normally begins only after every lease has run out, which hides these rules. So most of these
+//! stories first give host 1 a later term, unknown to the others, with which it can win at once. The client is kept
+//! from hearing the new source, and so goes on sending hellos to the old one. The stage fails the story if the old
+//! source answers after the new one has emitted.
 
 use raft::eraftpb::MessageType::{MsgRequestPreVote, MsgRequestVote};
 use statite_protocol::wire::Request;
@@ -66,7 +66,7 @@ fn a_winner_waits_out_the_promise_that_came_with_a_vote() {
     expect_to_emit_in_turn(&mut stage, 0, 1);
 }
 
-/// The winner hands over before its wait is up. A fence speaks only for its sender's lease.
+/// The winner hands over before its wait is up. A fence ends only its sender's lease.
 #[test]
 fn a_fence_passes_on_its_senders_wait_for_an_earlier_lease() {
     let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving());

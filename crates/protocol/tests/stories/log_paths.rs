@@ -1,4 +1,4 @@
-//! Entries that reach a follower by way of other hosts, to spare a crowded link.
+//! Entries that reach a follower by way of other hosts, to keep traffic off a busy link.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

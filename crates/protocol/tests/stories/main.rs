@@ -1,4 +1,4 @@
-//! The protocol's rules, each told as the story of what would go wrong without it.
+//! The protocol's rules, each tested by a scripted scenario (a story) that would fail without it.
 //!
 //! The simulator finds faults that nobody thought of. These stories pin down the ones that somebody
 //! did, by holding exactly the message, sync or base that matters.

@@ -115,7 +115,7 @@ fn knowing_nothing_is_no_vote_for_an_old_log() {
     assert!(!anyone_reformed(&stage));
 }
 
-/// Every disk is put back, and they all agree. Only the client knows better.
+/// Every disk is put back, and they all agree. Only the client knows that more was acknowledged.
 #[test]
 fn a_client_that_saw_more_than_was_recovered_suspends_the_session() {
     let mut stage = Stage::serving();

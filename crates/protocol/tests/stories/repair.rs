@@ -43,7 +43,7 @@ fn a_silent_host_is_taken_back_as_soon_as_it_answers() {
     }
 }
 
-/// Were it taken back every time, no other host would keep the place for long enough to get a base.
+/// If it were taken back every time, no other host would keep the place for long enough to get a base.
 #[test]
 fn a_host_that_answers_only_invitations_is_taken_back_early_only_once() {
     let mut stage = replacing_host_2(|stage| {

@@ -145,8 +145,8 @@ fn a_slow_host_serves_when_no_other_is_in_range() {
     assert_eq!(stage.refusals, []);
 }
 
-/// The source has set. The sky turns to a host that has just come back empty, while another in range
-/// is most of the way through its transfer.
+/// The source is out of range. The sky turns to a host that has just come back empty, while another in range is
+/// most of the way through its transfer.
 #[test]
 fn a_source_that_has_set_keeps_every_learner_in_range() {
     let mut stage = Stage::serving();

@@ -137,7 +137,7 @@ fn an_earlier_holders_inputs_are_not_reported_as_saved_when_the_session_closes()
     }
 }
 
-/// The first goes on sending while the second's claim waits to be committed.
+/// The first goes on sending while the second process's claim waits to be committed.
 #[test]
 fn inputs_of_a_displaced_process_that_were_still_on_their_way_are_never_taken_for_the_new_holders() {
     for fault in FAULTS {

@@ -1,4 +1,4 @@
-//! The faults there are, and how a seed chooses among them.
+//! The kinds of fault, and how a seed chooses among them.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub struct Fault {
     pub session: usize,
     pub kind: FaultKind,
     pub aim: Aim,
-    /// The fault waits for this phase, and strikes so long after it.
+    /// The fault waits for this phase, and is injected this long after it.
     pub trigger: Option<(Phase, Duration)>,
     pub lasts: Duration,
 }
@@ -23,10 +23,10 @@ pub struct Fault {
 pub enum FaultKind {
     Kill,
     PowerLoss,
-    /// A power loss, after which the disk is not what it was.
+    /// A power loss, after which the disk is damaged in this way.
     DamageDisk(Damage),
-    /// Every disk is backed up, and put back a moment later. What was emitted in between is still on
-    /// its way, so the recovery finds nobody who saw it at first.
+    /// Every disk is backed up, and put back a moment later. What was emitted in between is still on its way, so at
+    /// first no client contradicts the recovered log.
     Rewind,
     Freeze,
     SlowDisk,
@@ -36,7 +36,7 @@ pub enum FaultKind {
     /// The host's copy goes wrong in its next replayed turn, or reports out of order.
     Glitch,
     Drain,
-    /// A client is out of touch, and goes on collecting inputs.
+    /// A client is cut off from all hosts, and goes on collecting inputs.
     ClientAway,
     ClientFrozen,
     ClientRestart,
@@ -68,7 +68,7 @@ pub enum Aim {
     Standby,
     Voter,
     AnyHost,
-    /// The host whose notice sprang the trap.
+    /// The host whose notice triggered the fault.
     Reporter,
     TwoVoters,
     Crew,
@@ -130,8 +130,8 @@ impl FaultKind {
     }
 }
 
-/// A run's faults. Each run draws on only a few kinds, since a kind that is one in twenty everywhere
-/// never meets itself.
+/// A run's faults. Each run uses only a few kinds. If every run used all of them, two faults of the same kind would
+/// rarely overlap.
 pub fn draw(plan: &Plan, rng: &mut Rng) -> Vec<Fault> {
     use Aim::{AnyHost, Crew, EveryHost, Plane, Reporter, Source, Standby, Successor, TwoVoters, Voter};
     use Phase::{
@@ -166,7 +166,7 @@ pub fn draw(plan: &Plan, rng: &mut Rng) -> Vec<Fault> {
     };
     let mut faults: Vec<_> = (0..count).map(fault).collect();
     if rough && rng.percent(30) {
-        // Recovery is the least travelled path, so start it and let the other faults fall on it.
+        // Recovery is the least exercised path, so start one and let the other faults hit it.
         let aim = rng.pick(&[TwoVoters, Crew, EveryHost]);
         faults[0] =
             Fault { kind: FaultKind::PowerLoss, aim, lasts: faults[0].lasts.min(ms(300)), ..faults[0] };

@@ -1,4 +1,4 @@
-//! When faults strike, whom they hit, and what they do. Every fault ends by itself.
+//! When faults are injected, which hosts they hit, and what they do. Every fault ends by itself.
 
 mod draw;
 
@@ -19,21 +19,21 @@ use crate::rng::ms;
 use crate::trace::trace;
 use crate::world::World;
 
-/// A fault whose phase has not come by then strikes anyway.
+/// A fault whose phase has not come by then is injected anyway.
 const TRIGGER_TIMEOUT: Duration = ms(3_000);
-/// How long a crew has to replace a host that died. It covers a base that trickles in.
+/// How long a crew has to replace a host that died. It covers a base that arrives slowly.
 pub const REPAIR: Duration = ms(15_000);
 
 #[derive(Debug, Default)]
 pub struct Faults {
-    /// Not yet put on the agenda.
+    /// Not yet scheduled.
     pub waiting: Vec<Fault>,
-    /// On the agenda or lying in wait.
+    /// Scheduled, or waiting for a phase.
     pub pending: usize,
     triggers: Vec<(u64, Fault)>,
-    /// When the last of those that have struck is over.
+    /// When the last of the injected faults is over.
     pub over_at: Duration,
-    /// When a host died alone that stays away for long, until the crews are whole without it.
+    /// When a single host was killed for longer than `REPAIR`. `None` once the crews have replaced it.
     pub unrepaired_since: Option<Duration>,
     pub damaged_disks: u32,
 }
@@ -51,7 +51,7 @@ impl World {
                 let trigger = self.rng.bits();
                 self.faults.triggers.push((trigger, fault));
                 self.agenda.after(TRIGGER_TIMEOUT, Event::Fault(FaultEvent::Expire { trigger }));
-                // A move brings most phases about.
+                // A move causes most of the phases.
                 self.request_move(self.sessions[fault.session].id)
             }
             FaultEvent::Expire { trigger } => {
@@ -84,7 +84,7 @@ impl World {
         };
         self.tally.count(phase.name());
         let delay = fault.trigger.map_or(Duration::ZERO, |(_, delay)| delay);
-        // The rest of the reporter's actions are still to come. A death or a rule can get in before them.
+        // The reporting host has more actions to carry out. A kill or a packet fault is injected before them.
         if delay.is_zero()
             && matches!(
                 fault.kind,
@@ -125,7 +125,7 @@ impl World {
         victims.into_iter().try_for_each(|host| self.strike_host(host, fault, until))
     }
 
-    /// The victims of a fault on packets, and those with whom their packets are harmed.
+    /// The victims of a fault on packets, and the other ends of the affected links.
     fn sides(&mut self, aim: Aim, reach: Reach, victims: &[HostId], voters: Vec<HostId>) -> (Ends, Ends) {
         let ours = Ends::of(victims.iter().copied().map(End::Host));
         let others: Vec<_> = voters.into_iter().filter(|voter| !victims.contains(voter)).collect();
@@ -136,7 +136,7 @@ impl World {
             Reach::Clients => Ends::TERMINALS,
             Reach::Sink => Ends::SINK,
         };
-        // A group that is cut off stays in touch within itself, unless it is everybody.
+        // A group that is cut off stays connected internally, unless it is all hosts.
         let theirs = if aim == Aim::EveryHost { theirs } else { theirs.without(ours) };
         (ours, theirs)
     }

@@ -63,7 +63,8 @@ impl World {
             Action::Forget { .. } | Action::Greet(_) => {}
             Action::Call { session, term, call, .. } => self.call(id, session, term, call)?,
             Action::Trial => {
-                // While the faults of some rough seeds last, most hosts have time for only one copy.
+                // In some seeds with overlapping faults, while those faults last, most hosts have time for only one
+                // copy.
                 let is_short = self.plan.intensity > Intensity::Single
                     && self.plan.seed.is_multiple_of(3)
                     && !(self.plan.seed / 3 + u64::from(id.0)).is_multiple_of(4)
@@ -85,7 +86,7 @@ impl World {
         Ok(())
     }
 
-    /// The simulated links are never crowded, so paths are made up. They change every second or so.
+    /// The simulated links are never congested, so paths are chosen at random. They change every second or so.
     fn log_paths(&self, situation: &Situation) -> Vec<(HostId, LogPath)> {
         let mut rng = Rng::new(self.plan.seed ^ (self.agenda.now().as_millis() as u64 / 1300) << 32);
         let path = |&member: &HostId| {

@@ -90,7 +90,7 @@ impl Records {
     }
 }
 
-/// What a disk holds for certain.
+/// What is durable on a disk.
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
     records: Records,
@@ -105,7 +105,7 @@ pub enum Damage {
     Old,
     /// Put back to the latest backup.
     Recent,
-    /// Put back to the first.
+    /// Put back to the first backup.
     Ancient,
     /// The logs are read only as far as a corrupt record, while the bases are current.
     LogsCutShort,
@@ -188,7 +188,7 @@ impl Disk {
         self.written.log(session).map(Log::end).unwrap_or_default()
     }
 
-    /// Where the log that is on disk for certain starts and ends.
+    /// Where the log that is durable starts and ends.
     pub fn durable_log(&self, session: SessionId) -> Option<(Position, Position)> {
         self.durable.records.log(session).map(|log| (log.start, log.end()))
     }

@@ -28,7 +28,7 @@ pub const CAPABLE_SPEED: f64 = 0.5;
 
 pub struct Host {
     pub process: Option<Process>,
-    /// Counts starts, so that what an earlier process was waiting for is dropped.
+    /// Counts starts, so that events for an earlier process are dropped.
     pub boot: u32,
     pub disk: Disk,
     /// The versions that upgrades have ever brought here.

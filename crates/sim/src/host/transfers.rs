@@ -19,7 +19,7 @@ const TIMEOUT: Duration = ms(1_000);
 pub struct Incoming {
     transfer: TransferId,
     donor: HostId,
-    /// What the donor cut, and in which of its lives.
+    /// What the donor cut, and in which incarnation of its process.
     cut: Option<(Base, u32)>,
 }
 

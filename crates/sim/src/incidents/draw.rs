@@ -1,4 +1,4 @@
-//! What clients, the app and the operator do to a session, and how a seed chooses among it.
+//! What clients, the app and the operator do to a session, and how a seed chooses among these.
 
 use std::time::Duration;
 
@@ -136,14 +136,15 @@ impl IncidentKind {
 }
 
 impl Incidents {
-    /// Half of all seeds have some. They have dice of their own, so the rest of a plan does not depend on them.
+    /// Half of all seeds have some. They have their own random stream, so the rest of a plan does not depend on
+    /// them.
     pub(crate) fn draw(seed: u64, sessions: usize, span: Duration, may_restart_old_crew: bool) -> Self {
         use Phase::{Fence, Reforming, Sealing, TakingOver};
         let rng = &mut Rng::new(Digest(seed).chain(b"incidents").0);
         if rng.percent(50) {
             return Self::default();
         }
-        // As with faults, a run draws on only a few kinds, so that each meets itself.
+        // As with faults, a run draws on only a few kinds, so that two of the same kind often overlap.
         let kinds: Vec<_> = (0..rng.number(1..=4)).map(|_| rng.below(6)).collect();
         let mut whats: Vec<_> =
             (0..rng.number(1..=8)).map(|_| IncidentKind::draw(rng.pick(&kinds), rng)).collect();

@@ -23,18 +23,18 @@ use crate::trace::trace;
 use crate::upgrades::UpgradeRequest;
 use crate::world::World;
 
-/// The network tells no more than 31 apart, and each session needs one for its last check.
+/// The network supports at most 31 clients, and each session needs one more for its final check.
 const MOST_TERMINALS: usize = 28;
 /// Together they ask for more output than the 32 MiB at which a client is removed.
 const BURST_INPUTS: u32 = 80;
 const OLD_CREW_TRIES: u32 = 30;
 const BETWEEN_TRIES: Duration = ms(500);
-/// Enough for a stale crew to try all that it can on the real one.
+/// Long enough for a stale crew to try everything that could harm the real one.
 const OLD_CREW_LASTS: Duration = ms(10_000);
 
 #[derive(Debug, Default)]
 pub struct Pending {
-    /// Those that wait for a phase.
+    /// The incidents that wait for a phase.
     waiting: Vec<Incident>,
     /// When the last of the others is over.
     pub over_at: Duration,
@@ -139,7 +139,7 @@ impl World {
         Ok(())
     }
 
-    /// One of a session's clients that are there and mean to be served.
+    /// One of a session's clients that have not left and have a true record.
     fn pick_client(&mut self, session: usize) -> usize {
         let is_eligible =
             |it: &Terminal| it.session == session && it.client_kind != ClientKind::Liar && !it.has_left;

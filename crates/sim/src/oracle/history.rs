@@ -1,5 +1,5 @@
-//! The one history that the outside world may see, run again by an app that never moves. It reads
-//! the log's entries, and uses none of the code that hosts apply them with.
+//! The one history that the outside world may see, run again by a reference instance of the app. It reads the log's
+//! entries, and uses none of the code that hosts apply them with.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -150,7 +150,12 @@ impl History {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
             Note::Attempted { failure, host } => {
                 let trap = self.fails_again(failure)?;
-                ensure!(trap.depends_on_host, NoDivergence, "{} puts off a turn that always fails", self.end);
+                ensure!(
+                    trap.depends_on_host,
+                    NoDivergence,
+                    "{} leaves a turn to another host, though it fails on every host",
+                    self.end
+                );
                 self.attempts.push((failure.event.clone(), *host));
                 true
             }
@@ -189,12 +194,12 @@ impl History {
         ensure!(
             !trap.depends_on_host || self.attempts.iter().any(|(tried, _)| tried == event),
             NoDivergence,
-            "{at} blames the app for {event}, which only one host has tried"
+            "{at} logs {event} as failed, though only one host has tried it"
         );
         self.failures += 1;
         let may_suspend = self.failures >= self.app.policy().suspend_after_failures;
         let fits = if matches!(event, Event::Input { .. }) { may_suspend || !suspends } else { suspends };
-        ensure!(fits, HonestRefusal, "{at} has the wrong word on suspending after {event}");
+        ensure!(fits, HonestRefusal, "{at} is wrong about whether to suspend the session after {event}");
         self.is_suspended |= suspends;
         self.app.discard(event);
         self.use_up(event, true)
@@ -231,7 +236,7 @@ impl History {
                 ensure!(
                     number == due,
                     AcknowledgedMeansKept,
-                    "entry {index} runs input {number:?} of {client:?} for {due:?}"
+                    "entry {index} runs input {number:?} of {client:?} where {due:?} is due"
                 );
             }
             Event::Answer { effect, body, .. } => {

@@ -1,5 +1,5 @@
-//! The safety checks of one session. The oracle sees every write, every sync and every packet at the
-//! true time when it leaves, and believes nothing that a host says of itself.
+//! The safety checks of one session. The oracle sees every write, every sync and every packet at the true time when
+//! it leaves, and trusts no host's own reports.
 //!
 //! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
 //! entries then become history, and every later emitter's log must contain it.
@@ -19,7 +19,7 @@ use self::history::History;
 pub use self::history::OperatorRequests;
 use crate::report::{Checked, Promise, ensure};
 
-/// How many entries a forgetful oracle keeps.
+/// How many entries the oracle keeps, if the plan has it forget old ones.
 const MEMORY: u64 = 2_000;
 
 /// A terminal's number, and the client whose token it has opened. Several may have opened the same one.

@@ -1,4 +1,4 @@
-//! A numbered stream, with the log index at which each item came about.
+//! A numbered stream, with the log index at which each item was produced.
 
 use std::collections::VecDeque;
 

@@ -1,5 +1,5 @@
-//! When a client may go unserved for over two seconds. Each excuse covers only the clients that it
-//! concerns, and only while its cause lasts. docs/promises.md lists the same ones.
+//! When a client may go unserved for over two seconds. Each exception covers only the clients that it concerns, and
+//! only while its cause lasts. docs/promises.md lists the same ones.
 
 use super::{ClientKind, MOST_CONNECTED, RESUMPTION, Terminal};
 use crate::intensity::Intensity;
@@ -19,7 +19,7 @@ impl World {
         let terminal = &self.terminals[index];
         if self.is_owed_service(terminal) && self.has_excuse(terminal) {
             let waiting: usize = self.present(terminal.session).map(|it| it.unacknowledged.len()).sum();
-            // On a host of half speed, beside the session's steady load.
+            // The time on a host of half speed that also runs the session's steady load.
             self.terminals[index].limit_from = self.agenda.now() + self.plan.turn_cost * 3 * waiting as u32;
         }
     }

@@ -1,4 +1,4 @@
-//! Processes that open a token which is not theirs alone, or with a record that is not true.
+//! Processes that open a token which is already in use, or with a record that is not true.
 
 use statite_protocol::{Digest, Seq};
 

@@ -33,7 +33,7 @@ const NEARLY_HELD_BACK: usize = 4032 << 10;
 
 /// A nonce is the terminal's number, and above that how often it has restarted.
 const NONCE_STEP: u64 = 32;
-/// Those who come during a run offer inputs this much less often, since a plan's load leaves little room.
+/// Clients that join during a run offer inputs this much less often, since a plan's load leaves little room.
 const GUEST_SLOWDOWN: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,7 +89,7 @@ pub struct Terminal {
     congested: bool,
     /// When the session was waiting for the application to confirm. The last may not have ended.
     withheld: Vec<Range<Duration>>,
-    /// When the last fault on this client ends. No wait is held against the session before then.
+    /// When the last fault on this client ends. Waiting before then does not count against the session.
     pub excused_until: Duration,
     /// How long the inputs that it collected meanwhile may take to run.
     backlog_work: Duration,
@@ -277,7 +277,7 @@ impl World {
         if terminal.client.offer(payload.clone()).is_ok() {
             terminal.unacknowledged.push_back((now, payload));
             if now < terminal.excused_until {
-                // On a host of half speed, beside the session's steady load.
+                // The time on a host of half speed that also runs the session's steady load.
                 terminal.backlog_work += self.plan.turn_cost * 3;
             }
         }
@@ -391,7 +391,7 @@ impl World {
                     ensure!(
                         failed == terminal.failed.contains(&number),
                         NoDivergence,
-                        "client {index} has the wrong word on whether the app failed on its input {number}"
+                        "client {index} was wrongly told whether the app failed on its input {number}"
                     );
                 }
                 terminal

@@ -13,8 +13,8 @@ impl World {
     pub(super) fn on_refusal(&mut self, index: usize, refusal: Refusal) -> Checked {
         let (terminal, reason) = (&self.terminals[index], &refusal.reason);
         let (truthful, kind) = self.judge_reason(terminal, reason);
-        ensure!(truthful, HonestRefusal, "client {index} was told, untruly, that {reason}");
-        // These end one process's service, and have been found true.
+        ensure!(truthful, HonestRefusal, "client {index} was falsely told that {reason}");
+        // These reasons concern only this process, and have been checked above.
         let is_own =
             matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
         let excused = self.agenda.now() < terminal.excused_until.max(terminal.limit_from) + ms(500) || is_own;
@@ -71,7 +71,7 @@ impl World {
         terminal.client_kind == ClientKind::Regular && is_undisturbed && is_quick && !is_shared
     }
 
-    /// What a refusal calls saved is as good as acknowledged.
+    /// What a refusal calls saved must be in the history, like an acknowledged input.
     fn check_what_is_saved(&self, terminal: &Terminal, refusal: &Refusal) -> Checked {
         let (index, oracle) = (terminal.index, &self.sessions[terminal.session].oracle);
         if oracle.may_lose {

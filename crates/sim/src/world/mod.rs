@@ -28,7 +28,7 @@ use crate::rng::{Rng, ms};
 use crate::terminal::{ClientKind, Terminal};
 use crate::trace::{Trace, trace};
 
-/// More events than this within one inspection mean that messages are breeding.
+/// More events than this within one inspection mean that messages are multiplying without bound.
 const MOST_EVENTS: u64 = 500_000;
 
 pub struct World {
@@ -147,7 +147,7 @@ impl World {
             ensure!(
                 self.events - self.events_at_inspection < MOST_EVENTS,
                 Contract,
-                "events come without end"
+                "events are multiplying without bound"
             );
             match event {
                 Event::Host { host, boot, event } => self.on_host_event(host, boot, event)?,

@@ -1,4 +1,5 @@
-//! Promise 15, and what a session that has stopped running turns still owes.
+//! Checks that only an operator discards anything (promise 15), and that a session which has stopped running turns
+//! delivers what it owes.
 
 use statite_protocol::wire::{self, Reason, State, Tombstone};
 use statite_protocol::{Closure, HostId, Position, SessionId};
@@ -13,7 +14,7 @@ impl World {
     /// Until an operator's close has gone through, some disks hold the whole history and a state to replay it on.
     pub(super) fn check_nothing_is_discarded(&mut self, number: usize) -> Checked {
         let Session { id, ref oracle, .. } = self.sessions[number];
-        // A stale crew damages none of the real one's disks, but an operator may take its side.
+        // A stale crew damages none of the real one's disks, but an operator may choose to resume the stale one.
         let is_overruled = oracle.requests.closed || oracle.requests.resumes > 0 || oracle.rollbacks() > 0;
         if oracle.may_lose && (self.faults.damaged_disks > 1 || is_overruled) {
             return Ok(());
@@ -143,7 +144,7 @@ impl World {
         let (applied, effects) = (session.sink.applied(), oracle.effects());
         let client = waiting.find(lacks_something).map(|it| {
             format!(
-                "client {} lacks something of a suspended session; its refusal is {:?}",
+                "client {} lacks an acknowledgement, an output or the refusal of a suspended session; its refusal is {:?}",
                 it.index, it.refusal
             )
         });

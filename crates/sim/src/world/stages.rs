@@ -1,4 +1,4 @@
-//! The course of a run: open, inject faults, heal, and demand progress.
+//! The stages of a run: open, inject faults, heal, and demand progress.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::trace::trace;
 const INSPECTION: Duration = ms(200);
 /// A fault is not single unless the last has been over for this long.
 const BETWEEN_SINGLE_FAULTS: Duration = ms(5_000);
-/// How long a cluster without faults has to put itself right. It covers a gap in the sky.
+/// How long a cluster without faults has to recover. It covers a gap in the sky.
 const GRACE: Duration = ms(20_000);
 const WAIT_FOR_OPERATOR: Duration = ms(12_000);
 
@@ -42,11 +42,11 @@ pub(super) struct Goals {
 }
 
 struct SessionGoal {
-    /// One that had not yet been made.
+    /// The number of an effect that had not yet been made.
     effect: Seq,
     /// How much longer its clients may take to be served, for the inputs that were waiting.
     backlog_work: Duration,
-    /// Whether it has been seen with a whole crew, and whether without stragglers.
+    /// Whether it has been seen with a whole crew, and whether with no data left on former members.
     repaired: bool,
     tidy: bool,
     /// When last seen, it was waiting for an operator who will not come.

@@ -46,7 +46,7 @@ fn a_member_on_its_way_out_stands_last() {
     assert_eq!(stands_at(&mut group, 2, Duty::Standby)[0], 27);
 }
 
-/// The library would leave it in office, and then panic.
+/// The `raft` crate would let it go on leading, and later panic.
 #[test]
 fn a_leader_that_commits_its_own_removal_steps_down() {
     let mut group = Group::led();
@@ -95,7 +95,7 @@ fn answers(mut group: Group, voter: u32, ticks: usize, rival: u32) -> bool {
     !group.take(voter, rival).is_empty()
 }
 
-/// Each would otherwise grant the other's, and the real vote would be split.
+/// Each would otherwise grant the other's pre-vote, and the real vote would be split.
 #[test]
 fn of_two_crossing_pre_votes_with_equal_logs_the_lower_identitys_wins() {
     assert!(!answers(Group::led(), 1, 17, 2) && answers(Group::led(), 2, 17, 1));

@@ -11,7 +11,7 @@ use crate::source::placement::Placement;
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
 use crate::{MemberId, MoveCause, Time};
 
-/// A successor this close behind adds next to nothing to the pause.
+/// A successor this close behind adds almost nothing to the pause.
 const IN_STEP: Duration = Duration::from_millis(1);
 /// A successor that is hot but never quite in step is not waited for beyond this.
 const LONGEST_IN_STEP_WAIT: Duration = Duration::from_millis(1500);
@@ -86,13 +86,13 @@ impl Handover {
             return None;
         }
         let early_cause = placement.early_cause(ctx);
-        // At the last call, `unplanned` finds the best host that there is.
+        // When the window has ended, `unplanned` picks the best host that is available.
         if !self.would_serve(now, member, successor, follower) && early_cause.is_none() && !window.is_zero() {
             return None;
         }
 
         let report = follower.current(now)?;
-        // It would pass the session straight back. Its host starts it, if it has room for a successor.
+        // A paused successor would hand the session straight back. Its host unpauses it if there is room.
         if report.is_paused && member.is_paused && !window.is_zero() {
             return None;
         }
@@ -106,7 +106,7 @@ impl Handover {
         Some(go.then_some((successor, why)))
     }
 
-    /// A move that no plan foresaw: this source cannot serve, and a hot host in range can.
+    /// An unplanned move: this source cannot serve, and a hot host in range can.
     fn unplanned(
         &self,
         ctx: &Context,
@@ -120,8 +120,8 @@ impl Handover {
         let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * URGENT_WINDOW);
 
         let serving_since = pipeline.and_then(Pipeline::serving_since);
-        // The founders all start from nothing. Were the first source to give way to whichever is done
-        // first, every new session would end up on the fastest host.
+        // The founders all start from nothing. If the first source handed over to whichever founder finished its
+        // first turn first, every new session would end up on the fastest host.
         let is_starting = member.consensus.is_first_term();
         let is_cold =
             serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));

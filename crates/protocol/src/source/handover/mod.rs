@@ -1,5 +1,6 @@
-//! This member's part in a handover, at either end. It outlasts the source, since a fence is repeated after its sender
-//! has stepped down, and held before its receiver has taken over. [`choice`] says when to begin one.
+//! This member's part in a handover, at either end. It lives longer than the `Source`, since a fence is repeated
+//! after its sender has stepped down, and held before its receiver has taken over. [`choice`] says when to begin
+//! one.
 
 mod choice;
 
@@ -49,7 +50,7 @@ enum Phase {
     Arrived { from: MemberId, fence: Fence },
 }
 
-/// How a source's time ends, unless an election ends it.
+/// How a source's term ends, unless an election ends it.
 pub(crate) enum Departure {
     Fenced { to: MemberId, stopped: Duration },
     Disbanded(Tombstone),
@@ -114,7 +115,7 @@ impl Handover {
                     ctx.sync_within(Duration::ZERO);
                     self.phase = Phase::Stopping { to, why, since: ctx.now, possible_since };
                 } else if ctx.is_due(since + STOP_LIMIT) {
-                    // It is finished as any other change is.
+                    // The membership manager finishes the swap, like any other change.
                     self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
                 }
             }

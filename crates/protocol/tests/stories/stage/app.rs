@@ -28,7 +28,7 @@ pub struct Tally {
     pub history: Vec<(Event, bool)>,
     /// Set by the host before it runs a batch.
     pub defect: Option<Defect>,
-    /// The same: the host has the memory for a checkpoint.
+    /// Also set by the host: it has the memory for a checkpoint.
     pub has_room: bool,
     pub checkpoint: Option<Box<Tally>>,
 }

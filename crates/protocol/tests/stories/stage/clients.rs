@@ -160,7 +160,7 @@ impl Stage {
         last(self).unwrap()
     }
 
-    /// Waits until the process has all that it is owed, and checks that against a run that never moved.
+    /// Waits until the process has all that it is owed, and checks that against a reference run of the app.
     #[track_caller]
     pub fn expect_exact_service(&mut self, pid: Pid) {
         self.settle(pid);

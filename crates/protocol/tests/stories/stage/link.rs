@@ -8,7 +8,7 @@ use super::packet::Packet;
 
 pub struct Link {
     pub to: usize,
-    /// What other sessions leave of it.
+    /// The capacity that other sessions leave unused.
     pub bytes_per_ms: usize,
     /// At each millisecond so far, how many milliseconds their packets would have had to queue.
     pub waits: Vec<usize>,

@@ -217,7 +217,7 @@ impl Stage {
         self.hosts[host].inbox.push_back(Input::LogDamaged { session: self.spec.id(), through });
     }
 
-    /// Decides the fate of each message between hosts from now on.
+    /// From now on, decides whether each message between hosts is delivered, lost or held.
     pub fn intercept(&mut self, interceptor: impl FnMut(usize, usize, &PeerBody) -> Fate + 'static) {
         self.interceptor = Box::new(interceptor);
     }

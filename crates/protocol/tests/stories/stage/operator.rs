@@ -49,7 +49,7 @@ impl Stage {
 
     #[track_caller]
     pub fn resume(&mut self, resume: Resume) -> Response {
-        // A source that has only just caught up has yet to open its service.
+        // A source that has only just caught up has yet to open its pipeline.
         self.copy();
         self.run(5);
         let (source, session) = (self.source().unwrap(), self.spec.id());
