@@ -56,7 +56,7 @@ Seeds name the code and the simulator of the time; the same numbers give other r
 | 2 of 10,000 | A batch was 256 events however long they took. With 7 ms turns a backlog blocked fences and welcomes for 1.7 s at a time, and every joiner timed out | Orders are sized to about 5 ms |
 | 4 of 40,000 | Effects' answers waited behind the inputs of an overloaded app | They go first |
 | 1 of 5,000 | The successor died a second before the source set, and the only other host in range was told to drop its copy | A setting source without a hot standby has everyone in range make one |
-| 1 of 10,000 | A source working off a backlog measured every host against that rate, and passed them all over as too slow for 20 s | A shrinking queue is not overload (`strain.rs`) |
+| 1 of 10,000 | A source working off a backlog measured every host against that rate, and passed them all over as too slow for 20 s | A shrinking queue is not overload (`source/load.rs`) |
 | 4 of 2,380 disasters | **Wrong answer.** After a recovery from old disks, an output or effect of the lost tail arrived *after* its receiver had vouched for the log | The client shuts out earlier terms before its word counts, and asking the sink raises its term |
 | 2 of 5,909 disasters | **Wrong answer.** The same, from outputs that were waiting behind a hole in the client | They are dropped |
 | 4 of 108,759 | One client's backlog starved another for over 2 s, with no refusal | Clients take turns (`queue.rs`) |
@@ -187,7 +187,7 @@ A seed stops meeting its bug as soon as the protocol or the simulator draws one 
 |---|---|
 | 22,562 | `of_two_members_that_both_set_too_soon_the_one_that_sets_later_stays` |
 | 24,995 | `a_client_whose_backlog_is_being_served_is_not_refused` |
-| 36,894 | `a_confirmation_that_releases_the_brake_is_sent_and_logged_at_once` |
+| 36,894 | `a_confirmation_that_ends_back_pressure_is_sent_and_logged_at_once` |
 | 39,889 | `no_host_is_judged_by_the_rate_at_which_the_source_replays`, `a_slow_host_serves_when_no_other_is_in_range` |
 | 52,048 | `a_copy_that_never_reaches_the_end_of_the_log_is_passed_over_even_during_a_backlog` |
 | 92,586 | `a_source_that_has_set_keeps_every_learner_in_range` |
