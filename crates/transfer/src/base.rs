@@ -60,3 +60,11 @@ impl Base {
         }
     }
 }
+
+/// A base that is verified and durable on this host.
+#[derive(Debug)]
+pub struct Fetched {
+    pub position: Position,
+    /// The same base in memory, if [`Transfer::keep`](crate::Transfer::keep) came in time. Otherwise use [`Base::load`].
+    pub kept: Option<Base>,
+}

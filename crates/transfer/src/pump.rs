@@ -11,7 +11,7 @@ use crate::Error;
 use crate::fetches::{Fetch, Fetches};
 use crate::payload::DonorData;
 use crate::shipments::Shipments;
-use crate::transport::{Packer, Socket};
+use crate::socket::{Packer, Socket};
 use crate::wire::{Message, ToDonor, TransferId};
 
 /// A datagram that seems to have waited longer than this was stamped before the wall clock was set.

@@ -5,7 +5,7 @@
 //! all their cuts would be in memory at once.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use statite_protocol::HostId;
 
@@ -63,6 +63,11 @@ pub(crate) fn allot(demands: &[Demand]) -> Vec<f64> {
         rate
     };
     demands.iter().map(grant).collect()
+}
+
+/// The instant `within` from now. It is capped at a day, so that a peer cannot make it overflow.
+pub(crate) fn deadline(within: Duration) -> Instant {
+    Instant::now() + within.min(Duration::from_secs(24 * 60 * 60))
 }
 
 #[cfg(test)]

@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
-use statite_protocol::{HostId, SessionId};
-use statite_sky::{Link, Route};
+use statite_protocol::HostId;
+use statite_sky::Link;
 
 use crate::Settings;
-use crate::forwarder::Forwarder;
 use crate::path::Path;
 use crate::pipe::Packed;
+use crate::relay::Forwarder;
 use crate::schedule::{self, Demand};
 use crate::stripes::Stripes;
+use crate::transport::{CATCH_UP, MAX_QUEUED, Transport, Worker};
 use crate::wire::{Message, PIECE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
 const MAX_SHIPMENTS: usize = 4096;
@@ -25,45 +26,8 @@ const MAX_WORKERS: usize = 32;
 const MAX_CUTTING: usize = 2;
 /// A request this close to its deadline may exceed each of the limits above by as much again.
 const URGENT: Duration = Duration::from_secs(2);
-/// The transport gets no more than this at a time, so that an earlier deadline can overtake.
-pub(crate) const MAX_QUEUED: usize = 4 * PIECE;
 /// A base is cut when those ahead of it have about this long to go, which covers the cut itself.
 const CUT_AHEAD: Duration = Duration::from_millis(250);
-/// How much lateness of the pump a shipment may make up for.
-pub(crate) const CATCH_UP: Duration = Duration::from_millis(2);
-
-/// A donor's copies and its socket.
-pub trait Transport {
-    type Worker: Worker;
-
-    fn host(&self) -> HostId;
-    /// The instant that is this long from now.
-    fn deadline(&self, within: Duration) -> Instant;
-    /// As [`Donor::size`](crate::Donor::size).
-    fn size(&self, session: SessionId) -> u64;
-    fn route(&self, to: HostId) -> Option<Route>;
-    fn parallel_links(&self, to: HostId) -> Vec<Link>;
-    /// Begins to cut and pack. A delta sync's worker gets the receiver's page hashes from `hashes`.
-    fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
-    fn send(&mut self, to: HostId, message: Message);
-    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
-    /// One that cannot be sent is dropped.
-    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes);
-    /// The bytes of pieces that have yet to leave.
-    fn queued(&mut self, to: HostId) -> usize;
-    /// The bytes per second at which each piece is spread out.
-    fn set_rate(&mut self, to: HostId, rate: u64);
-}
-
-/// Cuts and packs one shipment, until it is dropped. Shipments must be tended whenever it gets further.
-pub trait Worker {
-    fn has_cut(&self) -> bool;
-    /// What its cut takes in memory.
-    fn held(&self) -> u64;
-    /// The part of that which is not packed yet.
-    fn remaining(&self) -> u64;
-    fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
-}
 
 struct Shipment<W> {
     to: HostId,
@@ -407,8 +371,10 @@ impl<W: Worker> Shipments<W> {
 
 #[cfg(test)]
 mod tests {
+    use statite_protocol::SessionId;
+
     use super::*;
-    use crate::transport::Packer;
+    use crate::socket::Packer;
 
     /// The next base is cut just before the last has gone. One was once overtaken at that point by
     /// each of four in turn, and arrived 27 s old.

@@ -1,6 +1,6 @@
 //! A donor's side of a transfer that is striped over parallel thin links.
 //!
-//! Each piece goes to the host at the near end of one link, whose [`Forwarder`](crate::forwarder::Forwarder) paces it
+//! Each piece goes to the host at the near end of one link, whose [`Forwarder`](crate::relay::Forwarder) paces it
 //! across. The donor keeps a few pieces in flight over each link, so each carries what it has room for. It holds a piece
 //! until the receiver says that it has arrived, since any host on the way may be lost.
 

@@ -1,101 +1,49 @@
-//! The real socket and threads, as [`Shipments`](crate::shipments::Shipments) use them.
+//! The I/O that a donor's scheduling needs. [`socket`](crate::socket) implements it for real, and a dry run in virtual time.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, TryRecvError};
-use statite_net::Endpoint;
 use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 
-use crate::payload::DonorData;
-use crate::pipe::{Outlet, Packed, Progress};
-use crate::shipments::{Transport, Worker};
-use crate::wire::{DATA, Message, Stripe, TransferId, Want};
-use crate::{deadline, spawn};
+use crate::pipe::Packed;
+use crate::wire::{Message, PIECE, Stripe, TransferId, Want};
 
-pub(crate) struct Socket<'a> {
-    pub endpoint: &'a mut Endpoint,
-    pub donor_data: &'a DonorData,
+/// The transport gets no more than this at a time, so that an earlier deadline can overtake.
+pub(crate) const MAX_QUEUED: usize = 4 * PIECE;
+/// How much lateness of the pump a shipment may make up for.
+pub(crate) const CATCH_UP: Duration = Duration::from_millis(2);
+
+/// A donor's copies and its socket.
+pub trait Transport {
+    type Worker: Worker;
+
+    fn host(&self) -> HostId;
+    /// The instant that is this long from now.
+    fn deadline(&self, within: Duration) -> Instant;
+    /// As [`Donor::size`](crate::Donor::size).
+    fn size(&self, session: SessionId) -> u64;
+    fn route(&self, to: HostId) -> Option<Route>;
+    fn parallel_links(&self, to: HostId) -> Vec<Link>;
+    /// Begins to cut and pack. A delta sync's worker gets the receiver's page hashes from `hashes`.
+    fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
+    fn send(&mut self, to: HostId, message: Message);
+    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
+    /// One that cannot be sent is dropped.
+    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes);
+    /// The bytes of pieces that have yet to leave.
+    fn queued(&mut self, to: HostId) -> usize;
+    /// The bytes per second at which each piece is spread out.
+    fn set_rate(&mut self, to: HostId, rate: u64);
 }
 
-/// The pump's end of a thread that packs.
-pub(crate) struct Packer {
-    packed: Receiver<Packed>,
-    progress: Arc<Progress>,
-}
-
-impl Transport for Socket<'_> {
-    type Worker = Packer;
-
-    fn host(&self) -> HostId {
-        self.donor_data.host
-    }
-
-    fn deadline(&self, within: Duration) -> Instant {
-        deadline(within)
-    }
-
-    fn size(&self, session: SessionId) -> u64 {
-        self.donor_data.donor.size(session)
-    }
-
-    fn route(&self, to: HostId) -> Option<Route> {
-        self.donor_data.donor.route(to)
-    }
-
-    fn parallel_links(&self, to: HostId) -> Vec<Link> {
-        self.donor_data.donor.parallel_links(to)
-    }
-
-    fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Packer, String> {
-        let (mut outlet, packed) = Outlet::new(id, self.endpoint.waker());
-        let (donor_data, progress) = (self.donor_data.clone(), outlet.progress.clone());
-        let work = move || {
-            let outcome = donor_data.send(want, &hashes, &mut outlet);
-            outlet.close(outcome);
-        };
-        spawn("transfer-send", work).map_err(|error| format!("it cannot start a thread: {error}"))?;
-        Ok(Packer { packed, progress })
-    }
-
-    fn send(&mut self, to: HostId, message: Message) {
-        message.send(self.endpoint, to);
-    }
-
-    fn send_piece(&mut self, to: HostId, _: TransferId, piece: Bytes, _: bool) -> Result<(), String> {
-        self.endpoint.send(to, DATA, piece).map_err(|error| error.to_string())
-    }
-
-    fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes) {
-        self.endpoint.send(to, DATA, [&Message::Stripe(stripe).encode()[..], &piece].concat()).ok();
-    }
-
-    fn queued(&mut self, to: HostId) -> usize {
-        self.endpoint.queued(to, DATA)
-    }
-
-    fn set_rate(&mut self, to: HostId, rate: u64) {
-        self.endpoint.set_rate(to, rate);
-    }
-}
-
-impl Worker for Packer {
-    fn has_cut(&self) -> bool {
-        self.progress.has_cut.load(Relaxed)
-    }
-
-    fn held(&self) -> u64 {
-        self.progress.held.load(Relaxed)
-    }
-
-    fn remaining(&self) -> u64 {
-        self.progress.remaining.load(Relaxed)
-    }
-
-    fn next_piece(&mut self) -> Result<Packed, TryRecvError> {
-        self.packed.try_recv()
-    }
+/// Cuts and packs one shipment, until it is dropped. Shipments must be tended whenever it gets further.
+pub trait Worker {
+    fn has_cut(&self) -> bool;
+    /// What its cut takes in memory.
+    fn held(&self) -> u64;
+    /// The part of that which is not packed yet.
+    fn remaining(&self) -> u64;
+    fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
 }

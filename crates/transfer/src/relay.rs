@@ -10,7 +10,7 @@ use bytes::Bytes;
 use statite_protocol::HostId;
 
 use crate::path::Path;
-use crate::shipments::{CATCH_UP, MAX_QUEUED, Transport};
+use crate::transport::{CATCH_UP, MAX_QUEUED, Transport};
 use crate::wire::{Message, Stripe};
 
 /// Beyond this many pieces for one link, more are dropped. Their donors send them again.

@@ -1,0 +1,25 @@
+//! Where a donor gets the state that it sends.
+
+use statite_membrane::Image;
+use statite_protocol::{HostId, SessionId};
+use statite_sky::{Link, Route};
+
+use crate::base::Base;
+
+/// What the transfer manager needs from its host.
+pub trait Donor: Send + Sync {
+    /// Cuts a base from the session's live copy, or says why not. It is called on a thread
+    /// that has nothing else to do, and several calls may be under way at once.
+    ///
+    /// The cut may overwrite `spare`, an image that has been sent.
+    fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String>;
+
+    /// About how many bytes a cut of the session would have. It must answer at once.
+    fn size(&self, session: SessionId) -> u64;
+
+    /// The path that packets from this host to `to` take now, if it is known.
+    fn route(&self, to: HostId) -> Option<Route>;
+
+    /// The thin links over which a transfer to `to` can be striped now.
+    fn parallel_links(&self, to: HostId) -> Vec<Link>;
+}

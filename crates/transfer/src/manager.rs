@@ -1,0 +1,182 @@
+//! The handles through which a host starts, changes and cancels transfers.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossbeam_channel::Sender;
+use statite_membrane::Image;
+use statite_net::{Endpoint, Waker};
+use statite_protocol::{HostId, Position, SessionId};
+use statite_store::{Bases, Bundles};
+
+use crate::base::Fetched;
+use crate::donor::Donor;
+use crate::error::{DeltaSyncError, Error, StartError};
+use crate::fetches::Fetch;
+use crate::pipe::{Inlet, Reception};
+use crate::pump::{Command, Pump};
+use crate::schedule::deadline;
+use crate::settings::Settings;
+use crate::threads::spawn;
+use crate::wire::{TransferId, Want};
+use crate::{payload, shipments};
+
+/// Dropping the last clone fails every transfer, in both directions.
+#[derive(Clone)]
+pub struct TransferManager {
+    pump: PumpHandle,
+    _running: Arc<Running>,
+    address: SocketAddr,
+    bases: Bases,
+    bundles: Bundles,
+}
+
+impl TransferManager {
+    /// `net` must be for the bulk plane. An idle transfer manager is one sleeping thread.
+    pub fn start(
+        host: HostId,
+        mut net: statite_net::Config,
+        settings: Settings,
+        bases: Bases,
+        bundles: Bundles,
+        donor: Arc<dyn Donor>,
+    ) -> Result<Self, StartError> {
+        let link_rate = net.rate;
+        // Page hashes go to a peer that has no throttle.
+        net.rate /= 4;
+        let endpoint = Endpoint::bind(net)?;
+        let (commands, inbox) = crossbeam_channel::unbounded();
+        let (pump, address) = (PumpHandle { commands, waker: endpoint.waker() }, endpoint.local_address());
+        let donor_data = payload::DonorData { host, donor, bundles: bundles.clone(), spare: Arc::default() };
+        let body = Pump::new(endpoint, inbox, donor_data, shipments::Shipments::new(settings, link_rate));
+        let thread = Some(spawn("transfer", || body.run())?);
+        let _running = Arc::new(Running { pump: pump.clone(), thread });
+        Ok(Self { pump, _running, address, bases, bundles })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Has `donor` cut a base, and stores it here `within` the given time if the links allow.
+    /// Returns at once. `done` is called exactly once, on a thread of the transfer manager.
+    pub fn fetch_base(
+        &self,
+        session: SessionId,
+        donor: HostId,
+        within: Duration,
+        done: impl FnOnce(Result<Fetched, Error>) + Send + 'static,
+    ) -> io::Result<Transfer> {
+        let (transfer, inlet) = self.ask(donor, Want::Base(session), within);
+        let (bases, reception) = (self.bases.clone(), transfer.reception.clone());
+        let ended = Transfer { pump: self.pump.clone(), id: transfer.id, reception: Arc::default() };
+        spawn("transfer-fetch", move || {
+            let outcome = payload::receive_base(inlet, session, &bases, &reception);
+            drop(ended);
+            done(outcome);
+        })?;
+        Ok(transfer)
+    }
+
+    /// Turns `image`, an earlier state of the session, into the donor's present one by fetching the
+    /// pages that differ. Waits for that, and returns the new position and ledger.
+    pub fn delta_sync(
+        &self,
+        session: SessionId,
+        donor: HostId,
+        image: &mut Image,
+    ) -> Result<(Position, Bytes), DeltaSyncError> {
+        // The donor cuts while this side hashes.
+        let (transfer, inlet) = self.ask(donor, Want::DeltaSync(session), Duration::ZERO);
+        let hashes = image.page_hashes().iter().flat_map(|hash| hash.to_le_bytes()).collect();
+        self.pump.send(Command::Hashes(transfer.id, hashes));
+        payload::receive_delta_sync(inlet, session, image)
+    }
+
+    /// Fetches a bundle, verifies it, stores it and returns it. Waits for that.
+    pub fn fetch_bundle(&self, hash: [u8; 32], donor: HostId) -> Result<Bytes, Error> {
+        let (_transfer, inlet) = self.ask(donor, Want::Bundle(hash), Duration::ZERO);
+        Ok(payload::receive_bundle(inlet, hash, &self.bundles)?)
+    }
+
+    fn ask(&self, donor: HostId, want: Want, within: Duration) -> (Transfer, Inlet) {
+        let (id, reception) = (TransferId(rand::random()), Arc::<Reception>::default());
+        let (pieces, inlet) = Inlet::new(reception.clone(), self.pump.waker.clone());
+        let fetch = Fetch::new(donor, want, deadline(within), pieces, reception.clone());
+        self.pump.send(Command::Fetch(id, fetch));
+        (Transfer { pump: self.pump.clone(), id, reception }, inlet)
+    }
+}
+
+struct Running {
+    pump: PumpHandle,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.pump.send(Command::Stop);
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// A fetch under way. No method waits.
+///
+/// Dropping this cancels the fetch. If that comes too late, `done` still reports the stored base,
+/// and deleting it is up to the caller.
+#[must_use]
+pub struct Transfer {
+    pump: PumpHandle,
+    id: TransferId,
+    reception: Arc<Reception>,
+}
+
+impl Transfer {
+    /// Moves the deadline, if this one is earlier.
+    pub fn hurry(&self, within: Duration) {
+        self.pump.send(Command::Hurry(self.id, deadline(within)));
+    }
+
+    /// Says that the session cannot go on without this base. Once late, it then goes before those
+    /// that would only give their sessions a spare copy, however late they are.
+    pub fn insist(&self) {
+        self.reception.vital.store(true, Relaxed);
+    }
+
+    /// How much of the state has yet to arrive, once some has.
+    pub fn bytes_left(&self) -> Option<u64> {
+        *self.reception.bytes_left.lock()
+    }
+
+    /// Asks for the base in memory too. It is in time until the first bytes arrive.
+    pub fn keep(&self) {
+        self.reception.keep.store(true, Relaxed);
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.reception.cancelled.store(true, Relaxed);
+        self.pump.send(Command::Cancel(self.id));
+    }
+}
+
+/// The queue holds a few commands for each transfer that the host has asked for.
+#[derive(Clone)]
+struct PumpHandle {
+    commands: Sender<Command>,
+    waker: Waker,
+}
+
+impl PumpHandle {
+    fn send(&self, command: Command) {
+        // Once the pump has stopped, dropping a command is what fails its transfer.
+        self.commands.send(command).ok();
+        self.waker.wake();
+    }
+}
