@@ -81,7 +81,7 @@ impl Transfers {
             }
         });
         if vital {
-            self.adjust(session, Transfer::insist);
+            self.adjust(session, Transfer::mark_vital);
         }
     }
 
@@ -89,7 +89,7 @@ impl Transfers {
         self.adjust(fetch.session, move |transfer| {
             transfer.hurry(fetch.within);
             if fetch.vital {
-                transfer.insist();
+                transfer.mark_vital();
             }
         });
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::disk::{Disk, Draft, FileReader, Haste, WritePacer};
+use crate::disk::{Disk, Draft, FileReader, Urgency, WritePacer};
 
 pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
 
@@ -35,7 +35,7 @@ impl Bundles {
         }
         let hash = blake3::hash(bundle).into();
         self.unused_since.lock().remove(&hash);
-        let mut draft = Draft::create(&*self.disk, &self.directory, self.pacer.clone(), Haste::default())?;
+        let mut draft = Draft::create(&*self.disk, &self.directory, self.pacer.clone(), Urgency::default())?;
         (draft.write_all(&(bundle.len() as u64).to_le_bytes()))
             .and_then(|()| draft.write_all(bundle))
             .and_then(|()| draft.publish(&*self.disk, &self.path(&hash)))

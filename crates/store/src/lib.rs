@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 use statite_protocol::Stored;
 
-pub use base::{Arrival, BaseReader, BaseWriter, Bases, CHUNK, PAGE, Preamble, Verified};
+pub use base::{BaseReader, BaseWriter, Bases, CHUNK, IncomingBase, PAGE, Preamble, Verified};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 use disk::WritePacer;
-pub use disk::{Disk, File, FilePool, FileReader, Haste, MemoryDisk, RealDisk};
+pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, RealDisk, Urgency};
 use error::At;
 pub use error::StoreError;
 pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};

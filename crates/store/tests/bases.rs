@@ -262,7 +262,7 @@ proptest! {
         let (base, (store, _)) = (state(seed, pages), open(disk.clone(), Path::new("d")));
         disk.fail_after(changes);
         let stream = encode(&base.0, &base.1);
-        let stored = store.bases.receive(&stream[..], <_>::default()).and_then(|arrival| arrival.finish(None)?.publish());
+        let stored = store.bases.receive(&stream[..], <_>::default()).and_then(|incoming_base| incoming_base.finish(None)?.publish());
 
         let (store, _) = open(disk.after_power_loss(seed), Path::new("d"));
         if stored.is_ok() || !store.bases.list().unwrap().is_empty() {

@@ -11,7 +11,7 @@ use statite_net::Endpoint;
 use statite_protocol::HostId;
 
 use crate::Error;
-use crate::pipe::{Arrived, CREDIT_STEP, Reception};
+use crate::pipe::{Arrived, CREDIT_STEP, FetchState};
 use crate::schedule::is_late;
 use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
@@ -21,13 +21,13 @@ pub(crate) struct Fetch {
     hashes: Option<Bytes>,
     deadline: Instant,
     pieces: Sender<Arrived>,
-    reception: Arc<Reception>,
+    state: Arc<FetchState>,
     received: u64,
     /// Pieces of a striped transfer that came before their turn, by offset, and whether each is the last.
     early: BTreeMap<u64, (Bytes, bool)>,
     /// What the last pulse said had been consumed.
     credited: u64,
-    next_pulse: Instant,
+    next_heartbeat: Instant,
     asked: Instant,
     heard: Option<Instant>,
 }
@@ -38,21 +38,21 @@ impl Fetch {
         want: Want,
         deadline: Instant,
         pieces: Sender<Arrived>,
-        reception: Arc<Reception>,
+        state: Arc<FetchState>,
     ) -> Self {
         let asked = Instant::now();
-        let (received, credited, next_pulse) = (0, 0, asked + PULSE);
+        let (received, credited, next_heartbeat) = (0, 0, asked + PULSE);
         Self {
             donor,
             want,
             hashes: None,
             deadline,
             pieces,
-            reception,
+            state,
             received,
             early: BTreeMap::new(),
             credited,
-            next_pulse,
+            next_heartbeat,
             asked,
             heard: None,
         }
@@ -70,7 +70,7 @@ impl Fetch {
         }
     }
 
-    fn gives_up(&self) -> Instant {
+    fn timeout_at(&self) -> Instant {
         self.heard.unwrap_or(self.asked) + SILENCE
     }
 
@@ -112,7 +112,7 @@ impl Fetches {
 
     pub fn hurry(&mut self, id: TransferId, deadline: Instant, now: Instant) {
         if let Some(fetch) = self.0.get_mut(&id).filter(|fetch| deadline < fetch.deadline) {
-            (fetch.deadline, fetch.next_pulse) = (deadline, now);
+            (fetch.deadline, fetch.next_heartbeat) = (deadline, now);
         }
     }
 
@@ -146,7 +146,7 @@ impl Fetches {
                 }
                 if offset >= fetch.received {
                     fetch.early.insert(offset, (payload, last));
-                    *fetch.reception.bytes_left.lock() = Some(left);
+                    *fetch.state.bytes_left.lock() = Some(left);
                 }
                 if fetch.deliver_in_order() {
                     self.0.remove(&id);
@@ -163,22 +163,22 @@ impl Fetches {
     }
 
     /// Sends the pulses that are due, gives up on the silent, and says when to come back.
-    pub fn tend(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
-        while let Some((&id, _)) = self.0.iter().find(|(_, fetch)| fetch.gives_up() <= now) {
+    pub fn poll(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
+        while let Some((&id, _)) = self.0.iter().find(|(_, fetch)| fetch.timeout_at() <= now) {
             self.fail(id, Error::Lost, endpoint);
         }
         for (&id, fetch) in &mut self.0 {
-            let consumed = fetch.reception.consumed.load(Relaxed);
-            if fetch.next_pulse <= now || consumed / CREDIT_STEP != fetch.credited / CREDIT_STEP {
+            let consumed = fetch.state.consumed.load(Relaxed);
+            if fetch.next_heartbeat <= now || consumed / CREDIT_STEP != fetch.credited / CREDIT_STEP {
                 let within = fetch.deadline.saturating_duration_since(now);
                 if is_late(fetch.deadline.saturating_duration_since(fetch.asked), within) {
-                    fetch.reception.haste.press();
+                    fetch.state.urgency.set_urgent();
                 }
-                let vital = fetch.reception.vital.load(Relaxed);
+                let vital = fetch.state.vital.load(Relaxed);
                 Message::Donor(ToDonor::Waiting { id, consumed, within, vital }).send(endpoint, fetch.donor);
-                (fetch.credited, fetch.next_pulse) = (consumed, now + PULSE);
+                (fetch.credited, fetch.next_heartbeat) = (consumed, now + PULSE);
             }
         }
-        self.0.values().map(|fetch| fetch.next_pulse.min(fetch.gives_up())).min()
+        self.0.values().map(|fetch| fetch.next_heartbeat.min(fetch.timeout_at())).min()
     }
 }

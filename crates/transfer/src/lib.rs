@@ -4,7 +4,7 @@
 //! the donor it runs [`shipments`] in the order and at the rates that the [`schedule`] gives, under
 //! each peer's [`throttle`]; on the receiver it watches over [`fetches`]. Each end of a transfer has
 //! a thread that packs or unpacks the [`cargo`] through a [`pipe`], as if it were a file. Where thin links lie
-//! side by side, a transfer is cut into [`stripes`], which a [`forwarder`] at each link passes on.
+//! side by side, a transfer is cut into [`stripes`], which a [`relay`] at each link passes on.
 //!
 //! This crate knows nothing of crews, terms or logs.
 

@@ -18,7 +18,7 @@ use crate::base::Fetched;
 use crate::donor::Donor;
 use crate::error::{DeltaSyncError, Error, StartError};
 use crate::fetches::Fetch;
-use crate::pipe::{Inlet, Reception};
+use crate::pipe::{FetchState, PieceReader};
 use crate::pump::{Command, Pump};
 use crate::schedule::deadline;
 use crate::settings::Settings;
@@ -72,11 +72,11 @@ impl TransferManager {
         within: Duration,
         done: impl FnOnce(Result<Fetched, Error>) + Send + 'static,
     ) -> io::Result<Transfer> {
-        let (transfer, inlet) = self.ask(donor, Want::Base(session), within);
-        let (bases, reception) = (self.bases.clone(), transfer.reception.clone());
-        let ended = Transfer { pump: self.pump.clone(), id: transfer.id, reception: Arc::default() };
+        let (transfer, input) = self.ask(donor, Want::Base(session), within);
+        let (bases, state) = (self.bases.clone(), transfer.state.clone());
+        let ended = Transfer { pump: self.pump.clone(), id: transfer.id, state: Arc::default() };
         spawn("transfer-fetch", move || {
-            let outcome = payload::receive_base(inlet, session, &bases, &reception);
+            let outcome = payload::receive_base(input, session, &bases, &state);
             drop(ended);
             done(outcome);
         })?;
@@ -92,24 +92,24 @@ impl TransferManager {
         image: &mut Image,
     ) -> Result<(Position, Bytes), DeltaSyncError> {
         // The donor cuts while this side hashes.
-        let (transfer, inlet) = self.ask(donor, Want::DeltaSync(session), Duration::ZERO);
+        let (transfer, input) = self.ask(donor, Want::DeltaSync(session), Duration::ZERO);
         let hashes = image.page_hashes().iter().flat_map(|hash| hash.to_le_bytes()).collect();
         self.pump.send(Command::Hashes(transfer.id, hashes));
-        payload::receive_delta_sync(inlet, session, image)
+        payload::receive_delta_sync(input, session, image)
     }
 
     /// Fetches a bundle, verifies it, stores it and returns it. Waits for that.
     pub fn fetch_bundle(&self, hash: [u8; 32], donor: HostId) -> Result<Bytes, Error> {
-        let (_transfer, inlet) = self.ask(donor, Want::Bundle(hash), Duration::ZERO);
-        Ok(payload::receive_bundle(inlet, hash, &self.bundles)?)
+        let (_transfer, input) = self.ask(donor, Want::Bundle(hash), Duration::ZERO);
+        Ok(payload::receive_bundle(input, hash, &self.bundles)?)
     }
 
-    fn ask(&self, donor: HostId, want: Want, within: Duration) -> (Transfer, Inlet) {
-        let (id, reception) = (TransferId(rand::random()), Arc::<Reception>::default());
-        let (pieces, inlet) = Inlet::new(reception.clone(), self.pump.waker.clone());
-        let fetch = Fetch::new(donor, want, deadline(within), pieces, reception.clone());
+    fn ask(&self, donor: HostId, want: Want, within: Duration) -> (Transfer, PieceReader) {
+        let (id, state) = (TransferId(rand::random()), Arc::<FetchState>::default());
+        let (pieces, input) = PieceReader::new(state.clone(), self.pump.waker.clone());
+        let fetch = Fetch::new(donor, want, deadline(within), pieces, state.clone());
         self.pump.send(Command::Fetch(id, fetch));
-        (Transfer { pump: self.pump.clone(), id, reception }, inlet)
+        (Transfer { pump: self.pump.clone(), id, state }, input)
     }
 }
 
@@ -133,7 +133,7 @@ impl Drop for Running {
 pub struct Transfer {
     pump: PumpHandle,
     id: TransferId,
-    reception: Arc<Reception>,
+    state: Arc<FetchState>,
 }
 
 impl Transfer {
@@ -144,24 +144,24 @@ impl Transfer {
 
     /// Says that the session cannot go on without this base. Once late, it then goes before those
     /// that would only give their sessions a spare copy, however late they are.
-    pub fn insist(&self) {
-        self.reception.vital.store(true, Relaxed);
+    pub fn mark_vital(&self) {
+        self.state.vital.store(true, Relaxed);
     }
 
     /// How much of the state has yet to arrive, once some has.
     pub fn bytes_left(&self) -> Option<u64> {
-        *self.reception.bytes_left.lock()
+        *self.state.bytes_left.lock()
     }
 
     /// Asks for the base in memory too. It is in time until the first bytes arrive.
     pub fn keep(&self) {
-        self.reception.keep.store(true, Relaxed);
+        self.state.keep.store(true, Relaxed);
     }
 }
 
 impl Drop for Transfer {
     fn drop(&mut self) {
-        self.reception.cancelled.store(true, Relaxed);
+        self.state.cancelled.store(true, Relaxed);
         self.pump.send(Command::Cancel(self.id));
     }
 }

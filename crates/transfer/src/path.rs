@@ -15,7 +15,7 @@ const ROUTE_LIFE: Duration = Duration::from_millis(100);
 const LEAST_PROBE_GAP: Duration = Duration::from_millis(2);
 const MOST_PROBE_GAP: Duration = Duration::from_millis(10);
 /// A throttle's findings are kept for this long after the last shipment, for the next round of a delta sync.
-const MEMORY: Duration = Duration::from_secs(5);
+const KEEP_FOR: Duration = Duration::from_secs(5);
 /// Going slower than this many bytes per second, or than this share of the path, spares the links nothing
 /// that matters. It only keeps a cut in memory, and leaves the receiver more to replay.
 const LEAST_RATE: f64 = 8e6;
@@ -28,7 +28,7 @@ pub(crate) struct Path {
     capacity: f64,
     /// The bytes per second that the deadlines on this path call for.
     needed: f64,
-    light: Duration,
+    base_round_trip: Duration,
     routed: Option<Instant>,
     throttle: Throttle,
     /// Probes are numbered by the microseconds since this.
@@ -44,7 +44,7 @@ impl Path {
             links: Vec::new(),
             capacity: 1.0,
             needed: 0.0,
-            light: Duration::ZERO,
+            base_round_trip: Duration::ZERO,
             routed: None,
             throttle: Throttle::new(now),
             origin: now,
@@ -66,11 +66,11 @@ impl Path {
         self.links = route.links.iter().map(planned).collect();
         let narrowest = self.links.iter().map(|&(_, capacity)| capacity).reduce(f64::min);
         self.capacity = narrowest.unwrap_or(unknown_rate as f64 * share).max(1.0);
-        (self.light, self.routed) = (2 * route.delay, Some(now));
+        (self.base_round_trip, self.routed) = (2 * route.delay, Some(now));
     }
 
     pub fn is_stale(&self, now: Instant) -> bool {
-        self.routed.is_none_or(|routed| now > routed + MEMORY)
+        self.routed.is_none_or(|routed| now > routed + KEEP_FOR)
     }
 
     /// The bytes per second that the throttle allows.
@@ -80,12 +80,12 @@ impl Path {
 
     pub fn need(&mut self, rate: f64) {
         self.needed = rate;
-        self.throttle.pressed = rate > self.allowance();
+        self.throttle.is_behind = rate > self.allowance();
     }
 
     /// Has the pace be all that the throttle allows.
-    pub fn fill(&mut self, pressed: bool) {
-        (self.needed, self.throttle.pressed) = (f64::INFINITY, pressed);
+    pub fn fill(&mut self, is_behind: bool) {
+        (self.needed, self.throttle.is_behind) = (f64::INFINITY, is_behind);
         self.throttle.is_backlogged = true;
     }
 
@@ -100,9 +100,9 @@ impl Path {
         (1.2 * self.pace()).max(0.3 * self.capacity)
     }
 
-    /// In `haste`, shipments go as fast as the throttle allows, whatever their deadlines.
-    pub fn resources(&self, haste: bool) -> Vec<(Resource, f64)> {
-        let rate = if haste { self.allowance() } else { self.pace() };
+    /// In `at_full_speed`, shipments go as fast as the throttle allows, whatever their deadlines.
+    pub fn resources(&self, at_full_speed: bool) -> Vec<(Resource, f64)> {
+        let rate = if at_full_speed { self.allowance() } else { self.pace() };
         self.links.iter().copied().chain([(Resource::Peer(self.to), rate)]).collect()
     }
 
@@ -127,7 +127,7 @@ impl Path {
     pub fn echoed(&mut self, probe: u64, now: Instant) {
         if let Some(sent) = self.origin.checked_add(Duration::from_micros(probe)).filter(|&sent| sent <= now)
         {
-            self.throttle.observe(sent, now, self.light);
+            self.throttle.observe(sent, now, self.base_round_trip);
         }
     }
 }

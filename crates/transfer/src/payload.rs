@@ -14,7 +14,7 @@ use statite_store::{BaseReader, BaseWriter, Bases, Bundles, CHUNK, MAX_BUNDLE_BY
 use statite_sys::give_way;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::pipe::{Inlet, Outlet, Reception};
+use crate::pipe::{FetchState, PieceReader, PieceWriter};
 use crate::wire::Want;
 use crate::{Base, DeltaSyncError, Donor, Error, Fetched};
 
@@ -32,15 +32,15 @@ pub(crate) struct DonorData {
 }
 
 impl DonorData {
-    pub fn send(&self, want: Want, hashes: &Receiver<Bytes>, outlet: &mut Outlet) -> io::Result<()> {
+    pub fn send(&self, want: Want, hashes: &Receiver<Bytes>, output: &mut PieceWriter) -> io::Result<()> {
         match want {
-            Want::Bundle(hash) => send_bundle(&self.bundles, hash, outlet),
+            Want::Bundle(hash) => send_bundle(&self.bundles, hash, output),
             Want::Base(session) => {
-                self.with_cut(session, outlet, |base, outlet| send_base(session, base, outlet))
+                self.with_cut(session, output, |base, output| send_base(session, base, output))
             }
-            Want::DeltaSync(session) => self.with_cut(session, outlet, |base, outlet| {
+            Want::DeltaSync(session) => self.with_cut(session, output, |base, output| {
                 let hashes = hashes.recv().map_err(|_| io::Error::other(Error::Cancelled))?;
-                send_delta_sync(session, base, &hashes, outlet)
+                send_delta_sync(session, base, &hashes, output)
             }),
         }
     }
@@ -48,13 +48,13 @@ impl DonorData {
     fn with_cut(
         &self,
         session: SessionId,
-        outlet: &mut Outlet,
-        send: impl FnOnce(&Base, &mut Outlet) -> io::Result<()>,
+        output: &mut PieceWriter,
+        send: impl FnOnce(&Base, &mut PieceWriter) -> io::Result<()>,
     ) -> io::Result<()> {
         let spare = self.spare.lock().take().map(|(image, _)| image);
         let base = self.donor.cut(session, spare).map_err(io::Error::other)?;
-        outlet.announce_cut(base.image.memory().len());
-        let sent = send(&base, outlet);
+        output.announce_cut(base.image.memory().len());
+        let sent = send(&base, output);
         // Freed once the lock has been let go.
         let _older = self.spare.lock().replace((base.image, Instant::now() + SPARE_LIFE));
         sent
@@ -68,15 +68,15 @@ impl DonorData {
     }
 }
 
-fn send_bundle(bundles: &Bundles, hash: [u8; 32], outlet: &mut Outlet) -> io::Result<()> {
+fn send_bundle(bundles: &Bundles, hash: [u8; 32], output: &mut PieceWriter) -> io::Result<()> {
     let bundle = bundles.get(&hash)?.ok_or_else(|| io::Error::other("it does not have the bundle"))?;
-    outlet.announce_cut(bundle.len());
-    outlet.write_all(&bundle)
+    output.announce_cut(bundle.len());
+    output.write_all(&bundle)
 }
 
-pub(crate) fn receive_bundle(inlet: Inlet, hash: [u8; 32], bundles: &Bundles) -> io::Result<Bytes> {
+pub(crate) fn receive_bundle(input: PieceReader, hash: [u8; 32], bundles: &Bundles) -> io::Result<Bytes> {
     let mut bundle = Vec::new();
-    inlet.take(MAX_BUNDLE_BYTES as u64).read_to_end(&mut bundle)?;
+    input.take(MAX_BUNDLE_BYTES as u64).read_to_end(&mut bundle)?;
     if blake3::hash(&bundle) != hash {
         return Err(invalid("the bundle that arrived does not match its hash"));
     }
@@ -84,9 +84,9 @@ pub(crate) fn receive_bundle(inlet: Inlet, hash: [u8; 32], bundles: &Bundles) ->
     Ok(bundle.into())
 }
 
-fn send_base(session: SessionId, base: &Base, outlet: &mut Outlet) -> io::Result<()> {
-    let (progress, len) = (outlet.progress.clone(), base.image.memory().len());
-    let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
+fn send_base(session: SessionId, base: &Base, output: &mut PieceWriter) -> io::Result<()> {
+    let (progress, len) = (output.progress.clone(), base.image.memory().len());
+    let mut writer = BaseWriter::begin(output, &base.preamble(session))?;
     for start in (0..len).step_by(CHUNK) {
         let end = len.min(start + CHUNK);
         writer.chunk(start / CHUNK, &base.image.memory()[start..end])?;
@@ -96,20 +96,20 @@ fn send_base(session: SessionId, base: &Base, outlet: &mut Outlet) -> io::Result
 }
 
 pub(crate) fn receive_base(
-    mut inlet: Inlet,
+    mut input: PieceReader,
     session: SessionId,
     bases: &Bases,
-    reception: &Reception,
+    state: &FetchState,
 ) -> Result<Fetched, Error> {
     // A fetch that is refused, or still waiting its turn, has no file.
-    inlet.fill()?;
-    let arrival = bases.receive(inlet, reception.haste.clone())?;
-    let preamble = arrival.preamble();
+    input.fill()?;
+    let incoming_base = bases.receive(input, state.urgency.clone())?;
+    let preamble = incoming_base.preamble();
     check_session(preamble, session)?;
     let position = preamble.position;
-    let mut kept = reception.keep.load(Relaxed).then(|| Base::blank(preamble)).transpose()?;
-    let verified = arrival.finish(kept.as_mut().map(|base| base.image.memory_mut()))?;
-    if reception.cancelled.load(Relaxed) {
+    let mut kept = state.keep.load(Relaxed).then(|| Base::blank(preamble)).transpose()?;
+    let verified = incoming_base.finish(kept.as_mut().map(|base| base.image.memory_mut()))?;
+    if state.cancelled.load(Relaxed) {
         return Err(Error::Cancelled);
     }
     verified.publish()?;
@@ -119,12 +119,17 @@ pub(crate) fn receive_base(
 /// A delta sync's stream is a seed, a base that has only the pages that differ, and a hash of the whole
 /// memory. Page hashes are short and unkeyed, so an app's input could make two collide. The whole
 /// hash then fails, because nobody knew its seed.
-fn send_delta_sync(session: SessionId, base: &Base, theirs: &[u8], outlet: &mut Outlet) -> io::Result<()> {
+fn send_delta_sync(
+    session: SessionId,
+    base: &Base,
+    theirs: &[u8],
+    output: &mut PieceWriter,
+) -> io::Result<()> {
     let (theirs, _) = theirs.as_chunks();
     let seed: u64 = rand::random();
-    outlet.write_all(&seed.to_le_bytes())?;
+    output.write_all(&seed.to_le_bytes())?;
     let mut whole = Xxh3::with_seed(seed);
-    let mut writer = BaseWriter::begin(outlet, &base.preamble(session))?;
+    let mut writer = BaseWriter::begin(output, &base.preamble(session))?;
     for (number, chunk) in base.image.memory().chunks(CHUNK).enumerate() {
         writer.pages(number, chunk, |page, bytes| match theirs.get(page) {
             Some(hash) => *hash != page_hash(bytes).to_le_bytes(),
@@ -137,13 +142,13 @@ fn send_delta_sync(session: SessionId, base: &Base, theirs: &[u8], outlet: &mut 
 }
 
 pub(crate) fn receive_delta_sync(
-    mut inlet: Inlet,
+    mut input: PieceReader,
     session: SessionId,
     image: &mut Image,
 ) -> Result<(Position, Bytes), DeltaSyncError> {
     let failure = |spoiled| move |cause: io::Error| DeltaSyncError { cause: cause.into(), spoiled };
-    let seed = u64::from_le_bytes(take(&mut inlet).map_err(failure(false))?);
-    let reader = BaseReader::begin(inlet).map_err(failure(false))?;
+    let seed = u64::from_le_bytes(take(&mut input).map_err(failure(false))?);
+    let reader = BaseReader::begin(input).map_err(failure(false))?;
     let preamble = reader.preamble().clone();
     check_session(&preamble, session).map_err(failure(false))?;
 
@@ -171,9 +176,9 @@ fn check_session(preamble: &Preamble, wanted: SessionId) -> io::Result<()> {
     Ok(())
 }
 
-fn take<const N: usize>(inlet: &mut Inlet) -> io::Result<[u8; N]> {
+fn take<const N: usize>(input: &mut PieceReader) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
-    inlet.read_exact(&mut bytes).map(|()| bytes)
+    input.read_exact(&mut bytes).map(|()| bytes)
 }
 
 fn invalid(what: &str) -> io::Error {

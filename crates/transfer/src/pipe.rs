@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use statite_net::Waker;
-use statite_store::Haste;
+use statite_store::Urgency;
 use statite_sys::give_way;
 
 use crate::Error;
@@ -33,23 +33,23 @@ pub enum Packed {
 
 /// What a donor's worker lets the pump see.
 #[derive(Default)]
-pub(crate) struct Progress {
+pub(crate) struct PackProgress {
     pub has_cut: AtomicBool,
     /// The size of the cut, and the part of it that is not packed yet.
     pub held: AtomicU64,
     pub remaining: AtomicU64,
 }
 
-pub(crate) struct Outlet {
+pub(crate) struct PieceWriter {
     id: TransferId,
     pieces: Sender<Packed>,
     waker: Waker,
     piece: Vec<u8>,
     offset: u64,
-    pub progress: Arc<Progress>,
+    pub progress: Arc<PackProgress>,
 }
 
-impl Outlet {
+impl PieceWriter {
     pub fn new(id: TransferId, waker: Waker) -> (Self, Receiver<Packed>) {
         let (pieces, packed) = crossbeam_channel::bounded(READY_PIECES);
         (Self { id, pieces, waker, piece: Vec::new(), offset: 0, progress: Arc::default() }, packed)
@@ -66,7 +66,7 @@ impl Outlet {
         // If this fails, the pump has already dropped the shipment.
         let _ = match outcome {
             Ok(()) => self.send_piece(true),
-            Err(error) => self.hand_over(Packed::Failed(error.to_string())),
+            Err(error) => self.enqueue(Packed::Failed(error.to_string())),
         };
         // Even then it must wake, to learn of the spare image that was left.
         self.waker.wake();
@@ -79,10 +79,10 @@ impl Outlet {
         let message = [&head[..], &self.piece].concat().into();
         self.offset += self.piece.len() as u64;
         self.piece.clear();
-        self.hand_over(Packed::Piece { message, end: self.offset, last })
+        self.enqueue(Packed::Piece { message, end: self.offset, last })
     }
 
-    fn hand_over(&self, packed: Packed) -> io::Result<()> {
+    fn enqueue(&self, packed: Packed) -> io::Result<()> {
         self.pieces.send(packed).map_err(|_| io::Error::other(Error::Cancelled))?;
         // With a piece ahead of this one, the pump is waiting for its own clock and not for us.
         if self.pieces.len() <= 1 {
@@ -92,7 +92,7 @@ impl Outlet {
     }
 }
 
-impl Write for Outlet {
+impl Write for PieceWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.piece.len() == PIECE {
             self.send_piece(false)?;
@@ -109,31 +109,31 @@ impl Write for Outlet {
 
 /// What a receiver's worker, the pump and the host share about one fetch.
 #[derive(Default)]
-pub(crate) struct Reception {
+pub(crate) struct FetchState {
     pub consumed: AtomicU64,
     pub bytes_left: Mutex<Option<u64>>,
     pub keep: AtomicBool,
     pub vital: AtomicBool,
     /// Pressed once the fetch is down to its slack.
-    pub haste: Haste,
+    pub urgency: Urgency,
     pub cancelled: AtomicBool,
 }
 
 /// An empty piece is the end of the stream.
 pub(crate) type Arrived = Result<Bytes, Error>;
 
-pub(crate) struct Inlet {
+pub(crate) struct PieceReader {
     pieces: Receiver<Arrived>,
     piece: Bytes,
-    reception: Arc<Reception>,
+    state: Arc<FetchState>,
     waker: Waker,
 }
 
-impl Inlet {
+impl PieceReader {
     /// The pump bounds the channel, by failing a donor that overruns its window.
-    pub fn new(reception: Arc<Reception>, waker: Waker) -> (Sender<Arrived>, Self) {
+    pub fn new(state: Arc<FetchState>, waker: Waker) -> (Sender<Arrived>, Self) {
         let (sender, pieces) = crossbeam_channel::unbounded();
-        (sender, Self { pieces, piece: Bytes::new(), reception, waker })
+        (sender, Self { pieces, piece: Bytes::new(), state, waker })
     }
 
     /// Waits until there is something to read.
@@ -142,16 +142,16 @@ impl Inlet {
             give_way();
             self.piece = self.pieces.recv().unwrap_or(Err(Error::Cancelled))?;
             let len = self.piece.len() as u64;
-            let before = self.reception.consumed.fetch_add(len, Relaxed);
+            let before = self.state.consumed.fetch_add(len, Relaxed);
             if before / CREDIT_STEP != (before + len) / CREDIT_STEP {
                 self.waker.wake();
             }
         }
-        if self.reception.cancelled.load(Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
+        if self.state.cancelled.load(Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
     }
 }
 
-impl Read for Inlet {
+impl Read for PieceReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.fill().map_err(io::Error::other)?;
         let len = buffer.len().min(self.piece.len());

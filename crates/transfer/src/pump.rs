@@ -60,7 +60,7 @@ impl Pump {
                 }
             }
             let next = [
-                self.fetches.tend(&mut self.endpoint, now),
+                self.fetches.poll(&mut self.endpoint, now),
                 self.shipments
                     .tend(&mut Socket { endpoint: &mut self.endpoint, donor_data: &self.donor_data }, now),
                 self.donor_data.expire_spare(now),

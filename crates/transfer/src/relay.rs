@@ -18,12 +18,12 @@ const MOST_WAITING: usize = 512;
 /// The share of a link that pieces may take. Nothing else plans to use it, so the throttle does the rest.
 const LINK_SHARE: f64 = 0.95;
 /// On the wide links before and after a thin one, pieces are spread out to this many times its rate.
-const APPROACH_RATE: u64 = 3;
+const WIDE_LINK_RATE_FACTOR: u64 = 3;
 
 /// Pieces are too far apart on a thin link to carry the probes: a log that joined it would long have been held up.
 const PROBE_INTERVAL: Duration = Duration::from_millis(12);
 
-struct Crossing {
+struct RelayLink {
     path: Path,
     waiting: VecDeque<(Stripe, Bytes)>,
     /// When the next piece may leave.
@@ -33,37 +33,37 @@ struct Crossing {
 
 /// By the host at each link's far end.
 #[derive(Default)]
-pub(crate) struct Forwarder(BTreeMap<HostId, Crossing>);
+pub(crate) struct Relay(BTreeMap<HostId, RelayLink>);
 
-impl Forwarder {
+impl Relay {
     /// Takes a piece that is not for this host, from its donor or from the host before.
     pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
         let (me, (near, far)) = (transport.host(), stripe.link);
         if me == near {
             let new =
-                || Crossing { path: Path::new(far, now), waiting: VecDeque::new(), due: now, probe_at: now };
+                || RelayLink { path: Path::new(far, now), waiting: VecDeque::new(), due: now, probe_at: now };
             let waiting = &mut self.0.entry(far).or_insert_with(new).waiting;
             waiting.extend((waiting.len() < MOST_WAITING).then_some((stripe, piece)));
         } else {
             let next = if me == far { stripe.receiver } else { near };
-            transport.set_rate(next, stripe.bytes_per_second.saturating_mul(APPROACH_RATE));
+            transport.set_rate(next, stripe.bytes_per_second.saturating_mul(WIDE_LINK_RATE_FACTOR));
             transport.send_stripe(next, stripe, piece);
         }
     }
 
     pub fn on_echo(&mut self, from: HostId, probe: u64, now: Instant) {
-        self.0.get_mut(&from).into_iter().for_each(|crossing| crossing.path.echoed(probe, now));
+        self.0.get_mut(&from).into_iter().for_each(|link| link.path.echoed(probe, now));
     }
 
     /// Sends the pieces that are due, and says when to come back.
-    pub fn tend(&mut self, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
-        self.0.retain(|_, crossing| !crossing.waiting.is_empty() || !crossing.path.is_stale(now));
-        let busy = self.0.iter_mut().filter(|(_, crossing)| !crossing.waiting.is_empty());
-        busy.filter_map(|(&far, crossing)| crossing.send(far, transport, now)).min()
+    pub fn poll(&mut self, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
+        self.0.retain(|_, link| !link.waiting.is_empty() || !link.path.is_stale(now));
+        let busy = self.0.iter_mut().filter(|(_, link)| !link.waiting.is_empty());
+        busy.filter_map(|(&far, link)| link.send(far, transport, now)).min()
     }
 }
 
-impl Crossing {
+impl RelayLink {
     fn send(&mut self, far: HostId, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
         let unknown_rate = self.waiting.front()?.0.bytes_per_second;
         self.path.refresh(|| transport.route(far).unwrap_or_default(), LINK_SHARE, unknown_rate, now);

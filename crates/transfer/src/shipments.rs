@@ -14,7 +14,7 @@ use statite_sky::Link;
 use crate::Settings;
 use crate::path::Path;
 use crate::pipe::Packed;
-use crate::relay::Forwarder;
+use crate::relay::Relay;
 use crate::schedule::{self, Demand};
 use crate::stripes::Stripes;
 use crate::transport::{CATCH_UP, MAX_QUEUED, Transport, Worker};
@@ -150,12 +150,7 @@ impl<W: Worker> Shipment<W> {
     }
 
     /// The same for a striped shipment, which goes on until every piece has arrived.
-    fn send_stripes(
-        &mut self,
-        forwarder: &mut Forwarder,
-        transport: &mut impl Transport,
-        now: Instant,
-    ) -> bool {
+    fn send_stripes(&mut self, relay: &mut Relay, transport: &mut impl Transport, now: Instant) -> bool {
         let (whole, left) = (self.deadline - self.began, self.deadline - now);
         let is_behind = whole.mul_f64(self.remaining() as f64 / self.size.max(1) as f64) > left;
         let (Some(stripes), Some(worker)) = (&mut self.stripes, &mut self.worker) else { return true };
@@ -172,11 +167,11 @@ impl<W: Worker> Shipment<W> {
             self.sent = self.sent.max(piece.end);
             let (id, number, donor, receiver) = (self.id, piece.number, transport.host(), self.to);
             let stripe = Stripe { id, number, donor, receiver, link, bytes_per_second, is_behind };
-            forwarder.pass_on(stripe, piece.message, transport, now);
+            relay.pass_on(stripe, piece.message, transport, now);
         }
-        let goes_on = failure.is_none() && !stripes.is_complete();
+        let continues = failure.is_none() && !stripes.is_complete();
         failure.into_iter().for_each(|why| self.refuse(why, transport));
-        goes_on
+        continues
     }
 }
 
@@ -194,18 +189,12 @@ pub struct Shipments<W> {
     /// In order of [`Shipment::rank`].
     queue: Vec<Shipment<W>>,
     paths: BTreeMap<HostId, Path>,
-    forwarder: Forwarder,
+    relay: Relay,
 }
 
 impl<W: Worker> Shipments<W> {
     pub fn new(settings: Settings, unknown_rate: u64) -> Self {
-        Self {
-            settings,
-            unknown_rate,
-            queue: Vec::new(),
-            paths: BTreeMap::new(),
-            forwarder: Forwarder::default(),
-        }
+        Self { settings, unknown_rate, queue: Vec::new(), paths: BTreeMap::new(), relay: Relay::default() }
     }
 
     pub fn handle(
@@ -254,7 +243,7 @@ impl<W: Worker> Shipments<W> {
                     stripes.on_arrived(number, link, now);
                 }
             }
-            ToDonor::LinkEcho(probe) => self.forwarder.on_echo(to, probe, now),
+            ToDonor::LinkEcho(probe) => self.relay.on_echo(to, probe, now),
             ToDonor::Cancel(id) => self.queue.retain(|s| (s.to, s.id) != (to, id)),
             ToDonor::Echo(probe) => self.paths.get_mut(&to).map_or((), |path| path.echoed(probe, now)),
         }
@@ -262,7 +251,7 @@ impl<W: Worker> Shipments<W> {
 
     /// Takes a piece that is on its way to another host.
     pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
-        self.forwarder.pass_on(stripe, piece, transport, now);
+        self.relay.pass_on(stripe, piece, transport, now);
     }
 
     /// Does all that is due, and says when to come back.
@@ -270,13 +259,13 @@ impl<W: Worker> Shipments<W> {
         self.queue.retain(|shipment| now < shipment.heard + SILENCE);
         self.queue.sort_by_key(|shipment| shipment.rank(now));
         loop {
-            self.survey(transport, now);
+            self.refresh_paths(transport, now);
             self.admit(transport, now);
             self.plan(transport);
             let before = self.queue.len();
             self.queue.retain_mut(|shipment| {
                 if shipment.stripes.is_some() {
-                    return shipment.send_stripes(&mut self.forwarder, transport, now);
+                    return shipment.send_stripes(&mut self.relay, transport, now);
                 }
                 let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
                 shipment.send(path, transport, now)
@@ -287,7 +276,7 @@ impl<W: Worker> Shipments<W> {
             }
         }
         // The receiver's pulses bring a striped shipment back often enough to send overdue pieces again.
-        let forwarded = self.forwarder.tend(transport, now);
+        let relayed = self.relay.poll(transport, now);
         let pieces = self.queue.iter().filter(|shipment| shipment.stripes.is_none()).filter_map(|shipment| {
             match shipment.next_piece()? {
                 due if due > now => Some(due),
@@ -296,11 +285,11 @@ impl<W: Worker> Shipments<W> {
                 _ => None,
             }
         });
-        pieces.chain(forwarded).chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+        pieces.chain(relayed).chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
     }
 
     /// Brings the path to each receiver up to date, with the rate that its shipments need.
-    fn survey(&mut self, transport: &impl Transport, now: Instant) {
+    fn refresh_paths(&mut self, transport: &impl Transport, now: Instant) {
         self.paths.retain(|_, path| !path.is_stale(now));
         for &Shipment { to, .. } in &self.queue {
             let route = || transport.route(to).unwrap_or_default();
@@ -329,13 +318,13 @@ impl<W: Worker> Shipments<W> {
     /// Starts workers in order, for as long as there is room for their cuts.
     fn admit(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) {
         while let Some(at) = self.next_to_cut() {
-            let stretch = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
+            let factor = if self.queue[at].deadline <= now + URGENT { 2 } else { 1 };
             let workers = self.queue.iter().filter(|shipment| shipment.worker.is_some()).count();
             let cutting = self.queue.iter().filter(|shipment| shipment.is_cutting()).count();
             let held: u64 = self.queue.iter().map(Shipment::held).sum();
-            if workers >= stretch * MAX_WORKERS
-                || cutting >= stretch * MAX_CUTTING
-                || held / stretch as u64 > self.settings.cut_memory_bytes
+            if workers >= factor * MAX_WORKERS
+                || cutting >= factor * MAX_CUTTING
+                || held / factor as u64 > self.settings.cut_memory_bytes
             {
                 return;
             }

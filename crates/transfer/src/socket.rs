@@ -11,7 +11,7 @@ use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 
 use crate::payload::DonorData;
-use crate::pipe::{Outlet, Packed, Progress};
+use crate::pipe::{PackProgress, Packed, PieceWriter};
 use crate::schedule::deadline;
 use crate::threads::spawn;
 use crate::transport::{Transport, Worker};
@@ -25,7 +25,7 @@ pub(crate) struct Socket<'a> {
 /// The pump's end of a thread that packs.
 pub(crate) struct Packer {
     packed: Receiver<Packed>,
-    progress: Arc<Progress>,
+    progress: Arc<PackProgress>,
 }
 
 impl Transport for Socket<'_> {
@@ -52,11 +52,11 @@ impl Transport for Socket<'_> {
     }
 
     fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Packer, String> {
-        let (mut outlet, packed) = Outlet::new(id, self.endpoint.waker());
-        let (donor_data, progress) = (self.donor_data.clone(), outlet.progress.clone());
+        let (mut output, packed) = PieceWriter::new(id, self.endpoint.waker());
+        let (donor_data, progress) = (self.donor_data.clone(), output.progress.clone());
         let work = move || {
-            let outcome = donor_data.send(want, &hashes, &mut outlet);
-            outlet.close(outcome);
+            let outcome = donor_data.send(want, &hashes, &mut output);
+            output.close(outcome);
         };
         spawn("transfer-send", work).map_err(|error| format!("it cannot start a thread: {error}"))?;
         Ok(Packer { packed, progress })

@@ -1,6 +1,6 @@
 //! A donor's side of a transfer that is striped over parallel thin links.
 //!
-//! Each piece goes to the host at the near end of one link, whose [`Forwarder`](crate::relay::Forwarder) paces it
+//! Each piece goes to the host at the near end of one link, whose [`Relay`](crate::relay::Relay) paces it
 //! across. The donor keeps a few pieces in flight over each link, so each carries what it has room for. It holds a piece
 //! until the receiver says that it has arrived, since any host on the way may be lost.
 
@@ -15,13 +15,13 @@ use crate::wire::PIECE;
 /// Beyond those that a link holds in a round trip: one being sent, and two to cover a late thread.
 const SPARE_PIECES: usize = 3;
 /// What the way to a link and back from the receiver is taken to add to the link's own round trip.
-const APPROACH: Duration = Duration::from_millis(30);
+const DETOUR_TIME: Duration = Duration::from_millis(30);
 /// A piece is sent again over another link once it has taken this many times as long as that link's pieces do.
 const OVERDUE: u32 = 3;
 /// While there are new pieces to send, it must also be this old, since a copy takes room from them.
 const LONG_OVERDUE: Duration = Duration::from_secs(2);
 /// A piece stops counting against its link after this, in case only word of its arrival was lost.
-const FORGOTTEN: Duration = Duration::from_secs(10);
+const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Piece {
@@ -31,7 +31,7 @@ pub(crate) struct Piece {
     pub end: u64,
 }
 
-struct Lane {
+struct LinkState {
     link: LinkId,
     bytes_per_second: u64,
     window: usize,
@@ -41,9 +41,9 @@ struct Lane {
     latency: Option<Duration>,
 }
 
-impl Lane {
+impl LinkState {
     fn new(link: &Link) -> Self {
-        let held = link.bytes_per_second() * (2 * link.delay + APPROACH).as_secs_f64();
+        let held = link.bytes_per_second() * (2 * link.delay + DETOUR_TIME).as_secs_f64();
         Self {
             link: link.id(),
             bytes_per_second: link.bytes_per_second() as u64,
@@ -55,7 +55,7 @@ impl Lane {
 }
 
 pub(crate) struct Stripes {
-    lanes: Vec<Lane>,
+    links: Vec<LinkState>,
     /// The ordinary route, as a link from the donor to the receiver. It is added to the lanes if none of them works.
     fallback: Option<Link>,
     /// With when each last left.
@@ -69,7 +69,7 @@ pub(crate) struct Stripes {
 impl Stripes {
     pub fn new(links: &[Link], fallback: Link, now: Instant) -> Self {
         Self {
-            lanes: links.iter().map(Lane::new).collect(),
+            links: links.iter().map(LinkState::new).collect(),
             fallback: Some(fallback),
             unconfirmed: BTreeMap::new(),
             pieces: 0,
@@ -81,9 +81,9 @@ impl Stripes {
     pub fn on_arrived(&mut self, number: u64, link: LinkId, now: Instant) {
         self.unconfirmed.remove(&number);
         self.advanced = now;
-        for lane in self.lanes.iter_mut().filter(|lane| lane.link == link) {
-            if let Some(place) = lane.in_flight.iter().position(|&(other, _)| other == number) {
-                lane.latency = Some(now - lane.in_flight.remove(place).1);
+        for state in self.links.iter_mut().filter(|state| state.link == link) {
+            if let Some(place) = state.in_flight.iter().position(|&(other, _)| other == number) {
+                state.latency = Some(now - state.in_flight.remove(place).1);
             }
         }
     }
@@ -102,17 +102,22 @@ impl Stripes {
         if self.unconfirmed.is_empty() {
             self.advanced = now;
         } else if let Some(route) = self.fallback.take_if(|_| now > self.advanced + LONG_OVERDUE) {
-            self.lanes.push(Lane { latency: Some(Duration::ZERO), ..Lane::new(&route) });
+            self.links.push(LinkState { latency: Some(Duration::ZERO), ..LinkState::new(&route) });
         }
-        self.lanes.iter_mut().for_each(|lane| lane.in_flight.retain(|&(_, left)| now < left + FORGOTTEN));
-        let open = self.lanes.iter_mut().filter(|lane| lane.in_flight.len() < lane.window);
-        let lane = open.min_by_key(|lane| (lane.in_flight.len(), lane.latency.unwrap_or(Duration::MAX)))?;
+        self.links
+            .iter_mut()
+            .for_each(|state| state.in_flight.retain(|&(_, sent_at)| now < sent_at + IN_FLIGHT_TIMEOUT));
+        let open = self.links.iter_mut().filter(|state| state.in_flight.len() < state.window);
+        let state =
+            open.min_by_key(|state| (state.in_flight.len(), state.latency.unwrap_or(Duration::MAX)))?;
 
         let least = if self.has_sent_all { Duration::ZERO } else { LONG_OVERDUE };
-        let limit = lane.latency.map_or(FORGOTTEN, |latency| (OVERDUE * latency).max(least));
-        let is_elsewhere = |number| lane.in_flight.iter().all(|&(other, _)| other != number);
-        let overdue =
-            self.unconfirmed.values().find(|(piece, left)| now > *left + limit && is_elsewhere(piece.number));
+        let limit = state.latency.map_or(IN_FLIGHT_TIMEOUT, |latency| (OVERDUE * latency).max(least));
+        let is_elsewhere = |number| state.in_flight.iter().all(|&(other, _)| other != number);
+        let overdue = self
+            .unconfirmed
+            .values()
+            .find(|(piece, sent_at)| now > *sent_at + limit && is_elsewhere(piece.number));
         let piece = match overdue {
             Some((piece, _)) => piece.clone(),
             None if self.has_sent_all => return None,
@@ -123,8 +128,8 @@ impl Stripes {
             }
         };
         self.unconfirmed.insert(piece.number, (piece.clone(), now));
-        lane.in_flight.push((piece.number, now));
-        Some((piece, lane.link, lane.bytes_per_second))
+        state.in_flight.push((piece.number, now));
+        Some((piece, state.link, state.bytes_per_second))
     }
 }
 
@@ -153,10 +158,10 @@ mod tests {
             while let Some((piece, (near, _), _)) = stripes.next(now, &mut fresh) {
                 queues[near.0 as usize].push(piece.number);
             }
-            for (lane, queue) in queues.iter_mut().enumerate() {
-                if tenths[lane].is_some_and(|tenths| tick % tenths == 0) && !queue.is_empty() {
-                    stripes.on_arrived(queue.remove(0), link(lane as u32).id(), now);
-                    delivered[lane] += 1;
+            for (state, queue) in queues.iter_mut().enumerate() {
+                if tenths[state].is_some_and(|tenths| tick % tenths == 0) && !queue.is_empty() {
+                    stripes.on_arrived(queue.remove(0), link(state as u32).id(), now);
+                    delivered[state] += 1;
                 }
             }
             if stripes.is_complete() {

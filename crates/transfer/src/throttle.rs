@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 const TOLERATED_QUEUE: f64 = 0.0012;
 /// The same while a deadline is slipping. A session that misses its window waits for seconds, and on
 /// a busy machine or a thin link, late threads and live bursts alone look like the shorter queue.
-const TOLERATED_WHEN_PRESSED: f64 = 0.003;
+const TOLERATED_WHEN_BEHIND: f64 = 0.003;
 /// A quiet machine has this much spread, from jitter and from the queue's own growth.
 const QUIET_SPREAD: f64 = 0.001;
 /// The spread is averaged over about this many rounds.
 const SPREAD_ROUNDS: f64 = 16.0;
 /// The least growth in a round while a deadline is slipping. On a thin link rounds are few.
-const PRESSED_EXTRA_GROWTH: f64 = 0.02;
+const EXTRA_GROWTH_WHEN_BEHIND: f64 = 0.02;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
 /// thread or a burst does not.
 const PROBES_PER_ROUND: u32 = 3;
@@ -33,17 +33,17 @@ const BASELINE_LIFE: Duration = Duration::from_secs(5);
 const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
 /// The same while a deadline is slipping. On a host that is short of cores, every probe is late.
-const LEAST_SHARE_WHEN_PRESSED: f64 = 0.04;
+const LEAST_SHARE_WHEN_BEHIND: f64 = 0.04;
 
 pub(crate) struct Throttle {
     /// Whether the present share is too little for the deadlines of what waits to be sent.
-    pub pressed: bool,
+    pub is_behind: bool,
     /// The sender always has something to send, so it is using its share even in a round that sees no piece leave.
     pub is_backlogged: bool,
     /// The share of the path's capacity that may be used.
     share: f64,
     /// The share at which the queue is expected back, and the rounds spent above it without one.
-    suspect: f64,
+    congested_share: f64,
     rounds_beyond: u32,
     last_queue: f64,
     /// How much the delays within a round differ, as a moving average. A standing queue delays them all alike.
@@ -74,10 +74,10 @@ impl Throttle {
     pub fn new(now: Instant) -> Self {
         let baselines = [f64::INFINITY; 2];
         Self {
-            pressed: false,
+            is_behind: false,
             is_backlogged: false,
             share: FIRST_SHARE,
-            suspect: 0.0,
+            congested_share: 0.0,
             rounds_beyond: u32::MAX,
             last_queue: 0.0,
             spread: 0.0,
@@ -96,10 +96,10 @@ impl Throttle {
         self.round.busy += seconds;
     }
 
-    /// Takes in the echo of a probe. `light` is the round trip of an empty path.
-    pub fn observe(&mut self, sent: Instant, now: Instant, light: Duration) {
+    /// Takes in the echo of a probe. `base_round_trip` is the round trip of an empty path.
+    pub fn observe(&mut self, sent: Instant, now: Instant, base_round_trip: Duration) {
         let round_trip = now.saturating_duration_since(sent).as_secs_f64();
-        let delay = round_trip - light.as_secs_f64();
+        let delay = round_trip - base_round_trip.as_secs_f64();
         if now >= self.period_began + BASELINE_LIFE {
             (self.baselines, self.period_began) = ([f64::INFINITY, self.baselines[0]], now);
         }
@@ -117,10 +117,10 @@ impl Throttle {
         self.spread += (self.round.most_delay - self.round.least_delay - self.spread) / SPREAD_ROUNDS;
         // On a busy machine even the quickest probe of a round is often late. While a deadline is slipping, as much delay
         // as the usual spread is put down to that: live traffic there is already as late.
-        let noise = if self.pressed { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
+        let noise = if self.is_behind { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]) - noise;
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
-        if queue > if self.pressed { TOLERATED_WHEN_PRESSED } else { TOLERATED_QUEUE } {
+        if queue > if self.is_behind { TOLERATED_WHEN_BEHIND } else { TOLERATED_QUEUE } {
             self.back_off(queue, round_trip, if self.is_backlogged { self.share } else { used });
         } else if used >= 0.75 * self.share {
             // A share that is not being used has not been tested, so it does not grow.
@@ -137,23 +137,26 @@ impl Throttle {
         }
         // Enough to drain the queue in about two round trips.
         let kept = (1.0 - queue / (2.0 * round_trip)).clamp(0.5, LEAST_BACK_OFF);
-        (self.suspect, self.rounds_beyond) = (self.share.min(used), 0);
-        self.share =
-            (self.suspect * kept).max(if self.pressed { LEAST_SHARE_WHEN_PRESSED } else { LEAST_SHARE });
+        (self.congested_share, self.rounds_beyond) = (self.share.min(used), 0);
+        self.share = (self.congested_share * kept).max(if self.is_behind {
+            LEAST_SHARE_WHEN_BEHIND
+        } else {
+            LEAST_SHARE
+        });
     }
 
     fn advance(&mut self) {
-        self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.suspect).into());
+        self.rounds_beyond = self.rounds_beyond.saturating_add((self.share >= self.congested_share).into());
         let extra_growth = f64::from(self.rounds_beyond.saturating_sub(CAUTIOUS_ROUNDS)) * 0.005;
-        let extra_growth = if self.pressed && self.last_queue < TOLERATED_QUEUE {
-            extra_growth.max(PRESSED_EXTRA_GROWTH)
+        let extra_growth = if self.is_behind && self.last_queue < TOLERATED_QUEUE {
+            extra_growth.max(EXTRA_GROWTH_WHEN_BEHIND)
         } else {
             extra_growth
         };
         // The part that is the same for everybody is what evens out the senders' shares.
-        let crept = self.share * (1.01 + extra_growth.min(MOST_EXTRA_GROWTH)) + 0.001;
-        let regained = (0.85 * self.suspect - self.share).max(0.0) / 4.0;
-        self.share = (crept + regained).min(1.0);
+        let grown = self.share * (1.01 + extra_growth.min(MOST_EXTRA_GROWTH)) + 0.001;
+        let regained = (0.85 * self.congested_share - self.share).max(0.0) / 4.0;
+        self.share = (grown + regained).min(1.0);
     }
 }
 
@@ -166,21 +169,22 @@ mod tests {
 
     /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
     /// link's use and its longest queue in seconds, over the last eight.
-    fn share_a_link(senders: usize, pressed: bool, noise: impl Fn(u32) -> f64) -> (f64, f64) {
-        let (start, light, step) = (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
+    fn share_a_link(senders: usize, is_behind: bool, noise: impl Fn(u32) -> f64) -> (f64, f64) {
+        let (start, base_round_trip, step) =
+            (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
         let mut throttles: Vec<_> =
-            (0..senders).map(|_| Throttle { pressed, ..Throttle::new(start) }).collect();
+            (0..senders).map(|_| Throttle { is_behind, ..Throttle::new(start) }).collect();
         let (mut queue, mut echoes, mut carried, mut longest) = (0.0_f64, Vec::new(), 0.0, 0.0_f64);
         for tick in 0..10_000 {
             let now = start + step * tick;
             let offered: f64 = throttles.iter().map(|throttle| 0.8 * throttle.share()).sum();
             throttles.iter_mut().for_each(|t| t.spend(t.share() * step.as_secs_f64()));
             if tick % 3 == 0 {
-                echoes.push((now, now + light + Duration::from_secs_f64(queue + noise(tick / 3))));
+                echoes.push((now, now + base_round_trip + Duration::from_secs_f64(queue + noise(tick / 3))));
             }
             queue = (queue + (offered - 1.0) * step.as_secs_f64()).clamp(0.0, BUFFER);
             for (sent, back) in echoes.extract_if(.., |(_, back)| *back <= now) {
-                throttles.iter_mut().for_each(|t| t.observe(sent, back, light));
+                throttles.iter_mut().for_each(|t| t.observe(sent, back, base_round_trip));
             }
             if tick >= 2_000 {
                 carried += if queue > 0.0 { 1.0 } else { offered };
@@ -199,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn senders_that_are_pressed_still_keep_the_queue_under_half_full() {
+    fn senders_that_are_behind_still_keep_the_queue_under_half_full() {
         for senders in [2, 5, 16] {
             let (used, longest) = share_a_link(senders, true, |_| 0.0);
             assert!(used > 0.85 && longest < BUFFER / 2.0, "{senders} senders: {used}, {longest}");
@@ -207,13 +211,13 @@ mod tests {
     }
 
     #[test]
-    fn spells_of_late_probes_do_not_starve_a_sender_that_is_pressed() {
+    fn spells_of_late_probes_do_not_starve_a_sender_that_is_behind() {
         let (used, _) = share_a_link(1, true, |probe| if probe % 40 < 10 { 0.0025 } else { 0.0 });
         assert!(used > 0.75, "{used}");
     }
 
     #[test]
-    fn a_busy_machine_does_not_starve_a_sender_that_is_pressed() {
+    fn a_busy_machine_does_not_starve_a_sender_that_is_behind() {
         for mean in [0.001, 0.003, 0.007, 0.015] {
             // Exponential delays, each of which holds up two probes in a row.
             let uniform = |probe: u32| {

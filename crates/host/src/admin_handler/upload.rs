@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::Mutex;
 use statite_protocol::{Position, SessionId};
-use statite_store::{Bases, Haste};
+use statite_store::{Bases, Urgency};
 
 use crate::threads::Spawner;
 
@@ -84,11 +84,12 @@ impl Upload {
 
 fn store(bases: &Bases, session: SessionId, incoming: Receiver<Bytes>) -> io::Result<()> {
     let mut parts = Parts { incoming, current: Bytes::new() };
-    let arrival = bases.receive(&mut parts, Haste::default())?;
-    if (arrival.preamble().session, arrival.preamble().position) != (session, Position::RESTORED) {
+    let incoming_base = bases.receive(&mut parts, Urgency::default())?;
+    if (incoming_base.preamble().session, incoming_base.preamble().position) != (session, Position::RESTORED)
+    {
         return Err(io::Error::new(ErrorKind::InvalidData, "it is not the first base of that session"));
     }
-    let verified = arrival.finish(None)?;
+    let verified = incoming_base.finish(None)?;
     match parts.read(&mut [0])? {
         0 => verified.publish(),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "more bytes follow its end")),

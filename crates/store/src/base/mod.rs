@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use statite_protocol::{Index, Position, SessionId, Term};
 
-use crate::disk::{Disk, Draft, FilePool, FileReader, Haste, WritePacer};
+use crate::disk::{Disk, Draft, FilePool, FileReader, Urgency, WritePacer};
 pub use format::{BaseReader, BaseWriter, CHUNK, PAGE, Preamble};
 
 #[derive(Clone)]
@@ -42,7 +42,7 @@ impl Bases {
     /// Stores a base that was cut on this host. It is durable when this returns.
     pub fn save(&self, preamble: &Preamble, memory: &[u8]) -> io::Result<()> {
         assert_eq!(memory.len() as u64, preamble.memory_len);
-        let mut writer = BaseWriter::begin(self.draft(preamble, Haste::default())?, preamble)?;
+        let mut writer = BaseWriter::begin(self.draft(preamble, Urgency::default())?, preamble)?;
         for (number, chunk) in memory.chunks(CHUNK).enumerate() {
             writer.chunk(number, chunk)?;
         }
@@ -50,13 +50,13 @@ impl Bases {
     }
 
     /// Begins to receive a base from another host. It is stored as it arrives, without recoding.
-    pub fn receive<R: Read>(&self, input: R, haste: Haste) -> io::Result<Arrival<R>> {
+    pub fn receive<R: Read>(&self, input: R, urgency: Urgency) -> io::Result<IncomingBase<R>> {
         let reader = BaseReader::begin(Tee { input, copy: Vec::new() })?;
-        let mut draft = self.draft(reader.preamble(), haste)?;
+        let mut draft = self.draft(reader.preamble(), urgency)?;
         let onward = |Tee::<R, Vec<u8>> { input, copy: head }| {
             draft.write_all(&head).map(|()| Tee { input, copy: draft })
         };
-        reader.map_input(onward).map(Arrival)
+        reader.map_input(onward).map(IncomingBase)
     }
 
     /// Reads the preamble. The caller then makes a zeroed memory for [`BaseReader::finish`].
@@ -101,12 +101,12 @@ impl Bases {
         bases.try_for_each(|(_, position)| self.remove(session, position))
     }
 
-    fn draft(&self, preamble: &Preamble, haste: Haste) -> io::Result<BaseDraft> {
+    fn draft(&self, preamble: &Preamble, urgency: Urgency) -> io::Result<BaseDraft> {
         let (disk, pacer) = (&*self.disk, self.pacer.clone());
         let unpacked = preamble.memory_len + (preamble.ledger.len() + preamble.header.len()) as u64;
         let draft = match self.file_pool.take(0..=unpacked + unpacked / 8 + CHUNK as u64) {
-            Some((path, file)) => Draft::over(file, path, pacer, haste),
-            None => Draft::create(disk, &self.directory, pacer, haste)?,
+            Some((path, file)) => Draft::over(file, path, pacer, urgency),
+            None => Draft::create(disk, &self.directory, pacer, urgency)?,
         };
         Ok(BaseDraft { bases: self.clone(), draft, published: false })
     }
@@ -125,9 +125,9 @@ fn parse_name(path: &Path) -> Option<(SessionId, Position)> {
 }
 
 /// A base that is being received. Dropping it leaves no base on the disk.
-pub struct Arrival<R>(BaseReader<Tee<R, BaseDraft>>);
+pub struct IncomingBase<R>(BaseReader<Tee<R, BaseDraft>>);
 
-impl<R: Read> Arrival<R> {
+impl<R: Read> IncomingBase<R> {
     pub fn preamble(&self) -> &Preamble {
         self.0.preamble()
     }

@@ -16,7 +16,7 @@ pub use file_pool::FilePool;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
-pub use stream::{FileReader, Haste};
+pub use stream::{FileReader, Urgency};
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).

@@ -72,10 +72,10 @@ impl WritePacer {
         }
     }
 
-    fn in_turn<T>(&self, haste: &Haste, bytes: usize, piece: impl FnOnce() -> T) -> T {
+    fn in_turn<T>(&self, urgency: &Urgency, bytes: usize, piece: impl FnOnce() -> T) -> T {
         let mut turns = self.turns.lock();
         // It waits only once. Otherwise urgent pieces could starve this one.
-        if !haste.is_urgent()
+        if !urgency.is_urgent()
             && let Some(back_off) = turns.next_unless_urgent.checked_duration_since(Instant::now())
         {
             MutexGuard::unlocked(&mut turns, || std::thread::sleep(back_off));
@@ -97,10 +97,10 @@ impl WritePacer {
 
 /// Whether the writing of a file has become urgent, and so no longer backs off. Clones share one flag.
 #[derive(Clone, Debug, Default)]
-pub struct Haste(Arc<AtomicBool>);
+pub struct Urgency(Arc<AtomicBool>);
 
-impl Haste {
-    pub fn press(&self) {
+impl Urgency {
+    pub fn set_urgent(&self) {
         self.0.store(true, Relaxed);
     }
 
@@ -114,7 +114,7 @@ pub(crate) struct Draft {
     pub path: PathBuf,
     file: Box<dyn File>,
     pacer: WritePacer,
-    haste: Haste,
+    urgency: Urgency,
     piece: Aligned,
     written: u64,
     /// How many pieces have been written since the last sync.
@@ -129,18 +129,23 @@ impl Draft {
         format!("{:016x}.{}", rand::random::<u64>(), Self::EXTENSION)
     }
 
-    pub fn create(disk: &dyn Disk, directory: &Path, pacer: WritePacer, haste: Haste) -> io::Result<Self> {
+    pub fn create(
+        disk: &dyn Disk,
+        directory: &Path,
+        pacer: WritePacer,
+        urgency: Urgency,
+    ) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::over(lock_draft(disk, &path, disk.create(&path)?)?, path, pacer, haste))
+        Ok(Self::over(lock_draft(disk, &path, disk.create(&path)?)?, path, pacer, urgency))
     }
 
     /// Overwrites a file that has a draft's name.
-    pub fn over(file: Box<dyn File>, path: PathBuf, pacer: WritePacer, haste: Haste) -> Self {
+    pub fn over(file: Box<dyn File>, path: PathBuf, pacer: WritePacer, urgency: Urgency) -> Self {
         Self {
             path,
             file,
             pacer,
-            haste,
+            urgency,
             piece: Aligned::default(),
             written: 0,
             unsynced: 0,
@@ -161,7 +166,7 @@ impl Draft {
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        self.pacer.in_turn(&self.haste, self.piece.len(), || {
+        self.pacer.in_turn(&self.urgency, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
             self.unsynced += 1;
             let sync_is_slow =

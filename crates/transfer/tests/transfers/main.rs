@@ -151,7 +151,7 @@ fn a_vital_base_overtakes_those_that_are_later_than_it() {
     let spare = receiver.fetch(session(0), 0, NOW);
     eventually("writing", || disk.used_bytes() > 0);
     let vital = receiver.fetch(session(1), 0, NOW);
-    vital.transfer.insist();
+    vital.transfer.mark_vital();
     vital.end().0.unwrap();
     assert!(spare.outcome.is_empty());
 }
