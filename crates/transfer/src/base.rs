@@ -1,4 +1,4 @@
-//! A base in memory, and its way to and from this host's disk.
+//! A base in memory, and how it is saved to and loaded from this host's disk.
 
 use std::io;
 

@@ -1,4 +1,5 @@
-//! The pump's half of receiving: asks, passes pieces on to the worker, and keeps the donor informed.
+//! The receiving side of the pump: it sends requests and heartbeats to donors, and passes pieces to the workers
+//! in order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,9 +24,9 @@ pub(crate) struct Fetch {
     pieces: Sender<Arrived>,
     state: Arc<FetchState>,
     received: u64,
-    /// Pieces of a striped transfer that came before their turn, by offset, and whether each is the last.
+    /// Pieces of a striped transfer that arrived out of order, by offset, and whether each is the last.
     early: BTreeMap<u64, (Bytes, bool)>,
-    /// What the last pulse said had been consumed.
+    /// The consumed bytes that the last heartbeat reported.
     credited: u64,
     next_heartbeat: Instant,
     asked: Instant,
@@ -88,7 +89,7 @@ impl Fetch {
     }
 
     fn deliver(&self, arrived: Arrived) {
-        // A worker that has gone has also sent a command to cancel.
+        // This fails only if the worker has exited, and then it has also sent a cancel command.
         self.pieces.send(arrived).ok();
     }
 }
@@ -155,14 +156,14 @@ impl Fetches {
         }
     }
 
-    /// A request can be lost with a connection to the donor's former life, and is then repeated. If
-    /// pieces were lost, the next one's offset or the silence will show it.
+    /// Repeats unanswered requests, which may have been sent on a connection from before the donor restarted.
+    /// Lost pieces are detected separately, by the next piece's offset or by the timeout.
     pub fn disconnected(&mut self, donor: HostId, endpoint: &mut Endpoint, now: Instant) {
         let unanswered = self.0.iter().filter(|(_, fetch)| fetch.donor == donor && fetch.heard.is_none());
         unanswered.for_each(|(&id, fetch)| fetch.ask(id, endpoint, now));
     }
 
-    /// Sends the pulses that are due, gives up on the silent, and says when to come back.
+    /// Sends the heartbeats that are due, fails the fetches that have timed out, and returns when to call again.
     pub fn poll(&mut self, endpoint: &mut Endpoint, now: Instant) -> Option<Instant> {
         while let Some((&id, _)) = self.0.iter().find(|(_, fetch)| fetch.timeout_at() <= now) {
             self.fail(id, Error::Lost, endpoint);

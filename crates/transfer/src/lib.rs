@@ -1,10 +1,11 @@
 //! Moves bases, changed pages and bundles between hosts, on a socket and threads of its own.
 //!
-//! The receiver always pulls. One thread, the [`pump`], owns the socket and does nothing slow. On
-//! the donor it runs [`shipments`] in the order and at the rates that the [`schedule`] gives, under
-//! each peer's [`throttle`]; on the receiver it watches over [`fetches`]. Each end of a transfer has
-//! a thread that packs or unpacks the [`cargo`] through a [`pipe`], as if it were a file. Where thin links lie
-//! side by side, a transfer is cut into [`stripes`], which a [`relay`] at each link passes on.
+//! The receiver always pulls. A transfer is called a fetch on the receiver, and a shipment on the donor. One
+//! thread, the [`pump`], runs the socket's event loop and does nothing slow. On the donor it sends
+//! [`shipments`] in the order and at the rates that the [`schedule`] gives, limited by each peer's
+//! [`throttle`]. On the receiver it tracks [`fetches`]. Each end of a transfer has a worker thread that encodes
+//! or decodes the [`payload`] through a [`pipe`], as if it were a file. Where low-bandwidth ("thin") links run
+//! in parallel, a transfer is split into [`stripes`], and a [`relay`] at each link passes its pieces on.
 //!
 //! This crate knows nothing of crews, terms or logs.
 

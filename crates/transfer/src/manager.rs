@@ -47,7 +47,7 @@ impl TransferManager {
         donor: Arc<dyn Donor>,
     ) -> Result<Self, StartError> {
         let link_rate = net.rate;
-        // Page hashes go to a peer that has no throttle.
+        // The default rate applies to page hashes, which no throttle paces, so it is kept low.
         net.rate /= 4;
         let endpoint = Endpoint::bind(net)?;
         let (commands, inbox) = crossbeam_channel::unbounded();
@@ -63,8 +63,8 @@ impl TransferManager {
         self.address
     }
 
-    /// Has `donor` cut a base, and stores it here `within` the given time if the links allow.
-    /// Returns at once. `done` is called exactly once, on a thread of the transfer manager.
+    /// Asks `donor` to cut a base, and stores it here `within` the given time if the links allow. Returns at
+    /// once. `done` is called exactly once, on a thread of the transfer manager.
     pub fn fetch_base(
         &self,
         session: SessionId,
@@ -142,8 +142,8 @@ impl Transfer {
         self.pump.send(Command::Hurry(self.id, deadline(within)));
     }
 
-    /// Says that the session cannot go on without this base. Once late, it then goes before those
-    /// that would only give their sessions a spare copy, however late they are.
+    /// Marks this as a base that the session cannot continue without. Once it is late, it goes before all bases
+    /// that are only for spare copies, however late those are.
     pub fn mark_vital(&self) {
         self.state.vital.store(true, Relaxed);
     }
@@ -153,7 +153,7 @@ impl Transfer {
         *self.state.bytes_left.lock()
     }
 
-    /// Asks for the base in memory too. It is in time until the first bytes arrive.
+    /// Asks for the base in memory too. This takes effect only if it is called before the first bytes arrive.
     pub fn keep(&self) {
         self.state.keep.store(true, Relaxed);
     }
@@ -175,7 +175,7 @@ struct PumpHandle {
 
 impl PumpHandle {
     fn send(&self, command: Command) {
-        // Once the pump has stopped, dropping a command is what fails its transfer.
+        // If the pump has stopped, the command is dropped, which fails its transfer.
         self.commands.send(command).ok();
         self.waker.wake();
     }

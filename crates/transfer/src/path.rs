@@ -1,4 +1,4 @@
-//! A donor's view of the way to one receiver: the links that the sky names, and the queue in them.
+//! A donor's view of the path to one receiver: its links according to the sky, and the queue measured in them.
 
 use std::time::{Duration, Instant};
 
@@ -9,15 +9,15 @@ use crate::schedule::Resource;
 use crate::throttle::Throttle;
 use crate::wire::PIECE;
 
-/// How long a route is believed.
+/// How long a route is cached.
 const ROUTE_LIFE: Duration = Duration::from_millis(100);
 /// A probe goes with every other piece, but within these bounds.
 const LEAST_PROBE_GAP: Duration = Duration::from_millis(2);
 const MOST_PROBE_GAP: Duration = Duration::from_millis(10);
-/// A throttle's findings are kept for this long after the last shipment, for the next round of a delta sync.
+/// A throttle's state is kept for this long after the last shipment, for the next round of a delta sync.
 const KEEP_FOR: Duration = Duration::from_secs(5);
-/// Going slower than this many bytes per second, or than this share of the path, spares the links nothing
-/// that matters. It only keeps a cut in memory, and leaves the receiver more to replay.
+/// Shipments go at least this many bytes per second, and at this share of the path. Going slower barely
+/// relieves the links, but keeps a cut in memory for longer and leaves the receiver more to replay.
 const LEAST_RATE: f64 = 8e6;
 const LEAST_SHARE: f64 = 0.15;
 
@@ -53,8 +53,7 @@ impl Path {
         }
     }
 
-    /// Looks the route up again if it is old. One that names no links is taken for a single link
-    /// of `unknown_rate`.
+    /// Looks the route up again if it is old. A route with no links is treated as a single link of `unknown_rate`.
     pub fn refresh(&mut self, route: impl FnOnce() -> Route, share: f64, unknown_rate: u64, now: Instant) {
         if self.routed.is_some_and(|routed| now < routed + ROUTE_LIFE) {
             return;
@@ -83,7 +82,7 @@ impl Path {
         self.throttle.is_behind = rate > self.allowance();
     }
 
-    /// Has the pace be all that the throttle allows.
+    /// Sets the pace to all that the throttle allows.
     pub fn fill(&mut self, is_behind: bool) {
         (self.needed, self.throttle.is_behind) = (f64::INFINITY, is_behind);
         self.throttle.is_backlogged = true;
@@ -100,14 +99,14 @@ impl Path {
         (1.2 * self.pace()).max(0.3 * self.capacity)
     }
 
-    /// In `at_full_speed`, shipments go as fast as the throttle allows, whatever their deadlines.
+    /// With `at_full_speed`, shipments go as fast as the throttle allows, whatever their deadlines.
     pub fn resources(&self, at_full_speed: bool) -> Vec<(Resource, f64)> {
         let rate = if at_full_speed { self.allowance() } else { self.pace() };
         self.links.iter().copied().chain([(Resource::Peer(self.to), rate)]).collect()
     }
 
-    /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes
-    /// ride with pieces so that they never wake either host by themselves.
+    /// Counts a piece as sent, and returns the number of a probe if one should go with it. Probes are sent with
+    /// pieces, so that they cause no extra wake-up on either host.
     pub fn sent(&mut self, bytes: usize, now: Instant) -> Option<u64> {
         self.spend(bytes);
         self.unprobed_bytes += bytes;

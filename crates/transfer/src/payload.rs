@@ -18,7 +18,8 @@ use crate::pipe::{FetchState, PieceReader, PieceWriter};
 use crate::wire::Want;
 use crate::{Base, DeltaSyncError, Donor, Error, Fetched};
 
-/// Sessions move together, so a cut that has been sent is usually overwritten by another within this.
+/// How long a sent cut's memory is kept for reuse. Sessions are handed over at about the same time, so another
+/// cut usually follows within this.
 const SPARE_LIFE: Duration = Duration::from_secs(5);
 
 /// Where a donor gets what it sends.
@@ -55,7 +56,7 @@ impl DonorData {
         let base = self.donor.cut(session, spare).map_err(io::Error::other)?;
         output.announce_cut(base.image.memory().len());
         let sent = send(&base, output);
-        // Freed once the lock has been let go.
+        // The older image is freed after the lock is released.
         let _older = self.spare.lock().replace((base.image, Instant::now() + SPARE_LIFE));
         sent
     }
@@ -116,9 +117,9 @@ pub(crate) fn receive_base(
     Ok(Fetched { position, kept })
 }
 
-/// A delta sync's stream is a seed, a base that has only the pages that differ, and a hash of the whole
-/// memory. Page hashes are short and unkeyed, so an app's input could make two collide. The whole
-/// hash then fails, because nobody knew its seed.
+/// A delta sync's stream is a seed, a base that has only the pages that differ, and a hash of the whole memory.
+/// Page hashes are short and unkeyed, so an app's input could make two collide. The hash of the whole memory
+/// detects that, because its seed is random.
 fn send_delta_sync(
     session: SessionId,
     base: &Base,

@@ -1,4 +1,4 @@
-//! The two ends of a transfer as its workers see them: something to write to, something to read.
+//! A transfer as its worker threads see it: a `Write` on the donor, and a `Read` on the receiver.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -68,7 +68,7 @@ impl PieceWriter {
             Ok(()) => self.send_piece(true),
             Err(error) => self.enqueue(Packed::Failed(error.to_string())),
         };
-        // Even then it must wake, to learn of the spare image that was left.
+        // The pump must wake even then, to set the timer for the spare image.
         self.waker.wake();
     }
 
@@ -84,7 +84,7 @@ impl PieceWriter {
 
     fn enqueue(&self, packed: Packed) -> io::Result<()> {
         self.pieces.send(packed).map_err(|_| io::Error::other(Error::Cancelled))?;
-        // With a piece ahead of this one, the pump is waiting for its own clock and not for us.
+        // If an earlier piece is still queued, the pump is waiting for its pacing timer and need not be woken.
         if self.pieces.len() <= 1 {
             self.waker.wake();
         }
@@ -114,7 +114,7 @@ pub(crate) struct FetchState {
     pub bytes_left: Mutex<Option<u64>>,
     pub keep: AtomicBool,
     pub vital: AtomicBool,
-    /// Pressed once the fetch is down to its slack.
+    /// Set to urgent once only the slack before the deadline is left.
     pub urgency: Urgency,
     pub cancelled: AtomicBool,
 }

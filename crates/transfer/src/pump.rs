@@ -14,7 +14,7 @@ use crate::shipments::Shipments;
 use crate::socket::{Packer, Socket};
 use crate::wire::{Message, ToDonor, TransferId};
 
-/// A datagram that seems to have waited longer than this was stamped before the wall clock was set.
+/// A datagram that seems to have waited longer than this was stamped before the wall clock was stepped.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) enum Command {
@@ -130,8 +130,9 @@ impl Pump {
     }
 }
 
-/// A probe's number is the microsecond at which it left. This makes that later by as long as the probe, or its echo, has
-/// waited for this thread since the kernel received it: on a busy host that wait would look like a queue on the link.
+/// A probe's number is the microsecond at which it was sent. This adds the time that the probe, or its echo,
+/// has waited for this thread since the kernel received it. On a busy host, that wait would otherwise look like
+/// a queue on the link.
 fn without_wait(probe: u64, stamp: Option<SystemTime>) -> u64 {
     let waited = stamp.and_then(|stamp| stamp.elapsed().ok()).filter(|&waited| waited < LONGEST_WAIT);
     probe.saturating_add(waited.unwrap_or_default().as_micros() as u64)

@@ -1,7 +1,7 @@
-//! Passes on pieces of striped transfers, at either end of a thin link.
+//! Relays the pieces of striped transfers, at either end of a thin link.
 //!
-//! At the near end it is the only sender of pieces on its link, whoever's they are. So one throttle stays at the rate that
-//! the link has room for, and none has to find that again for each transfer.
+//! The relay at the near end is the only sender of pieces on its link, whichever donor they come from. So one
+//! throttle tracks the link's spare capacity, and no transfer has to discover that again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,12 +15,14 @@ use crate::wire::{Message, Stripe};
 
 /// Beyond this many pieces for one link, more are dropped. Their donors send them again.
 const MOST_WAITING: usize = 512;
-/// The share of a link that pieces may take. Nothing else plans to use it, so the throttle does the rest.
+/// The share of a link that pieces may take. No other donor plans transfers on it, and the throttle leaves room
+/// for live traffic.
 const LINK_SHARE: f64 = 0.95;
 /// On the wide links before and after a thin one, pieces are spread out to this many times its rate.
 const WIDE_LINK_RATE_FACTOR: u64 = 3;
 
-/// Pieces are too far apart on a thin link to carry the probes: a log that joined it would long have been held up.
+/// Probes have their own timer here. On a thin link, pieces are so far apart that probes sent with them would
+/// notice too late that log traffic had joined the link.
 const PROBE_INTERVAL: Duration = Duration::from_millis(12);
 
 struct RelayLink {
@@ -31,12 +33,12 @@ struct RelayLink {
     probe_at: Instant,
 }
 
-/// By the host at each link's far end.
+/// The links that this host relays over, keyed by the host at the far end.
 #[derive(Default)]
 pub(crate) struct Relay(BTreeMap<HostId, RelayLink>);
 
 impl Relay {
-    /// Takes a piece that is not for this host, from its donor or from the host before.
+    /// Takes a piece that is not for this host, from its donor or from the previous relay.
     pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
         let (me, (near, far)) = (transport.host(), stripe.link);
         if me == near {

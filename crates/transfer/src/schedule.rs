@@ -1,8 +1,8 @@
 //! Divides the links among a donor's shipments: earliest deadline first, and no faster than needed.
 //!
-//! Bases for one receiver go one after another, at the rate that all of them need together. Sent side by
-//! side they would load the links just the same, but each would be that many times older on arrival, and
-//! all their cuts would be in memory at once.
+//! Bases for one receiver go one after another, at the rate that all of them need together. Sending them
+//! concurrently would load the links equally, but each base would be older on arrival, and all their cuts would
+//! be in memory at once.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -30,7 +30,7 @@ pub(crate) struct Demand {
     pub stalled: bool,
 }
 
-/// Whether a shipment with `left` to go, out of `whole` time, is down to its slack.
+/// Whether only the slack remains, for a shipment that was given `whole` time and has `left` of it left.
 pub(crate) fn is_late(whole: Duration, left: Duration) -> bool {
     timely_rate(1, whole, left).is_infinite()
 }
@@ -51,7 +51,7 @@ fn timely_rate(bytes: u64, whole: Duration, left: Duration) -> f64 {
     if time > 0.0 { bytes as f64 / time } else { f64::INFINITY }
 }
 
-/// The rate for each demand. They must come most pressing first.
+/// The rate for each demand. They must be sorted by priority, highest first.
 pub(crate) fn allot(demands: &[Demand]) -> Vec<f64> {
     let mut taken = BTreeMap::<Resource, f64>::new();
     let grant = |demand: &Demand| {

@@ -6,7 +6,7 @@ pub struct Settings {
     pub cut_memory_bytes: u64,
     /// How much of each link this host's transfers may plan to use.
     pub link_share: f64,
-    /// Without it, every transfer goes as fast as the socket takes it, whatever that does to others.
+    /// If false, every transfer goes as fast as the socket allows, regardless of other traffic.
     pub scheduled: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The pump's half of donating: decides when each request gets its cut, and when its pieces leave.
+//! The donor's side of the pump: decides when each request gets its cut, and when its pieces leave.
 //!
 //! It does no I/O and reads no clock. All that it touches is behind a [`Transport`], so it also runs in virtual time.
 
@@ -22,23 +22,23 @@ use crate::wire::{Message, PIECE, SILENCE, Stripe, ToDonor, ToReceiver, Transfer
 
 const MAX_SHIPMENTS: usize = 4096;
 const MAX_WORKERS: usize = 32;
-/// A cut's size is unknown until it is taken, so only a few are taken on trust at once.
+/// A cut's size is unknown until it is taken, so only a few may be in progress at once.
 const MAX_CUTTING: usize = 2;
-/// A request this close to its deadline may exceed each of the limits above by as much again.
+/// A request this close to its deadline may use twice the limits on workers, cuts and memory.
 const URGENT: Duration = Duration::from_secs(2);
-/// A base is cut when those ahead of it have about this long to go, which covers the cut itself.
+/// A base is cut when the shipments ahead of it will finish in about this long, which is enough time for the cut.
 const CUT_AHEAD: Duration = Duration::from_millis(250);
 
 struct Shipment<W> {
     to: HostId,
     id: TransferId,
     want: Want,
-    /// What its cut is expected to weigh.
+    /// The expected size of its cut, in bytes.
     size: u64,
     /// When the deadline was set.
     began: Instant,
     deadline: Instant,
-    /// A session waits for this, and not just for a spare copy.
+    /// The session cannot continue without this base.
     vital: bool,
     heard: Instant,
     hashes: (Sender<Bytes>, Receiver<Bytes>),
@@ -50,7 +50,7 @@ struct Shipment<W> {
     rate: f64,
     /// When the last piece was due.
     paced: Option<Instant>,
-    /// With these it has no rate of its own, since forwarders pace it.
+    /// A striped shipment has no rate of its own, because the relays pace it.
     stripes: Option<Stripes>,
 }
 
@@ -89,8 +89,8 @@ impl<W: Worker> Shipment<W> {
         self.worker.as_ref().filter(|worker| worker.has_cut()).map_or(self.size, W::remaining)
     }
 
-    /// Lower goes first. A delta sync grows for as long as it waits, and a bundle is small. A base that
-    /// has been cut grows old, so only one that is late overtakes it.
+    /// The sort key, lowest first. Delta syncs go first because they grow while they wait, and bundles because
+    /// they are small. A base that has been cut gets staler while it waits, so only a late base overtakes it.
     fn rank(&self, now: Instant) -> impl Ord + use<W> {
         let is_late = self.is_late(now);
         let turn = (!is_late).then_some((self.cut_at.is_none(), self.cut_at));
@@ -101,7 +101,7 @@ impl<W: Worker> Shipment<W> {
         matches!(self.want, Want::Base(_))
     }
 
-    /// Whether it is down to its slack.
+    /// Whether only the slack before its deadline is left.
     fn is_late(&self, now: Instant) -> bool {
         schedule::is_late(self.deadline - self.began, self.deadline - now)
     }
@@ -175,7 +175,7 @@ impl<W: Worker> Shipment<W> {
     }
 }
 
-/// Stripes for a transfer to `to`, if its way has parallel links.
+/// Stripes for a transfer to `to`, if its path has parallel links.
 fn stripes(transport: &impl Transport, to: HostId, now: Instant) -> Option<Stripes> {
     let links = transport.parallel_links(to);
     let fallback = Link { from: transport.host(), to, ..*links.first()? };
@@ -232,7 +232,8 @@ impl<W: Worker> Shipments<W> {
                 shipment.heard = now;
                 shipment.vital |= vital;
                 shipment.consumed = shipment.consumed.max(consumed.min(shipment.sent));
-                // Every pulse restates the deadline, blurred by its own time on the way.
+                // Every heartbeat restates the deadline, with an error of its own transit time, so small
+                // changes are ignored.
                 if transport.deadline(within) + Duration::from_millis(100) < shipment.deadline {
                     (shipment.began, shipment.deadline) = (now, transport.deadline(within));
                 }
@@ -254,7 +255,7 @@ impl<W: Worker> Shipments<W> {
         self.relay.pass_on(stripe, piece, transport, now);
     }
 
-    /// Does all that is due, and says when to come back.
+    /// Does all that is due, and returns when to call again.
     pub fn tend(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) -> Option<Instant> {
         self.queue.retain(|shipment| now < shipment.heard + SILENCE);
         self.queue.sort_by_key(|shipment| shipment.rank(now));
@@ -267,7 +268,7 @@ impl<W: Worker> Shipments<W> {
                 if shipment.stripes.is_some() {
                     return shipment.send_stripes(&mut self.relay, transport, now);
                 }
-                let path = self.paths.get_mut(&shipment.to).expect("the survey makes every path");
+                let path = self.paths.get_mut(&shipment.to).expect("`refresh_paths` creates every path");
                 shipment.send(path, transport, now)
             });
             // A shipment that ends leaves memory and bandwidth to the others.
@@ -275,7 +276,7 @@ impl<W: Worker> Shipments<W> {
                 break;
             }
         }
-        // The receiver's pulses bring a striped shipment back often enough to send overdue pieces again.
+        // The receiver's heartbeats cause this to be called often enough to resend a striped shipment's overdue pieces.
         let relayed = self.relay.poll(transport, now);
         let pieces = self.queue.iter().filter(|shipment| shipment.stripes.is_none()).filter_map(|shipment| {
             match shipment.next_piece()? {
@@ -304,7 +305,7 @@ impl<W: Worker> Shipments<W> {
         }
     }
 
-    /// The first shipment that has no cut, and has little left ahead of it on the way to its receiver.
+    /// The first shipment that has no cut yet, and has few bytes ahead of it to the same receiver.
     fn next_to_cut(&self) -> Option<usize> {
         let mut ahead = BTreeMap::<HostId, u64>::new();
         self.queue.iter().position(|shipment| {
@@ -338,7 +339,7 @@ impl<W: Worker> Shipments<W> {
 
     /// Gives every shipment its rate.
     fn plan(&mut self, transport: &mut impl Transport<Worker = W>) {
-        // While a request waits for room, trickling would spend its time too.
+        // While a request waits for a worker or for memory, pacing the others slowly would use up its time too.
         let crowded = self.next_to_cut().is_some() && !self.queue.iter().any(Shipment::is_cutting);
         let demand = |shipment: &Shipment<W>| {
             let rate =
@@ -365,8 +366,8 @@ mod tests {
     use super::*;
     use crate::socket::Packer;
 
-    /// The next base is cut just before the last has gone. One was once overtaken at that point by
-    /// each of four in turn, and arrived 27 s old.
+    /// The next base is cut just before the previous one is finished. If others could overtake it then, it
+    /// could be tens of seconds old on arrival.
     #[test]
     fn a_base_that_has_been_cut_is_overtaken_only_by_one_that_is_late() {
         let start = Instant::now();

@@ -1,8 +1,8 @@
 //! A donor's side of a transfer that is striped over parallel thin links.
 //!
 //! Each piece goes to the host at the near end of one link, whose [`Relay`](crate::relay::Relay) paces it
-//! across. The donor keeps a few pieces in flight over each link, so each carries what it has room for. It holds a piece
-//! until the receiver says that it has arrived, since any host on the way may be lost.
+//! across. The donor keeps a few pieces in flight over each link, so each carries what it has room for. It
+//! keeps a piece until the receiver acknowledges it, since any host on the way may be lost.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,15 +12,15 @@ use statite_sky::{Link, LinkId};
 
 use crate::wire::PIECE;
 
-/// Beyond those that a link holds in a round trip: one being sent, and two to cover a late thread.
+/// Pieces in flight beyond a link's bandwidth-delay product: one that is being sent, and two in case a thread is late.
 const SPARE_PIECES: usize = 3;
-/// What the way to a link and back from the receiver is taken to add to the link's own round trip.
+/// The assumed time from the donor to a link and from the receiver back, on top of the link's own round trip.
 const DETOUR_TIME: Duration = Duration::from_millis(30);
 /// A piece is sent again over another link once it has taken this many times as long as that link's pieces do.
 const OVERDUE: u32 = 3;
 /// While there are new pieces to send, it must also be this old, since a copy takes room from them.
 const LONG_OVERDUE: Duration = Duration::from_secs(2);
-/// A piece stops counting against its link after this, in case only word of its arrival was lost.
+/// A piece stops counting against its link after this, in case only its acknowledgement was lost.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -35,9 +35,9 @@ struct LinkState {
     link: LinkId,
     bytes_per_second: u64,
     window: usize,
-    /// Each piece's number, and when it left.
+    /// Each piece's number, and when it was sent.
     in_flight: Vec<(u64, Instant)>,
-    /// From leaving to word of arrival, for the latest piece.
+    /// The time from sending to acknowledgement, for the latest piece.
     latency: Option<Duration>,
 }
 
@@ -56,9 +56,9 @@ impl LinkState {
 
 pub(crate) struct Stripes {
     links: Vec<LinkState>,
-    /// The ordinary route, as a link from the donor to the receiver. It is added to the lanes if none of them works.
+    /// The ordinary route, as a link from the donor to the receiver. It is added to `links` if none of those works.
     fallback: Option<Link>,
-    /// With when each last left.
+    /// Unacknowledged pieces, each with when it was last sent.
     unconfirmed: BTreeMap<u64, (Piece, Instant)>,
     pieces: u64,
     has_sent_all: bool,
@@ -143,8 +143,8 @@ mod tests {
         Link { from: HostId(from), to: HostId(9), delay: Duration::ZERO, bits_per_second: 8_000_000 }
     }
 
-    /// Sends 100 pieces, over links that each take so many tenths of a second for one, or lose it. Returns how many
-    /// each link delivered.
+    /// Sends 100 pieces, over links that each take the given tenths of a second per piece, or lose it if
+    /// `None`. Returns how many each link delivered.
     fn deliveries(tenths: [Option<u32>; 3]) -> [u32; 3] {
         let start = Instant::now();
         let mut stripes = Stripes::new(&[link(0), link(1)], link(2), start);

@@ -1,29 +1,30 @@
 //! Backs off when a queue builds on the way to a peer.
 //!
-//! A donor plans only its own shipments. Other hosts' cross the same links, whose queues are first
-//! in, first out, and by the time that one overflows, live traffic has long been waiting in it. So
-//! the signal is delay: a probe's round trip, less the light time that the sky predicts.
+//! A donor plans only its own shipments. Other hosts' shipments share the same links, whose queues are FIFO.
+//! Loss would be too late a signal, because live traffic waits in a queue long before that overflows. So the
+//! signal is delay: a probe's round trip, less the light time that the sky predicts.
 
 use std::time::{Duration, Instant};
 
 /// A standing queue longer than this many seconds means congestion.
 const TOLERATED_QUEUE: f64 = 0.0012;
-/// The same while a deadline is slipping. A session that misses its window waits for seconds, and on
-/// a busy machine or a thin link, late threads and live bursts alone look like the shorter queue.
+/// The tolerated queue while shipments are behind their deadlines. It is longer because a session that misses
+/// its window waits for seconds, and because on a busy machine or a thin link, late threads and bursts of live
+/// traffic alone can look like the shorter queue.
 const TOLERATED_WHEN_BEHIND: f64 = 0.003;
 /// A quiet machine has this much spread, from jitter and from the queue's own growth.
 const QUIET_SPREAD: f64 = 0.001;
 /// The spread is averaged over about this many rounds.
 const SPREAD_ROUNDS: f64 = 16.0;
-/// The least growth in a round while a deadline is slipping. On a thin link rounds are few.
+/// The least growth in a round while shipments are behind. A thin link has few rounds per second.
 const EXTRA_GROWTH_WHEN_BEHIND: f64 = 0.02;
 /// A round judges by the quickest of this many probes. A standing queue delays them all; a late
 /// thread or a burst does not.
 const PROBES_PER_ROUND: u32 = 3;
-/// The most of its share that a sender keeps on meeting a queue.
+/// On detecting a queue, a sender keeps at most this fraction of its share.
 const LEAST_BACK_OFF: f64 = 0.9;
-/// The share creeps on past where it last met a queue for this many rounds. If none has come back by
-/// then, whoever caused it has gone.
+/// Above the share at which it last met a queue, the share grows slowly for this many rounds. If no queue has
+/// formed by then, the competing traffic has gone and growth speeds up.
 const CAUTIOUS_ROUNDS: u32 = 7;
 /// Growth goes on for two rounds before its queue is noticed, so this bounds the overshoot.
 const MOST_EXTRA_GROWTH: f64 = 0.12;
@@ -32,7 +33,7 @@ const BASELINE_LIFE: Duration = Duration::from_secs(5);
 /// Shares of the path's capacity: where a throttle starts, and below which it never goes.
 const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
-/// The same while a deadline is slipping. On a host that is short of cores, every probe is late.
+/// The least share while shipments are behind. On a host that is short of cores, every probe is late.
 const LEAST_SHARE_WHEN_BEHIND: f64 = 0.04;
 
 pub(crate) struct Throttle {
@@ -42,7 +43,7 @@ pub(crate) struct Throttle {
     pub is_backlogged: bool,
     /// The share of the path's capacity that may be used.
     share: f64,
-    /// The share at which the queue is expected back, and the rounds spent above it without one.
+    /// The share at which a queue last formed, and the rounds since spent above it without one.
     congested_share: f64,
     rounds_beyond: u32,
     last_queue: f64,
@@ -115,8 +116,8 @@ impl Throttle {
         }
 
         self.spread += (self.round.most_delay - self.round.least_delay - self.spread) / SPREAD_ROUNDS;
-        // On a busy machine even the quickest probe of a round is often late. While a deadline is slipping, as much delay
-        // as the usual spread is put down to that: live traffic there is already as late.
+        // On a busy machine even the quickest probe of a round is often late. While shipments are behind, delay
+        // up to the usual spread counts as that noise. Live traffic there is already as late.
         let noise = if self.is_behind { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]) - noise;
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
@@ -153,7 +154,7 @@ impl Throttle {
         } else {
             extra_growth
         };
-        // The part that is the same for everybody is what evens out the senders' shares.
+        // The additive term is what makes competing senders' shares converge, as in AIMD.
         let grown = self.share * (1.01 + extra_growth.min(MOST_EXTRA_GROWTH)) + 0.001;
         let regained = (0.85 * self.congested_share - self.share).max(0.0) / 4.0;
         self.share = (grown + regained).min(1.0);

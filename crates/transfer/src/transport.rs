@@ -10,9 +10,9 @@ use statite_sky::{Link, Route};
 use crate::pipe::Packed;
 use crate::wire::{Message, PIECE, Stripe, TransferId, Want};
 
-/// The transport gets no more than this at a time, so that an earlier deadline can overtake.
+/// The transport gets no more than this at a time, so that a shipment with an earlier deadline can overtake.
 pub(crate) const MAX_QUEUED: usize = 4 * PIECE;
-/// How much lateness of the pump a shipment may make up for.
+/// If the pump wakes late, a shipment may send faster to make up at most this much time.
 pub(crate) const CATCH_UP: Duration = Duration::from_millis(2);
 
 /// A donor's copies and its socket.
@@ -38,7 +38,7 @@ pub trait Transport {
     fn set_rate(&mut self, to: HostId, rate: u64);
 }
 
-/// Cuts and packs one shipment, until it is dropped. Shipments must be tended whenever it gets further.
+/// Cuts and packs one shipment, until it is dropped. `Shipments::tend` must be called whenever it makes progress.
 pub trait Worker {
     fn has_cut(&self) -> bool;
     /// What its cut takes in memory.

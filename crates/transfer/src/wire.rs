@@ -1,4 +1,4 @@
-//! What transfer managers say to each other: a version byte, a message, and for some a payload after it.
+//! The messages between transfer managers: a version byte, a message, and for some a payload after it.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ pub(crate) const DATA: Lane = Lane(1);
 pub const PIECE: usize = 128 << 10;
 /// How far a donor may be ahead of what the receiver has consumed.
 pub(crate) const WINDOW: u64 = 24 << 20;
-/// How often a receiver says that it still wants a transfer.
+/// The interval of the receiver's heartbeat, which says that it still wants a transfer.
 pub const PULSE: Duration = Duration::from_millis(150);
 /// Either end gives a transfer up after hearing nothing of it for this long.
 pub const SILENCE: Duration = Duration::from_secs(1);
@@ -38,13 +38,13 @@ pub enum Message {
     Receiver(TransferId, ToReceiver),
     /// Answered at once with an echo of the same number.
     Probe(u64),
-    /// The same from a forwarder.
+    /// A probe from a relay.
     LinkProbe(u64),
     /// The payload is a whole message for the receiver, with a piece in it.
     Stripe(Stripe),
 }
 
-/// The way of one piece of a striped transfer.
+/// The route of one piece of a striped transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stripe {
     pub id: TransferId,
@@ -74,7 +74,7 @@ pub enum ToDonor {
     },
     /// The payload is the hash of each page that a delta-syncing receiver has.
     Hashes(TransferId),
-    /// The receiver's pulse. It also opens the window, and may bring the deadline forward.
+    /// The receiver's heartbeat. It also opens the window, and may bring the deadline forward.
     Waiting {
         id: TransferId,
         consumed: u64,
@@ -99,7 +99,7 @@ pub enum ToReceiver {
         left: u64,
         last: bool,
     },
-    /// The answer to a pulse.
+    /// The answer to a heartbeat.
     Working,
     Refused(String),
 }
@@ -114,7 +114,7 @@ impl Message {
         postcard::to_extend(self, vec![VERSION]).expect("writing to memory cannot fail")
     }
 
-    /// A message that cannot be sent is dropped: the other end's timeout covers for it.
+    /// A message that cannot be sent is dropped: the other end then times out.
     pub(crate) fn send(&self, endpoint: &mut Endpoint, to: HostId) {
         let _: Result<(), SendError> = match self {
             Self::Probe(_)

@@ -21,7 +21,7 @@ fn host(world: &World, number: u32, disk: &MemoryDisk, settings: Settings) -> Ho
     world.host(number, disk.clone(), Path::new("data"), settings)
 }
 
-/// Host 0 is the donor, and runs session 0 with so many MiB. The disk is the receiver's.
+/// Host 0 is the donor, and runs session 0 with `mib` MiB of state. The disk is the receiver's.
 fn pair(link_mbit: f64, loss: f64, mib: usize) -> (World, Host, Host, MemoryDisk) {
     let (world, disk) =
         (World::new(3, SkyConfig { link_mbit, ..Default::default() }, loss), MemoryDisk::default());
@@ -180,7 +180,7 @@ fn cuts_wait_for_memory_by_deadline_and_a_cancelled_one_makes_room() {
     eventually("writing", || disk.used_bytes() > 0);
 
     let waiting = [(1, 3), (2, 4), (3, 2)].map(|(n, hours)| receiver.fetch(session(n), 0, hours * LATER));
-    // Longer than the silence that would fail them if the donor did not keep answering.
+    // This is longer than the timeout that would fail them if the donor did not keep answering.
     std::thread::sleep(Duration::from_millis(1500));
     assert_eq!(*donor.apps.cuts.lock(), [session(0)]);
 
