@@ -12,9 +12,11 @@ use statite_net::Endpoint;
 use statite_protocol::HostId;
 
 use crate::Error;
-use crate::pipe::{Arrived, CREDIT_STEP, FetchState};
+use crate::pipe::{Arrived, FetchState};
 use crate::schedule::is_late;
-use crate::wire::{Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+use crate::wire::{
+    CREDIT_STEP, Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want,
+};
 
 pub(crate) struct Fetch {
     donor: HostId,

@@ -13,12 +13,10 @@ use statite_store::Urgency;
 use statite_sys::give_way;
 
 use crate::Error;
-use crate::wire::{Message, PIECE, ToReceiver, TransferId};
+use crate::wire::{CREDIT_STEP, Message, PIECE, ToReceiver, TransferId};
 
 /// How many pieces a donor's worker may have ready.
 const READY_PIECES: usize = 16;
-/// The donor is told each time that this much more has been consumed.
-pub(crate) const CREDIT_STEP: u64 = 2 << 20;
 
 /// What a donor's worker hands to the pump.
 pub enum Packed {

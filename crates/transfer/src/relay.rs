@@ -57,7 +57,7 @@ impl Relay {
         self.0.get_mut(&from).into_iter().for_each(|link| link.path.echoed(probe, now));
     }
 
-    /// Sends the pieces that are due, and says when to come back.
+    /// Sends the pieces that are due, and returns when to call again.
     pub fn poll(&mut self, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
         self.0.retain(|_, link| !link.waiting.is_empty() || !link.path.is_stale(now));
         let busy = self.0.iter_mut().filter(|(_, link)| !link.waiting.is_empty());

@@ -22,6 +22,8 @@ const OVERDUE: u32 = 3;
 const LONG_OVERDUE: Duration = Duration::from_secs(2);
 /// A piece stops counting against its link after this, in case only its acknowledgement was lost.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(10);
+// A dead link's pieces must be resent over other links before that link is given new ones.
+const _: () = assert!(LONG_OVERDUE.as_micros() < IN_FLIGHT_TIMEOUT.as_micros());
 
 #[derive(Clone)]
 pub(crate) struct Piece {

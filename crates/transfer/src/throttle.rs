@@ -12,6 +12,8 @@ const TOLERATED_QUEUE: f64 = 0.0012;
 /// its window waits for seconds, and because on a busy machine or a thin link, late threads and bursts of live
 /// traffic alone can look like the shorter queue.
 const TOLERATED_WHEN_BEHIND: f64 = 0.003;
+// A sender that is behind grows faster below the first, and backs off only above the second.
+const _: () = assert!(TOLERATED_QUEUE < TOLERATED_WHEN_BEHIND);
 /// A quiet machine has this much spread, from jitter and from the queue's own growth.
 const QUIET_SPREAD: f64 = 0.001;
 /// The spread is averaged over about this many rounds.
@@ -35,6 +37,8 @@ const FIRST_SHARE: f64 = 0.15;
 const LEAST_SHARE: f64 = 0.01;
 /// The least share while shipments are behind. On a host that is short of cores, every probe is late.
 const LEAST_SHARE_WHEN_BEHIND: f64 = 0.04;
+// A new sender must be able to back off, whether it is behind or not.
+const _: () = assert!(LEAST_SHARE < LEAST_SHARE_WHEN_BEHIND && LEAST_SHARE_WHEN_BEHIND < FIRST_SHARE);
 
 pub(crate) struct Throttle {
     /// Whether the present share is too little for the deadlines of what waits to be sent.

@@ -22,7 +22,7 @@ impl Work {
         if let Self::Job(job) = self { Some(&job.order) } else { None }
     }
 
-    /// For turns: which of [`WorkQueue::time_per_item`] applies, and how many times.
+    /// For turns: which element of `WorkQueue::time_per_item` applies, and how many times.
     pub fn size(&self) -> Option<(usize, u32)> {
         match self.order()? {
             Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),
