@@ -59,14 +59,15 @@ function plot({ width, height, range, unit, series, logarithmic, limit, faults =
     limit && level(limit, { stroke: colour("quiet"), "stroke-dasharray": "4 4" }));
 }
 
-function timePlots({ seconds, pauses, faults, limits, live }) {
+function timePlots({ seconds, pauses, faults, limits, live, report }) {
   const start = Math.max(0, (seconds[0]?.at_s ?? 0) - 1);
   const end = Math.max(seconds.at(-1)?.at_s ?? 0, pauses.at(-1)?.at_s ?? 0);
   const range = [start, live ? Math.max(end, start + 20) : end];
   const moves = (planned) =>
     pauses.filter((it) => it.planned === planned && it.at_s >= start).map((it) => [it.at_s, it.pause_ms, `${it.session}: ${span(it.pause_ms)}`]);
   const each = (key) => seconds.map((second) => [second.at_s, second[key]]);
-  const busiest = greatest(seconds.map((second) => second.link_use));
+  // In a fleet each second has only one machine's share of a link, and the report has their sum.
+  const busiest = report?.link.peak_use ?? greatest(seconds.map((second) => second.link_use));
   const card = (id, title, note, options) =>
     html("div", { id, class: "card" },
       html("h2", {}, title, html("span", {}, note)),
