@@ -72,7 +72,7 @@ their own cores, and differ in speed. Logs were on a file system of 8 GiB that d
 **The second run of 150** served every input, and its power cut and partition cost at most 0.67 s. Hosts on nine machines found their log's disk nearly full, and drained. On six of those, writes failed even so,
 since several hosts shared the disk; but every session reopened. The six refusals had no fault, and 55 successors were late or slow to catch up. The median machine was 71% busy and the emulator 6 ms late at the 99th percentile, so the control is as bad as the pause.
 
-**The 600 were not run.** `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
+**The 600 were not run** until [later](fleet-600.md). `statite plan scenarios/fleet.toml` shows why. Some 400 sessions lie under the same few hosts, and the busiest needs 12.8 cores, 27 GiB of memory and 63 GiB of disk, where
 the largest machine that we could have has 8 cores and 32 GiB of disk. More machines do not help, since one host is one process. Holding hosts to 5 cores makes the plan fail instead: a source is in range for 83% of the time, and p95 of the hop is 20 ms.
 A host that large would also need more than one live thread, which is full at about 25 sources, and [slows its clients from about 15](sharing-a-machine.md#what-is-left).
 
@@ -100,3 +100,16 @@ The run's one refusal came in the same second, on the same machine of the ground
 |---|---|---|---|---|
 | 4 | 3.2, 2.7 | 11.3, 10.5 | 25.5, 25.6 | 7.7, 7.4 |
 | 2 | 3.5, 2.6 | 9.9, 8.5 | 22.9, 20.6 | 6.6, 6.5 |
+
+## Changes before the 600
+
+Each of these answers something in the runs above. They were made together, so no run separates their effects.
+
+| Problem | Change | Not chosen |
+|---|---|---|
+| Promise 1 was judged by arrivals, so packets that the network had held looked like a second emitter | The relay dates each packet when it takes it from its host. Doubt about two machines' clocks counts against the old term. The next run of 150 had packets held for 1.5 s, and kept the promise | A longer allowance, which would hide a real second emitter |
+| Bases could fill the real network between two machines, ahead of live packets | Bases wait in the relay for what live packets leave of `pair_mbit` | Narrower emulated links, which would change the scenario |
+| Beacons to every peer ten times a second would take half a core on each of 200 machines | The ground and machines that share a link get every one. The others take turns | Fewer beacons for all, which would date outages less well |
+| Clients were dealt to the ground without regard to site, so few packets shared a datagram | The sessions of one site and cell stay together | A longer wait for company, which the real round trip leaves no room for |
+
+The test of a dying machine [could lose two members of one crew](labs.md#rejoining). It now gives each host a machine, and kills that of the host which is taking over.

@@ -137,4 +137,4 @@ network's delay and jitter count towards the emulated ones. What remains approxi
 - A path cannot be quicker than the real network plus the wait. The excess is recorded as lateness.
 - Each relay has its own queue for a link. Ten times a second they tell each other their rates and backlogs. Each then takes
   what the others leave, or a fair share if that is more, and delays its packets by the longest backlog. When another machine
-  starts to use a link, it can be overfilled for 0.1 s; the record adds up all machines' bytes, so this shows as use above 1.
+  starts to use a link, it can be overfilled for 0.1 s, or for 1.4 s among 216 machines, which [take turns to tell each other](fleet.md#changes-before-the-600); the record adds up all machines' bytes, so this shows as use above 1.
