@@ -23,7 +23,7 @@ I had blamed the farm's median on a live thread with too many sources. It was mo
 The last is also the simplest. Under `source-loss.toml` a shared third left live threads waiting 0.43 cores, against 0.12.
 
 Hosts on one machine must agree on who has which core. A claim is an abstract socket's name, which needs no file, no privilege and no cleaning up. In the first version (`0f28b59`) each thread moved itself, and threads that never asked, such as the
-log's janitor, sat on claimed cores for up to 5 ms. Now one thread seats them all (`4de4206`, `host/src/usher`). It gives the core up by the machine's idle time. Threads' waiting, which the halves went by, is high on this kernel even with cores idle.
+log's janitor, sat on claimed cores for up to 5 ms. Now one thread seats them all (`4de4206`, now `host/src/core_affinity`). It gives the core up by the machine's idle time. Threads' waiting, which the halves went by, is high on this kernel even with cores idle.
 
 **What it costs.** A pinned thread cannot step aside. The kernel's `kdamond` takes some core for 4 to 10 ms twice a second, and favours lightly loaded ones, so it now often takes a live thread's. Neither remedy that I tried was worth committing:
 

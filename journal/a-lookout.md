@@ -10,7 +10,7 @@ All figures are from one virtual machine with 32 Intel cores. Options were compa
 ## The choice
 
 Both earlier remedies left it to the scheduler to move the thread, and it does not. But a thread that is waiting for a core can be moved at once, by changing where it may run. So the usher now glances at a busy live thread every 0.8 ms.
-If it wants to run and its processor clock has stopped, the usher puts it on the core that the usher is about to leave, and sends it home 15 ms later (`host/src/usher/lookout.rs`).
+If it wants to run and its processor clock has stopped, the usher puts it on the core that the usher is about to leave, and sends it home 15 ms later (now `host/src/core_affinity/stall_watchdog.rs`).
 
 | `farm.toml`, separate short runs | A finished batch waits for the live thread, p99.99, ms | The same for a finished sync |
 |---|---|---|

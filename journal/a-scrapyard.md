@@ -36,7 +36,7 @@ It also means that no run on this machine says anything about a real disk's time
 
 ## The choice
 
-A host that sets lets its bases go just as the next one needs them. So hosts that share a disk pass the files on, newest first, and the space in use stays near what is live (`store/src/disk/scrapyard.rs`). Ownership passes by renaming, so a frozen host holds up
+A host that sets lets its bases go just as the next one needs them. So hosts that share a disk pass the files on, newest first, and the space in use stays near what is live (now `store/src/disk/file_pool.rs`). Ownership passes by renaming, so a frozen host holds up
 nobody. Log segments go the same way, which also spares filling new ones with zeros. A host with a disk to itself keeps its own, and that is the default; the lab turns sharing on. The first form was removed in `4d9940d`.
 
 **What it costs.** A retired session's bytes stay on the disk for up to two hours, and a neighbour can read them. The gain is for hosts that share a disk, as satellites would not.

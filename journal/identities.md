@@ -27,7 +27,7 @@ store as well.
 - A restart always costs a membership change, even when the disk was fine. The log and base are reused,
   so that is a few round trips.
 - When two of three restart, Raft cannot go on by itself. That needs the recovery in
-  `node/inquest.rs`, the subtlest code in the project.
+  `node/recovery.rs`, the subtlest code in the project.
 - After a recovery nobody knows the highest term that was used. The new crew starts one to two million
   terms above the highest on any disk, and above any that a client or the service reports.
 

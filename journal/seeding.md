@@ -3,7 +3,7 @@
 Bases and live traffic share laser links whose queues are first in, first out. When a plane sets, many hosts
 send at once, and none knows what the others are doing.
 
-`crates/courier/examples/seeding.rs` runs real couriers, stores and QUIC through the emulator: 2.5 Gbit/s, 4 ms a hop, 20 ms
+`crates/transfer/examples/seeding.rs` runs real couriers, stores and QUIC through the emulator: 2.5 Gbit/s, 4 ms a hop, 20 ms
 of queue, 1,500-byte packets. A small packet crosses the same link every millisecond; "late" is its delay beyond light
 time. States are 60% random, 30% repetitive and 10% zero, so 256 MiB takes 174 on the link. The machine was shared,
 with other work paused for each run. Every row is a single run.

@@ -36,7 +36,7 @@ steps that cannot be split, mostly on the thread that unpacks a base into fresh 
 Rounds of the live thread sometimes took 8 to 24 ms, with one packet to handle, in no particular phase, and nearly all of it on the
 processor. I blamed a log's cache being freed in one go, and fixed that, and they stayed. It was mimalloc, which returns free memory to the
 system on whichever thread next allocates. With that turned off, no round in 70 s used over 3.2 ms of processor time, but memory rose from 3.76 to 4.01 times the state. It is
-now done by a thread of its own (`membrane/src/heap.rs`).
+now done by a thread of its own (now `sys/src/heap.rs`).
 
 ## 3. Bases on the log's disk
 
