@@ -105,5 +105,6 @@ What breaks, in order:
 4. **The first machine.** It passes every host's notice to every machine of the ground: 210,000 notices to 25, or 5,800 messages a second. Both factors grow tenfold. It should send each only to the machine of that session.
 5. **Beacons.** Each machine of the ground hears from every other machine ten times a second. With 1,000 that is a third of its 30,000 datagrams. Two machines that start to share a link would also take up to 6 s to learn of it, against 1.4 s here.
 6. **Losing a machine of the ground**, which takes its sessions' evidence with it. We lost three machines of 50 once, and none of the 216. With 1,000, the checkers should save their findings as they go.
+7. **The forecast.** We stopped `statite plan` for 6 minutes of 6,000 sessions after 10 minutes, unfinished. The first machine makes such a forecast for its layout, and the others wait for only three.
 
 Nothing in the protocol is shared between sessions, and an input cost no more with 600 than with 150. We expect no limit there.

@@ -54,6 +54,8 @@ What the refit changed:
 
 The busiest machine is planned too low in memory and on both disks, by up to a fifth, which is more than the 15% that the plan keeps free. It leaves out faults, and the pool, which gives its space back when a disk is short.
 
+[The run of 600](fleet-600.md#the-plan-against-the-run) was a second independent check. Cores were planned 6 to 11% too high, and memory a quarter too low.
+
 **Enough machines is not the same as a short pause.** Both runs served every input, and both paused about 60 ms at p95. `fleet-24` once paused 20 ms on 16 machines. How idle a machine must be for 10 ms is not known.
 
 ## How many machines

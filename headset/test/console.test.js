@@ -163,6 +163,19 @@ test("a report of 600 sessions, made again from its files, puts the worst first"
   assert.deepEqual(pauses, pauses.toSorted((a, b) => b - a));
 });
 
+test("the page of the recorded fleet shows its machines' saturation, the longest first", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  const report = await readFile(join(ROOT, "docs/results/fleet/report.json"));
+  await writeFile(join(directory, "report.json"), report);
+  await promisify(execFile)(STATITE, ["report", "--page", directory]);
+
+  const page = await (await launch(t)).newPage();
+  await page.goto(pathToFileURL(join(directory, "report.html")).href);
+  const longest = JSON.parse(report).saturation.list.map(({ seconds }) => seconds).sort((a, b) => b - a).slice(0, 100);
+  assert.deepEqual((await page.locator("#saturated td:nth-child(3)").allTextContents()).map(parseFloat), longest);
+  await shows(page, "#link-plot h2", /busiest link 105%/);
+});
+
 /** The view of a small lab, with the satellites and sessions of the full fleet, which would take 1,600 processes. */
 function crowd(view) {
   const { scene } = view.live;
