@@ -16,8 +16,7 @@ use statite_sys::give_way;
 use crate::{
     Image, ImageError, PAGE,
     load::OVERHANG,
-    region::{Lent, Region},
-    release,
+    region::{Lent, Region, release},
 };
 
 /// The most pages that are copied while the app waits: about a quarter of a millisecond's worth.

@@ -1,38 +1,12 @@
 //! The question that a source asks about placement, and the answer it gets.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::booking::{Booking, Bookings, LinkId};
 use crate::busy::BusyShares;
+use crate::ids::HostId;
 use crate::site_name::SiteName;
-
-/// A satellite, numbered from zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct HostId(pub u32);
-
-/// A site's position in one sky's list of sites. Editing the list changes it, so whatever is stored
-/// or sent between hosts holds a [`SiteName`] instead.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SiteId(pub u32);
-
-impl fmt::Display for HostId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "h{}", self.0)
-    }
-}
-
-impl fmt::Display for SiteId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "site{}", self.0)
-    }
-}
-
-/// Real time since the sky's schedule began. A sped-up sky has shorter windows, not faster seconds.
-pub type SkyTime = Duration;
 
 /// What a source knows about one of its sessions.
 #[derive(Clone, Debug, PartialEq)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::advice::{HostId, SkyTime};
+use crate::ids::{HostId, SkyTime};
 
 /// One direction of a link, by the hosts at its ends.
 pub type LinkId = (HostId, HostId);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::advice::HostId;
+use crate::ids::HostId;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct BusyShares {

@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::advice::{HostId, SiteId, SkyTime};
+use crate::ids::{HostId, SiteId, SkyTime};
 use crate::sky::Sky;
 
 /// About one stay, in orbit time.

@@ -1,6 +1,6 @@
 //! What placement needs from a sky, whether its passes are written or follow from orbits.
 
-use crate::advice::{HostId, SiteId};
+use crate::ids::{HostId, SiteId};
 use crate::routing::{Link, Route};
 use crate::sites::Location;
 

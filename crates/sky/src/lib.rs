@@ -9,12 +9,15 @@
 
 mod advice;
 mod booking;
+mod build;
 mod busy;
 mod cells;
 mod config;
+mod error;
 pub mod forecast;
 mod geometry;
 mod hosts;
+mod ids;
 mod orbital;
 mod pin;
 mod placement;
@@ -25,16 +28,16 @@ mod sites;
 mod sky;
 mod written;
 
-pub use advice::{Advice, Crossing, Fetching, HostId, LogPath, Move, SiteId, Situation, SkyTime};
+pub use advice::{Advice, Crossing, Fetching, LogPath, Move, Situation};
 pub use booking::{BookedBase, Booking, Bookings, LinkId, Stage};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
-pub use config::{ConfigError, SkyConfig};
-pub use hosts::{Engine, HostClass, HostTraits};
+pub use config::{Engine, FarHandovers, HostClass, SkyConfig, Topology, Train, WrittenLink, WrittenPass};
+pub use error::ConfigError;
+pub use hosts::HostTraits;
+pub use ids::{HostId, SiteId, SkyTime};
 pub use orbital::{ElementSets, Satellite, Shell};
-pub use placement::FarHandovers;
 pub use routing::{Link, Route};
 pub use site_name::{BadSiteName, SiteName};
 pub use sites::{Location, Place, SiteList};
 pub use sky::{Sky, Window};
-pub use written::{Topology, Train, WrittenLink, WrittenPass};

@@ -6,14 +6,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::config::{ConfigError, SkyConfig};
-use crate::sites;
+use crate::config::SkyConfig;
+use crate::error::ConfigError;
 
 impl SkyConfig {
     /// Writes out whatever follows from the order of sites, shells or element sets. The sky is unchanged.
     pub fn pin(&mut self) -> Result<(), ConfigError> {
         self.build()?;
-        let sites = sites::names(self)?;
+        let sites = self.site_names()?;
         if let Some(train) = &mut self.train {
             train.pin(&sites);
         }

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use crate::advice::HostId;
 use crate::booking::LinkId;
+use crate::ids::HostId;
 
 /// One direction of a link between two hosts. Everything that crosses it shares its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -3,12 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::advice::{Advice, HostId, SiteId, Situation, SkyTime};
+use crate::advice::{Advice, Situation};
 use crate::busy::BusyShares;
-use crate::config::SkyConfig;
+use crate::config::{FarHandovers, SkyConfig};
 use crate::geometry::{Geometry, Pass, Span};
 use crate::hosts::{HostTable, HostTraits};
-use crate::placement::{FarHandovers, Planner, Timetables, Timing};
+use crate::ids::{HostId, SiteId, SkyTime};
+use crate::placement::{Planner, Timetables, Timing};
 use crate::routing::{Link, Route};
 use crate::site_name::SiteName;
 use crate::sites::Location;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Demand, Hop, Stay};
-use crate::advice::SkyTime;
+use crate::ids::SkyTime;
 use crate::sky::Sky;
 
 /// For how long before its fence a session's log is forwarded.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Demand, HostPeak, LinkPeak, Resources, SessionDemand};
-use crate::advice::{HostId, SkyTime};
 use crate::cells::ProcessId;
+use crate::ids::{HostId, SkyTime};
 use crate::routing::Link;
 use crate::sky::Sky;
 

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 pub use self::ground::GroundUse;
 pub use self::verdict::Verdict;
-use crate::advice::{HostId, SiteId, SkyTime};
 use crate::cells::CellId;
+use crate::ids::{HostId, SiteId, SkyTime};
 use crate::sky::Sky;
 
 /// An amount of each thing that a host can run out of.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Forecast, SiteOutlook};
-use crate::advice::SkyTime;
+use crate::ids::SkyTime;
 use crate::sky::{Sky, Window};
 
 const WIDTH: f64 = 1200.0;

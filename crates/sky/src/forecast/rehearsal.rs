@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use super::load::{Flow, Load};
 use super::{Demand, Drained, Forecast, GroundUse, Hop, Placement, SessionDemand, SiteOutlook, Stay};
-use crate::advice::{Advice, Fetching, HostId, LogPath, SiteId, Situation, SkyTime};
+use crate::advice::{Advice, Fetching, LogPath, Situation};
 use crate::booking::Bookings;
+use crate::ids::{HostId, SiteId, SkyTime};
 use crate::sky::Sky;
 
 /// In orbit time. Fences fall between steps, at their advised instants.

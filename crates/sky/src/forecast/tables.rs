@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 
 use super::{Forecast, Resources};
-use crate::advice::SiteId;
+use crate::ids::SiteId;
 use crate::sky::Sky;
 
 /// How many of the busiest hosts and links the summary names.

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sgp4::Elements;
 
-use crate::config::ConfigError;
+use crate::error::ConfigError;
 
 /// Hosts given by element sets. Their numbers follow those of any shells.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

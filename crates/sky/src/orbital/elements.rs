@@ -11,7 +11,7 @@ use sgp4::{Constants, Elements, MinutesSinceEpoch};
 use super::catalogue::ElementSets;
 use super::space::{EARTH_GRAVITY, Point, greatest_sweep};
 use super::{Constellation, Envelope, Group, grid};
-use crate::config::{ConfigError, MAX_HOSTS, within};
+use crate::error::{ConfigError, MAX_HOSTS, within};
 
 /// A break this wide in inclination, in height or in ascending node separates shells or planes.
 const INCLINATION_BREAK: f64 = 0.1 * PI / 180.0;

@@ -1,7 +1,7 @@
 //! Which hosts point lasers at each other: the "+grid". Each has one to the host ahead, one to the
 //! host behind, and one into each neighbouring plane. There are none between shells.
 
-use crate::advice::HostId;
+use crate::ids::HostId;
 use crate::routing::islands;
 
 pub struct Grid {

@@ -12,9 +12,9 @@ use self::earth::{Earth, Observer};
 use self::grid::Grid;
 use self::space::{EARTH_SPIN, Point};
 pub use self::walker::Shell;
-use crate::advice::{HostId, SiteId};
-use crate::config::{ConfigError, SkyConfig};
+use crate::error::ConfigError;
 use crate::geometry::{Geometry, Span};
+use crate::ids::{HostId, SiteId};
 use crate::routing::{Graph, Link, Route, Without};
 use crate::sites::{Location, Place};
 
@@ -61,17 +61,22 @@ pub(crate) struct Orbital {
 }
 
 impl Orbital {
-    pub fn new(config: &SkyConfig, places: &[Place]) -> Result<Self, ConfigError> {
+    pub fn new(
+        shells: &[Shell],
+        elements: Option<&ElementSets>,
+        link_mbit: f64,
+        places: &[Place],
+    ) -> Result<Self, ConfigError> {
         let mut builder = grid::Builder::default();
         let (mut groups, mut warnings) = (Vec::new(), Vec::new());
         let (mut earth, mut earth_angle) = (Earth::SPHERE, 0.0);
-        for (i, shell) in config.shells.iter().enumerate() {
-            let group = shell.group(config.link_mbit, &mut builder);
+        for (i, shell) in shells.iter().enumerate() {
+            let group = shell.group(link_mbit, &mut builder);
             groups.push(group.map_err(|error| error.under(&format!("shells[{i}]")))?);
         }
-        if let Some(sets) = &config.elements {
+        if let Some(sets) = elements {
             let (group, angle) = sets
-                .group(config.link_mbit, &mut builder, &mut warnings)
+                .group(link_mbit, &mut builder, &mut warnings)
                 .map_err(|error| error.under("elements"))?;
             groups.push(group);
             (earth, earth_angle) = (Earth::WGS84, angle);

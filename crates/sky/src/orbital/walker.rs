@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::space::{EARTH_GRAVITY, EARTH_MEAN_RADIUS_KM, Point, greatest_sweep};
 use super::{Constellation, Envelope, Group, grid};
-use crate::config::{ConfigError, MAX_HOSTS, within};
+use crate::error::{ConfigError, MAX_HOSTS, within};
 
 /// A Walker shell, in the vocabulary of the Celestial testbed. Angles are in degrees. Its hosts are
 /// numbered plane by plane, after those of the shells before it.

@@ -6,9 +6,10 @@
 
 use super::successor::{Handover, cheapest};
 use super::{Planner, View, cost};
-use crate::advice::{HostId, Situation};
+use crate::advice::Situation;
 use crate::busy::BusyShares;
 use crate::geometry::Span;
+use crate::ids::HostId;
 use crate::salt::scatter;
 
 /// Of the hosts that merely could vote, only the cheapest few are paired up.

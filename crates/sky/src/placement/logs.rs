@@ -2,8 +2,9 @@
 
 use super::Planner;
 use super::way::Way;
-use crate::advice::{HostId, LogPath, Situation};
+use crate::advice::{LogPath, Situation};
 use crate::booking::LinkId;
+use crate::ids::HostId;
 use crate::routing::Link;
 
 /// Once logs take this share of a link, counting each session's once, none crosses it twice if a member can pass it on.

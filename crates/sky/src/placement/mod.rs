@@ -8,7 +8,9 @@
 mod cost;
 mod crew;
 mod crossing;
+mod ground;
 mod logs;
+mod neighbourhood;
 mod seeding;
 mod successor;
 mod timetable;
@@ -20,14 +22,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::crew::CrewSlot;
-pub use self::crossing::FarHandovers;
+use self::neighbourhood::Neighbourhood;
 use self::timetable::Timetable;
 pub(crate) use self::timetable::Timetables;
 pub(crate) use self::timing::Timing;
-use crate::advice::{Advice, HostId, Move, Situation};
+use crate::advice::{Advice, Move, Situation};
 use crate::booking::Booking;
 use crate::busy::BusyShares;
 use crate::geometry::{Geometry, Pass, Span};
+use crate::ids::HostId;
 
 use crate::routing::Route;
 use crate::site_name::SiteName;
@@ -107,7 +110,7 @@ impl Planner<'_> {
         let entry = self.timetable.entry_of(source, self.now);
         let near = match entry {
             Some(entry) => entry.near.clone(),
-            None => timetable::Neighbourhood::of(self.geometry, source, self.now),
+            None => Neighbourhood::of(self.geometry, source, self.now),
         };
         View { pass: entry.map(|entry| entry.pass), near }
     }
@@ -134,5 +137,5 @@ impl Planner<'_> {
 struct View {
     /// Its present window, or else its next one.
     pass: Option<Pass>,
-    near: timetable::Neighbourhood,
+    near: Neighbourhood,
 }

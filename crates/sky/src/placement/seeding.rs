@@ -12,8 +12,9 @@ use super::crew::CrewSlot;
 use super::successor::Handover;
 use super::way::Way;
 use super::{Planner, View, cost};
-use crate::advice::{HostId, Situation};
+use crate::advice::Situation;
 use crate::booking::{BookedBase, Stage};
+use crate::ids::HostId;
 use crate::routing::Link;
 use crate::salt::scatter;
 

@@ -2,10 +2,11 @@
 
 use super::timetable::Entry;
 use super::{Planner, View, cost};
-use crate::advice::{HostId, Situation};
+use crate::advice::Situation;
 use crate::booking::BookedBase;
 use crate::busy::BusyShares;
 use crate::geometry::Pass;
+use crate::ids::HostId;
 use crate::salt::scatter;
 
 /// Keeps the instant of a session's fence independent of its taste in hosts.

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use super::cost;
-use super::crossing::{FarHandovers, Ground};
+use super::ground::Ground;
+use super::neighbourhood::Neighbourhood;
 use super::timing::Timing;
-use crate::advice::{HostId, SiteId};
-use crate::config::SkyConfig;
+use crate::config::{FarHandovers, SkyConfig};
 use crate::geometry::{Geometry, Pass, Span};
+use crate::ids::{HostId, SiteId};
 use crate::routing::Route;
 
 /// One timetable serves this much orbit time. Its edges are fixed, so all hosts compute the same one.
@@ -20,10 +21,6 @@ const EPOCH: f64 = 300.0;
 const LOOKAHEAD: f64 = 900.0;
 /// How far it looks when it has to find the end of a gap in coverage.
 const LONGEST_GAP: f64 = 86_400.0;
-/// Hosts further apart than this are all equally bad choices, so the search for paths stops here.
-const SEARCH_MS: f64 = 20.0;
-/// What a host beyond the search is taken to be away.
-const BEYOND_MS: f64 = 50.0;
 
 const ROUTE_LIFE: f64 = 10.0;
 
@@ -49,31 +46,6 @@ pub(super) struct Entry {
     pub onward: f64,
     /// Whether some host can take over from it with no gap in service, and stay.
     has_successor: bool,
-}
-
-/// The delays from one host to those around it, sorted by host.
-#[derive(Clone)]
-pub(super) struct Neighbourhood(Arc<[(HostId, f32)]>);
-
-impl Neighbourhood {
-    pub fn of(geometry: &dyn Geometry, host: HostId, t: f64) -> Self {
-        let mut near: Vec<_> =
-            geometry.near(host, t, SEARCH_MS).into_iter().map(|(to, ms)| (to, ms as f32)).collect();
-        near.sort_unstable_by_key(|&(to, _)| to);
-        Self(near.into())
-    }
-
-    pub fn hop_ms(&self, to: HostId) -> f64 {
-        self.0.binary_search_by_key(&to, |&(host, _)| host).map_or(BEYOND_MS, |i| f64::from(self.0[i].1))
-    }
-
-    pub fn nearest_ms(&self) -> f64 {
-        self.0.iter().map(|&(_, ms)| f64::from(ms)).fold(cost::FAR_MS, f64::min)
-    }
-
-    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.0.iter().map(|&(host, _)| host)
-    }
 }
 
 impl Timetable {
@@ -150,7 +122,7 @@ impl Timetable {
         }
         let hop_ms = if source == successor { 0.0 } else { from.near.hop_ms(successor) };
         let plane = if geometry.plane(source) == geometry.plane(successor) { self.shared_plane } else { 0.0 };
-        let crossing = self.ground.surcharge(geometry, timing, from, to.pass);
+        let crossing = self.ground.surcharge(geometry, timing, from.pass, &from.near, to.pass);
         let gap = if from.has_successor && to.pass.rise >= from.pass.set { cost::NEEDLESS_GAP } else { 0.0 };
         Some(cost::handover(timing, from.pass, to.pass, hop_ms) + crossing + gap + plane + to.onward)
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::advice::SkyTime;
+use crate::ids::SkyTime;
 
 /// Every margin is in seconds of orbit time.
 #[derive(Clone, Debug)]

@@ -7,7 +7,8 @@ use super::crew::{Crew, CrewSlot};
 use super::seeding::BUSY;
 use super::successor::Handover;
 use super::{Planner, View};
-use crate::advice::{Crossing, HostId, Situation};
+use crate::advice::{Crossing, Situation};
+use crate::ids::HostId;
 
 impl Planner<'_> {
     pub(super) fn upcoming(

@@ -1,8 +1,9 @@
 //! The links that a base would take from one host to another, and what other sessions have booked on them.
 
 use super::Planner;
-use crate::advice::{HostId, Situation};
+use crate::advice::Situation;
 use crate::booking::{BookedBase, Booking};
+use crate::ids::HostId;
 use crate::routing::Link;
 
 /// The share of a link that is planned for. Headers and pacing take the rest.

@@ -3,44 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-
 use super::DELAYS_MS;
-use crate::advice::HostId;
-use crate::config::{CAPACITY_MBIT, ConfigError, SkyConfig, within};
+use crate::config::{SkyConfig, Topology};
+use crate::error::{CAPACITY_MBIT, ConfigError, within};
+use crate::ids::HostId;
 use crate::routing::{Graph, Link, Route, Without, islands, millis};
 
 /// A link is thin beside those that are this many times as wide.
 const THIN: u64 = 4;
 /// Of more parallel links than this, only those on the shortest ways are used.
 const MOST_PARALLEL: usize = 16;
-
-/// Which written hosts have a direct link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Topology {
-    /// Every pair has its own link and uses no other.
-    #[default]
-    Mesh,
-    /// Each host is linked to the next number, and the last to the first. Traffic takes the quickest path.
-    Ring,
-    /// There are only the links in `links`. Traffic takes the quickest path.
-    Listed,
-}
-
-/// A link between two written hosts, alike in both directions.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct WrittenLink {
-    pub between: [u32; 2],
-    /// The sky's `hop_ms` if left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub delay_ms: Option<f64>,
-    /// The sky's `link_mbit` if left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub mbit: Option<f64>,
-}
 
 #[derive(Debug)]
 pub(super) struct Links {

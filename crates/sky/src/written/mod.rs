@@ -1,49 +1,15 @@
 //! A sky whose passes and links are written down instead of following from orbits.
 
 mod links;
-mod train;
 
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-
-pub use self::links::{Topology, WrittenLink};
-pub use self::train::Train;
-use crate::advice::{HostId, SiteId};
-use crate::config::{ConfigError, MAX_HOSTS, SkyConfig, within};
+use crate::config::{SkyConfig, WrittenPass};
+use crate::error::{ConfigError, MAX_HOSTS, within};
 use crate::geometry::{Geometry, Span};
-use crate::hosts::Engine;
+use crate::ids::{HostId, SiteId};
 use crate::routing::{Link, Route};
 
 const TIMES_S: std::ops::RangeInclusive<f64> = -1e9..=1e9;
 const DELAYS_MS: std::ops::RangeInclusive<f64> = 0.0..=10_000.0;
-
-/// One window of one host. Keys left out take the sky's values.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct WrittenPass {
-    /// The host's number. The sky has every host from zero to the highest number written.
-    pub host: u32,
-    /// The sites that see this pass; all of them if left out.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub sites: Vec<String>,
-    /// When it comes into range. It may be negative.
-    pub rise_s: f64,
-    /// When it goes out of range.
-    pub set_s: f64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub speed: Option<f64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub engine: Option<Engine>,
-    /// The host's failure domain; its own number if left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub plane: Option<u32>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ground_ms: Option<f64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reach_before_s: Option<f64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reach_after_s: Option<f64>,
-}
 
 #[derive(Clone, Debug)]
 struct Sighting {

@@ -13,7 +13,7 @@ use std::{io, thread};
 
 use statite_sys::{Slices, prefer};
 
-use crate::region::{Disused, Region};
+use super::{Disused, Region};
 
 /// One huge page. Smaller regions are freed at once.
 pub(crate) const STEP: usize = 2 << 20;

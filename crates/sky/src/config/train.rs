@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::WrittenPass;
-use crate::config::{ConfigError, MAX_HOSTS, within};
+use super::written::WrittenPass;
+use crate::error::{ConfigError, MAX_HOSTS, within};
 use crate::salt::scatter;
 
 /// Hosts that pass over every site one after another, in order of number, and then come round again.
@@ -60,7 +60,7 @@ impl Train {
     }
 
     /// One round of passes, and how long it takes. Host 0 is the first to set.
-    pub(super) fn passes(&self, sites: &[String]) -> Result<(Vec<WrittenPass>, f64), ConfigError> {
+    pub(crate) fn passes(&self, sites: &[String]) -> Result<(Vec<WrittenPass>, f64), ConfigError> {
         let depth = within("train.in_range", self.in_range, 1..=64)?;
         let hosts = within("train.hosts", self.hosts, depth + 2..=MAX_HOSTS)?;
         let shortest = within("train.window_s", self.window_s[0], 1.0..=1e6)?;

@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+pub(crate) mod release;
+
 use std::{
     cell::Cell,
     io,
@@ -18,8 +20,6 @@ use std::{
 };
 
 use wasmtime::{Instance, LinearMemory, Memory, MemoryCreator, MemoryType, Module, Store};
-
-use crate::release;
 
 /// The unit in which WebAssembly memories grow.
 pub(crate) const WASM_PAGE: usize = 64 << 10;
