@@ -1,8 +1,8 @@
 //! The session's monotonic clock, in nanoseconds since its first turn.
 //!
 //! No two hosts' clocks are compared. Each reading that a copy replays proves that the session's clock
-//! has reached that value, so the copy runs its own clock forward from the best such proof. When it
-//! becomes the source, the session's clock carries on, short only of the time the proof took to arrive.
+//! has reached that value, so the copy runs its own clock forward from the highest such reading. When it
+//! becomes the source, the session's clock carries on, and loses only the time that the reading took to arrive.
 
 use std::time::{Duration, Instant};
 

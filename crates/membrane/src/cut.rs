@@ -91,7 +91,7 @@ pub(crate) struct Cuts(Vec<Watch>);
 
 struct Watch {
     cut: Weak<()>,
-    /// Pages written since the cut was last here, in order.
+    /// Pages written since the cut last returned to the app's thread, in order.
     written: Vec<u32>,
 }
 

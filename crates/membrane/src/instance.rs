@@ -82,7 +82,7 @@ impl Instance {
             Event::Answer { effect, status, body } => {
                 self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
             }
-            // Both versions hear of it: the old one to give its data, and then the new one in place of its start.
+            // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
             Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
                 self.call(store, &self.export, ())
             }

@@ -46,7 +46,7 @@ pub(crate) struct Turn {
     pub spent: Spent,
     /// While the app hands its data to a new version: that data so far, and the most that the new one could hold.
     pub exported: Option<(Vec<u8>, usize)>,
-    /// These two are a command's.
+    /// The next two fields are used only by commands.
     pub phase: Phase,
     pub written: Written,
 }
@@ -74,7 +74,7 @@ impl Membrane {
         }
     }
 
-    /// Trades what belongs to the host and not to the app's state, with an instance that this one replaces.
+    /// Exchanges what belongs to the host and not to the app's state, with an instance that this one replaces.
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
         std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);

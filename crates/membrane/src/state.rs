@@ -19,7 +19,7 @@ pub(crate) struct State {
     pub effects_answered: u64,
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
-    /// Only a command has one. It follows the rest of the header.
+    /// The state of a WASI command, if the app is one. It follows the rest of the header.
     #[serde(skip)]
     pub process: Option<Process>,
 }

@@ -22,7 +22,7 @@ pub struct Situation {
     pub members: Vec<HostId>,
     /// The successor advised last time. It stays the choice while it is still a good one.
     pub successor: Option<HostId>,
-    /// The members whose copies are in step, and so can donate.
+    /// The members whose copies have caught up, and so can donate.
     pub hot: Vec<HostId>,
     /// The members that have no base yet.
     pub fetching: Vec<Fetching>,
@@ -90,7 +90,7 @@ impl Situation {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fetching {
     pub host: HostId,
-    /// Whom it has asked, if anyone.
+    /// The donor that it has asked, if any.
     pub donor: Option<HostId>,
     /// How much of the state has yet to arrive, once some has.
     pub bytes_left: Option<u64>,
@@ -104,7 +104,7 @@ pub struct Advice {
     /// The two hosts that should vote beside the source now, most needed first; fewer only if no
     /// more can be reached. The successor appears here once it is time to start seeding it.
     pub crew: Vec<HostId>,
-    /// Hosts that will be wanted in `crew` so soon that their bases should set out now.
+    /// Hosts that will be wanted in `crew` so soon that the transfers of their bases should start now.
     pub upcoming: Vec<HostId>,
     /// The member of `crew` that should take over after abrupt loss.
     pub standby: Option<HostId>,
@@ -112,9 +112,9 @@ pub struct Advice {
     pub in_range: Vec<(HostId, Duration)>,
     /// For each host in `crew` or `upcoming`, the time within which it needs its base.
     pub seed_within: Vec<(HostId, Duration)>,
-    /// For each of those that is not hot, whom it had best get its state from, best first.
+    /// For each of those hosts that is not hot, the possible donors of its state, best first.
     pub donors: Vec<(HostId, Vec<HostId>)>,
-    /// Those whose base must not start yet: it is not their turn on the links, or a nearer donor is being seeded.
+    /// Hosts whose base must not be sent yet: it is queued for a busy link, or a nearer donor is being seeded.
     pub waiting: Vec<HostId>,
     /// The members whose log should not go straight from the source.
     pub log_paths: Vec<(HostId, LogPath)>,
@@ -123,7 +123,7 @@ pub struct Advice {
     pub crossing: Option<Crossing>,
 }
 
-/// A way for a member's log that spares a crowded link.
+/// A path for a member's log that avoids a congested link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LogPath {
     /// Another member passes it on from its own log.

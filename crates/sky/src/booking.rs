@@ -33,20 +33,20 @@ pub struct BookedBase {
     pub bytes_per_link: u64,
     pub due: SkyTime,
     /// It is the successor's, so the session cannot go on without it.
-    pub vital: bool,
-    pub stage: Stage,
-    /// Since when it has been past the stage of being planned.
+    pub for_successor: bool,
+    pub status: BaseStatus,
+    /// When it joined the queue, by leaving the status `Planned`.
     pub since: SkyTime,
 }
 
-/// Bases take their turns on a link in this order.
+/// Bases queue for a busy link in the order of these variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Stage {
+pub enum BaseStatus {
     /// It is crossing a busy link, and others wait for it.
     Started,
     /// It can arrive in time, behind those that are due sooner.
     Fits,
-    /// It cannot, so it gets none of the link until all that can have started.
+    /// It cannot arrive in time, so it waits until every base that can has started.
     Late,
     /// It is not a successor's, and successors need most of the link.
     Deferred,
@@ -60,12 +60,12 @@ pub enum Stage {
 
 impl BookedBase {
     pub(crate) fn is_under_way(&self) -> bool {
-        matches!(self.stage, Stage::Started | Stage::Paced)
+        matches!(self.status, BaseStatus::Started | BaseStatus::Paced)
     }
 
     /// Whether it is under way, and will take its share of the link before `due`.
     pub(crate) fn crosses_before(&self, due: SkyTime) -> bool {
-        self.stage == Stage::Started || (self.stage == Stage::Paced && self.due <= due)
+        self.status == BaseStatus::Started || (self.status == BaseStatus::Paced && self.due <= due)
     }
 }
 

@@ -115,7 +115,7 @@ impl Sky {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Occupancy {
     sessions: usize,
-    /// Those of that very site.
+    /// The sessions of the site itself.
     of_site: usize,
     state_bytes: f64,
     cores: f64,
@@ -124,7 +124,7 @@ pub struct Occupancy {
 }
 
 impl Occupancy {
-    /// One event loop slows its clients from about this many sources.
+    /// Above about this many sources, one event loop adds latency for its clients.
     const FULL_SESSIONS: f64 = 16.0;
     const FULL_STATE_BYTES: f64 = (4u64 << 30) as f64;
     const FULL_CORES: f64 = 2.0;
@@ -136,7 +136,7 @@ impl Occupancy {
         self.cores += cores;
     }
 
-    /// From 1 on, a further session is better off in another cell. This is no limit.
+    /// At 1 or more, a new session should prefer another cell. This is not a hard limit.
     fn load(&self) -> f64 {
         (self.sessions as f64 / Self::FULL_SESSIONS)
             .max(self.state_bytes / Self::FULL_STATE_BYTES)

@@ -1,4 +1,4 @@
-//! How hosts differ. Placement never looks at this: speed is measured, not believed.
+//! How hosts differ. Placement never reads this: it uses measured speeds.
 
 use std::collections::BTreeMap;
 

@@ -29,7 +29,7 @@ mod sky;
 mod written;
 
 pub use advice::{Advice, Crossing, Fetching, LogPath, Move, Situation};
-pub use booking::{BookedBase, Booking, Bookings, LinkId, Stage};
+pub use booking::{BaseStatus, BookedBase, Booking, Bookings, LinkId};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{Engine, FarHandovers, HostClass, SkyConfig, Topology, Train, WrittenLink, WrittenPass};

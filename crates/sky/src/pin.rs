@@ -1,7 +1,7 @@
 //! Preparing a sky for a cluster file, which is edited while hosts and sessions exist.
 //!
 //! A scenario may leave things to the order of a list, or to which element set is newest. In a
-//! cluster file an innocent edit would then change which satellite a host is, or when a site sees
+//! cluster file an unrelated edit would then change which satellite a host is, or when a site sees
 //! it. So they are written out once, and an edit either keeps them or is refused.
 
 use std::time::{Duration, SystemTime};
@@ -32,7 +32,7 @@ impl SkyConfig {
     /// schedule must then begin. Any other sky may begin at any time: it has none, and is left as it is.
     pub fn align_with_real_time(&mut self, now: SystemTime) -> Result<Option<SystemTime>, ConfigError> {
         let Some(sets) = self.elements.as_mut().filter(|_| self.speedup == 1.0) else { return Ok(None) };
-        // A schedule stands still until it begins, and predicted element sets are dated ahead.
+        // Orbit time does not advance until the schedule begins, and predicted element sets are dated ahead.
         let zero = sets.zero().map_err(|error| error.under("elements"))?.min(now);
         (sets.time_zero, self.start_s) = (Some(zero), 0.0);
         Ok(Some(zero))

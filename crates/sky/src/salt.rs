@@ -1,4 +1,4 @@
-//! Repeatable scatter: the same numbers in, the same fraction out, on every host.
+//! A hash from two numbers to a fraction, which is the same on every host.
 
 /// A fraction in `[0, 1)` that looks unrelated to the one for any other pair (SplitMix64's finaliser).
 pub(crate) fn scatter(salt: u64, subject: u64) -> f64 {

@@ -1,4 +1,4 @@
-//! Stopping a command inside a host call, and taking it up again there, through the functions that Asyncify exports.
+//! Stopping a command inside a host call, and resuming it there, through the functions that Asyncify exports.
 //!
 //! Asyncify saves each frame's locals to a buffer in linear memory, but all of that memory is the program's. None of
 //! the program's own code runs while its stack unwinds or rewinds, so the buffer is borrowed from the bottom of memory

@@ -326,7 +326,7 @@ impl<'a> Inspection<'a> {
         } else if !is_resumable && !self.asyncify.is_empty() {
             self.reasons.push(Reason::OwnAsyncify);
         } else if !is_resumable && self.reasons.is_empty() {
-            // Bundling sees to this once nothing else is wrong, so it is not among the things to fix.
+            // Bundling does this once nothing else is wrong, so it is not among the things to fix.
             self.reasons.push(Reason::NotResumable);
         }
     }

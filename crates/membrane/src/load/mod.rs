@@ -1,5 +1,5 @@
 //! Loading: decide whether a module can be moved ([`inspect`]), rewrite it so that all of its state is
-//! within the membrane's reach ([`rewrite`], [`instrument`]), and compile it once per process.
+//! accessible to the membrane ([`rewrite`], [`instrument`]), and compile it once per process.
 
 mod inspect;
 mod instrument;
@@ -22,7 +22,7 @@ pub(crate) use self::{
 };
 use crate::{Bundle, Engine, calls, membrane::Membrane, region::holder};
 
-/// Programs that stay compiled with no session using them, because hosts come round again.
+/// Programs that stay compiled with no session using them, because a session is likely to return to this host.
 const KEPT: usize = 8;
 
 /// A bundle compiled for one engine. All sessions of an app in a process share it.

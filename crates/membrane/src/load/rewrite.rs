@@ -1,7 +1,7 @@
-//! Rewrites a module so that instantiating it has no effect, and all of its state is within reach.
+//! Rewrites a module so that instantiating it has no effect, and the host can read and set all of its state.
 //!
 //! Its memory becomes an import, its mutable globals become exports, and its data segments and start
-//! function are left for the host to apply, once, when the session is born. An instance can then be put
+//! function are left for the host to apply, once, when the session starts. An instance can then be put
 //! around any image without disturbing it. No function, table or global changes its index.
 
 use wasm_encoder::{

@@ -2,7 +2,7 @@
 //!
 //! Some virtual machines hand freed pages to their hypervisor, and send and receive nothing while it takes
 //! them: about 20 ms for 256 MiB. Every cut frees that much, and so does every copy that retires. A host
-//! on such a machine can keep those regions instead. It cuts into them, and frees the rest at a steady rate.
+//! on such a machine can keep those regions instead. It reuses them for cuts, and frees the rest at a steady rate.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;

@@ -1,4 +1,4 @@
-//! What hosts hold and links carry as a rehearsal goes on, and the peaks of both.
+//! What hosts hold and links carry as a simulation goes on, and the peaks of both.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use crate::ids::{HostId, SkyTime};
 use crate::routing::Link;
 use crate::sky::Sky;
 
-/// Routes change slowly, and finding them is the dearest part of a forecast. In orbit time.
+/// Routes change slowly, and finding them is the most expensive part of a forecast. In orbit time.
 const ROUTE_LIFETIME_S: f64 = 30.0;
 
 /// A log or a base on its way to one member.

@@ -1,12 +1,12 @@
 //! What a scenario's sky will do to its sessions, worked out without running anything.
 //!
 //! A forecast follows the same advice that hosts follow, with a runtime that never fails
-//! ([`rehearsal`]), and adds up what that asks of hosts and links ([`load`]).
+//! ([`simulation`]), and adds up what that asks of hosts and links ([`load`]).
 
 mod ground;
 mod load;
 mod picture;
-mod rehearsal;
+mod simulation;
 mod tables;
 mod verdict;
 
@@ -176,7 +176,7 @@ pub struct Hop {
     /// How many links it crosses.
     pub links: usize,
     /// The pause that light time alone causes: the hop, and the change in the ways to the ground
-    /// and to the nearest voter. Across a gap in coverage there is none to speak of.
+    /// and to the nearest voter. It is not defined across a gap in coverage.
     pub pause: Option<Duration>,
     /// The rate of the copies of the log that go through the site around the fence.
     pub forwarded_mbit: f64,
@@ -230,7 +230,7 @@ pub struct LinkPeak {
 
 impl Sky {
     pub fn forecast(&self, demand: &Demand) -> Forecast {
-        rehearsal::run(self, demand)
+        simulation::run(self, demand)
     }
 }
 
@@ -259,7 +259,7 @@ impl Forecast {
         self.sites.iter().map(part).sum::<f64>() / whole.max(f64::MIN_POSITIVE)
     }
 
-    /// What a host must have to be any host in this forecast.
+    /// The most of each resource that any host needs in this forecast.
     pub fn host_needs(&self) -> Resources {
         self.hosts.iter().fold(Resources::default(), |most, host| most.max(host.needs))
     }

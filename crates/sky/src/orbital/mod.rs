@@ -33,7 +33,7 @@ trait Constellation: Send + Sync {
     fn envelope(&self, host: u32) -> Envelope;
 }
 
-/// Bounds on a host's motion, with which the search for windows takes long strides safely.
+/// Bounds on a host's motion, with which the search for windows can safely take long steps.
 #[derive(Clone, Copy)]
 struct Envelope {
     greatest_radius: f64,

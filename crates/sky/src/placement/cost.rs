@@ -7,15 +7,15 @@ use crate::geometry::Pass;
 /// Seeding one more member.
 pub const BASE: f64 = 4.0;
 /// The most by which a session's salt changes the price of a plane. It is what spreads sessions:
-/// each keeps to the planes it likes, where a taste in single hosts would average out along a chain.
+/// each keeps to the planes that it prefers. A preference for single hosts would average out over a chain of handovers.
 pub const PLANE_SALT: f64 = 8.0;
 /// The same for a host, which spreads sessions within a plane.
 pub const HOST_SALT: f64 = 2.0;
-/// How much more salt counts for a new session, which has no base at stake yet.
+/// How much more the salt counts for a new session, which has no base to transfer yet.
 pub const FIRST_SALT: f64 = 8.0;
 /// For each millisecond to a member: its log takes room on every link on the way, and so does its base.
 pub const PER_MS_AWAY: f64 = 0.2;
-/// The discount for the successor advised last time. It keeps advice still as timetables change.
+/// The discount for the successor advised last time. It keeps the advice stable as timetables change.
 pub const HYSTERESIS: f64 = 8.0;
 /// All three members in one plane: losing it can lose the session.
 pub const SINGLE_PLANE: f64 = 28.0;
@@ -32,7 +32,7 @@ pub const LEAVING: f64 = 200.0;
 /// In seconds of link time for each bit. A cut disturbs the source's clients, so it donates only if that
 /// spares three fast links, or one thin one.
 pub const SOURCE_AS_DONOR: f64 = 3.0 / 2.5e9;
-/// A donor whose way has this many seconds booked on it counts as twice as far.
+/// A donor whose path has this many seconds booked on it counts as twice as far.
 pub const BACKLOG_AS_ONE_LINK_S: f64 = 10.0;
 /// Clients going unserved, for however short a time.
 pub const OUTAGE: f64 = 300.0;
@@ -54,8 +54,8 @@ pub fn hop(delay_ms: f64) -> f64 {
     if delay_ms < FAR_MS { near } else { near + 15.0 + 3.0 * (delay_ms - FAR_MS) }
 }
 
-/// A successor on which a copy needs this share of a core. Inputs queue there as `share / (1 - share)`, so a light session
-/// hardly minds a slow host and a heavy one goes far for a fast one. A host that cannot keep up is only better than none.
+/// A successor on which a copy needs this share of a core. Inputs queue there as `share / (1 - share)`, so a slow host costs
+/// a light session little and a heavy one a great deal. A host that cannot keep up is chosen only if there is no other.
 pub fn busy(share: f32) -> f64 {
     let is_capable = share < BusyShares::HOPELESS;
     let share = f64::from(share.max(0.0));
@@ -66,7 +66,7 @@ pub fn busy(share: f32) -> f64 {
     }
 }
 
-/// The same for any member. A host that cannot keep up is no standby, but its vote is better than one that is leaving.
+/// The same for any member. A host that cannot keep up is useless as a standby, but is preferred to one that will soon be out of reach.
 pub fn busy_member(share: f32) -> f64 {
     if share < BusyShares::HOPELESS { busy(share).min(0.8 * NO_STANDBY) } else { 0.9 * LEAVING }
 }
@@ -89,7 +89,7 @@ pub fn overlap(timing: &Timing, overlap: f64) -> f64 {
     OUTAGE / 2.0 * shortfall * shortfall
 }
 
-/// A successor whose base, or whose log, would take the links on its way to this share of what they can carry.
+/// A successor whose base, or whose log, would use this share of the capacity of the links on its path.
 pub fn congestion(share: f64) -> f64 {
     (100.0 * (share - 0.3).max(0.0).powi(2)).min(OUTAGE / 2.0)
 }

@@ -12,7 +12,7 @@ use crate::geometry::Span;
 use crate::ids::HostId;
 use crate::salt::scatter;
 
-/// Of the hosts that merely could vote, only the cheapest few are paired up.
+/// Of the hosts that could vote but fill no other role, only the cheapest few are paired up.
 const SPARES: usize = 6;
 
 pub(super) struct Crew {
@@ -130,7 +130,7 @@ impl Planner<'_> {
 
         let streams = if situation.members.contains(&host) { 1.0 } else { 2.0 };
         let distance = cost::PER_MS_AWAY * hop_ms * streams;
-        // Of two members that are otherwise alike, the one that has set is the one to let go.
+        // Of two members that are otherwise alike, the one that has set is removed.
         let spent =
             if window.is_some_and(|window| window.start < self.now + self.timing.seed) { 0.0 } else { 0.5 };
         let price = base + leaving + distance + spent + cost::busy_member(situation.busy.as_follower(host));
@@ -220,9 +220,9 @@ impl Planner<'_> {
         let in_any_case = match handover.filter(|handover| handover.to.host == slot.host) {
             Some(handover) => self.successor_due(view, handover),
             None => {
-                // A deadline counted from now would recede for ever, so take the session's next beat.
-                let (beat, offset) = (self.timing.replace, scatter(situation.salt, u64::from(slot.host.0)));
-                ((self.now / beat - offset).ceil() + offset) * beat
+                // A deadline counted from now would be put off at every call, so round it to a fixed period, offset by session.
+                let (period, offset) = (self.timing.replace, scatter(situation.salt, u64::from(slot.host.0)));
+                ((self.now / period - offset).ceil() + offset) * period
             }
         };
         let for_successor = self.outlasts_source(slot, view, handover).unwrap_or(f64::INFINITY);

@@ -1,6 +1,6 @@
 //! Handovers to a successor that is far away in the mesh, though it is over the same site.
 //!
-//! Left to itself, such a successor commits through a voter near the old source, and the pause is three hops. So a
+//! Without preparation, such a successor commits through a voter near the old source, and the pause is three hops. So a
 //! voter near the successor is seeded beforehand, and takes its slot at the fence. Between the two
 //! hosts the site itself is usually the quickest way.
 
@@ -43,7 +43,7 @@ impl Planner<'_> {
         Some(Crossing { voter, via_site: ground_ms.is_some() })
     }
 
-    /// The host that `successor` would most like as a voter, of those that are nearer to it than the source is.
+    /// The cheapest voter for `successor`, of those that are nearer to it than the source is.
     fn voter_near(
         &self,
         successor: HostId,

@@ -1,13 +1,13 @@
 //! How the log gets to each member. It goes straight from the source unless that would crowd a link.
 
 use super::Planner;
-use super::way::Way;
+use super::booked_path::BookedPath;
 use crate::advice::{LogPath, Situation};
 use crate::booking::LinkId;
 use crate::ids::HostId;
 use crate::routing::Link;
 
-/// Once logs take this share of a link, counting each session's once, none crosses it twice if a member can pass it on.
+/// Once logs take this share of a link (one copy for each session), a second copy of a log is relayed by a member instead.
 const CROWDED: f64 = 0.1;
 /// The same for the log of a member that is hot. It may be a voter, and could then no longer hide the other one's stalls.
 const CROWDED_FOR_VOTER: f64 = 0.3;
@@ -16,6 +16,8 @@ const FULL: f64 = 0.5;
 /// The same if every hot member is across such links, so that a detour would delay commits.
 const FULL_FOR_COMMITS: f64 = 0.75;
 const MARGIN: f64 = 0.1;
+// As a link fills, the measures that cost a commit least come first.
+const _: () = assert!(CROWDED < CROWDED_FOR_VOTER && CROWDED_FOR_VOTER < FULL && FULL < FULL_FOR_COMMITS);
 
 impl Planner<'_> {
     /// The members whose log does not go straight, and every link that the log crosses.
@@ -39,9 +41,9 @@ impl Planner<'_> {
 
         let (mut paths, mut links, mut fed) = (Vec::new(), Vec::new(), Vec::new());
         for (host, straight) in members {
-            let Some(way) = self.way(situation, situation.source, host) else { continue };
+            let Some(path) = self.booked_path(situation, situation.source, host) else { continue };
             let crowded = if situation.hot.contains(&host) { CROWDED_FOR_VOTER } else { CROWDED };
-            if !way.is_striped && way.log_share(situation.log_bytes_per_second) < crowded {
+            if !path.is_striped && path.log_share(situation.log_bytes_per_second) < crowded {
                 links.extend(straight.links.iter().map(Link::id));
                 fed.push(host);
                 continue;
@@ -56,7 +58,7 @@ impl Planner<'_> {
                 continue;
             }
             fed.push(host);
-            match way.is_striped.then(|| detour(situation, &way, &straight.links, full)).flatten() {
+            match path.is_striped.then(|| detour(situation, &path, &straight.links, full)).flatten() {
                 Some(link) => {
                     paths.push((host, LogPath::Over(link)));
                     links.push(link);
@@ -76,15 +78,15 @@ fn link_time(links: &[Link]) -> f64 {
 }
 
 /// The parallel link to take in place of the one on the straight route, if any.
-fn detour(situation: &Situation, way: &Way, straight: &[Link], full: f64) -> Option<LinkId> {
+fn detour(situation: &Situation, path: &BookedPath, straight: &[Link], full: f64) -> Option<LinkId> {
     let rate = situation.log_bytes_per_second;
-    let shares: Vec<_> = way.links.iter().copied().zip(way.log_shares(rate)).collect();
+    let shares: Vec<_> = path.links.iter().copied().zip(path.log_shares(rate)).collect();
     let is_booked =
         |link: &Link| situation.own_booking().is_some_and(|own| own.log_links.contains(&link.id()));
     let booked = shares.iter().find(|(link, _)| is_booked(link));
     let &(present, _) = booked.or_else(|| shares.iter().find(|(link, _)| straight.contains(link)))?;
 
-    // Logs that are settled make way only for those of sessions with a lower salt, or all would leave together.
+    // A log that is already booked counts only sessions with a lower salt. Otherwise all would leave the link together.
     let counts = |session: u64| booked.is_none() || session < situation.salt;
     let others = situation
         .others_on(present.id())

@@ -3,8 +3,9 @@
 //! A [`timetable`] ranks every pass over a site by the best chain of handovers that starts from it.
 //! [`successor`] picks the next link of the chain for one session, and [`crew`] the two other voters.
 //! All three weigh their options with the prices in [`cost`]. [`seeding`] and [`logs`] then fit the session's bases
-//! and its log in with what other sessions have booked on each [`way`].
+//! and its log in with what other sessions have booked on each [path](booked_path).
 
+mod booked_path;
 mod cost;
 mod crew;
 mod crossing;
@@ -16,7 +17,6 @@ mod successor;
 mod timetable;
 mod timing;
 mod upcoming;
-mod way;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use crate::ids::HostId;
 
 /// Hosts further apart than this are all equally bad choices, so the search for paths stops here.
 const SEARCH_MS: f64 = 20.0;
-/// What a host beyond the search is taken to be away.
+/// The delay that is assumed for a host beyond the search.
 const BEYOND_MS: f64 = 50.0;
 
 /// The delays from one host to those around it, sorted by host.

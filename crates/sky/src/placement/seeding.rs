@@ -1,4 +1,4 @@
-//! Whom each newcomer gets its base from, and when.
+//! Chooses the donor of each new member's base, and when its transfer starts.
 //!
 //! On links with time to spare, every base starts when it is wanted and its donor paces it by its deadline. On busy links
 //! that would make everything a little late, so there the bases of all sessions take turns, in an order that each source
@@ -8,12 +8,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::booked_path::{BookedPath, USABLE};
 use super::crew::CrewSlot;
 use super::successor::Handover;
-use super::way::Way;
 use super::{Planner, View, cost};
 use crate::advice::Situation;
-use crate::booking::{BookedBase, Stage};
+use crate::booking::{BaseStatus, BookedBase};
 use crate::ids::HostId;
 use crate::routing::Link;
 use crate::salt::scatter;
@@ -31,14 +31,18 @@ const SUCCESSORS_LEAD: Duration = Duration::from_secs(30);
 const SHORT_BACKLOG_S: f64 = 2.0;
 /// A newcomer waits for another if its base would then take at most this share of the time.
 const MUCH_NEARER: f64 = 0.5;
-/// No base starts if its log would take logs past this share of a link: the sessions that are across would suffer for it.
+/// No base starts if its log would take logs past this share of a link: it would delay the logs of sessions that have already crossed.
 const MOST_LOGS: f64 = 0.85;
+// Otherwise a link would idle while the next base waits to hear of the others.
+const _: () = assert!(HEARD_WITHIN.as_secs_f64() < START_AHEAD_S);
+// Logs alone must fit in the part of a link that is planned for.
+const _: () = assert!(MOST_LOGS < USABLE);
 
 #[derive(Default)]
 pub(super) struct Plan {
     pub donors: Vec<(HostId, Vec<HostId>)>,
     pub waiting: Vec<HostId>,
-    /// Deadlines that follow from a base's turn, in place of its slot's.
+    /// Deadlines that follow from a base's place in a queue. They replace those of its crew slot.
     pub within: Vec<(HostId, Duration)>,
     pub bases: Vec<BookedBase>,
     /// The hosts at the near ends of parallel links.
@@ -51,8 +55,8 @@ struct Need {
     /// When it is wanted by, and when it is too late.
     wanted: f64,
     due: f64,
-    vital: bool,
-    /// Otherwise it is a successor whose time has not come.
+    for_successor: bool,
+    /// If false, this is a successor that need not be seeded yet.
     is_wanted: bool,
     is_started: bool,
 }
@@ -77,26 +81,29 @@ impl Planner<'_> {
             let donors = self.donors(situation, need.host);
             let present = situation.fetch_of(need.host).and_then(|fetch| fetch.donor);
             let donor = present.filter(|&it| self.is_known(it)).or_else(|| situation.first_able(&donors));
-            let Some(way) = donor.and_then(|donor| self.way(situation, donor, need.host)) else { continue };
+            let Some(path) = donor.and_then(|donor| self.booked_path(situation, donor, need.host)) else {
+                continue;
+            };
             plan.donors.push((need.host, donors));
 
-            let backlog = way.backlog(situation.state_bytes);
+            let backlog = path.backlog(situation.state_bytes);
             let is_much_nearer = |&(other, ready): &(HostId, f64)| {
-                let way =
-                    self.way(situation, other, need.host).filter(|_| ready <= need.wanted.max(self.now));
-                way.is_some_and(|way| way.backlog(situation.state_bytes) < MUCH_NEARER * backlog)
+                let path = self
+                    .booked_path(situation, other, need.host)
+                    .filter(|_| ready <= need.wanted.max(self.now));
+                path.is_some_and(|path| path.backlog(situation.state_bytes) < MUCH_NEARER * backlog)
             };
             if !need.is_started && backlog > SHORT_BACKLOG_S && coming.iter().any(is_much_nearer) {
                 plan.waiting.push(need.host);
                 continue;
             }
-            let (base, within) = self.book(situation, &need, &way);
+            let (base, within) = self.book(situation, &need, &path);
             plan.waiting.extend((!base.is_under_way()).then_some(need.host));
             plan.within.extend(within.map(|within| (need.host, within)));
-            plan.also_tell.extend(way.links.iter().filter(|_| way.is_striped).map(|link| link.from));
+            plan.also_tell.extend(path.links.iter().filter(|_| path.is_striped).map(|link| link.from));
             // A lost standby is replaced now, however soon the successor will be a better donor.
-            let ready = if base.stage == Stage::Paced { need.wanted } else { self.now };
-            coming.extend((need.is_wanted || way.is_striped).then_some((need.host, ready)));
+            let ready = if base.status == BaseStatus::Paced { need.wanted } else { self.now };
+            coming.extend((need.is_wanted || path.is_striped).then_some((need.host, ready)));
             plan.bases.push(base);
         }
         plan
@@ -116,12 +123,12 @@ impl Planner<'_> {
                 || situation.is_booked_as_started(host)
         };
         let need = |host, wanted, is_wanted| {
-            let vital = Some(host) == successor;
-            let due = if vital { self.last_moment(view) } else { wanted };
-            Need { host, wanted, due, vital, is_wanted, is_started: is_wanted && is_started(host) }
+            let for_successor = Some(host) == successor;
+            let due = if for_successor { self.last_moment(view) } else { wanted };
+            Need { host, wanted, due, for_successor, is_wanted, is_started: is_wanted && is_started(host) }
         };
         let mut needs: Vec<_> = slots.iter().map(|slot| need(slot.host, slot.base_due, true)).collect();
-        if let Some(handover) = handover.filter(|_| !needs.iter().any(|need| need.vital)) {
+        if let Some(handover) = handover.filter(|_| !needs.iter().any(|need| need.for_successor)) {
             needs.push(need(
                 handover.to.host,
                 self.successor_due(view, handover) - self.timing.catch_up,
@@ -129,7 +136,7 @@ impl Planner<'_> {
             ));
         }
         needs.retain(|need| !situation.has_base(need.host));
-        needs.sort_by_key(|need| (!need.is_started, !need.vital));
+        needs.sort_by_key(|need| (!need.is_started, !need.for_successor));
         needs
     }
 
@@ -143,16 +150,16 @@ impl Planner<'_> {
     /// The source and the members, in order of how long their base would occupy the links on its way to `newcomer`.
     pub(super) fn donors(&self, situation: &Situation, newcomer: HostId) -> Vec<HostId> {
         let price = |donor: HostId| {
-            let way = self.way(situation, donor, newcomer)?;
-            let links = way.links.iter().map(|link| 1.0 / link.bits_per_second as f64);
+            let path = self.booked_path(situation, donor, newcomer)?;
+            let links = path.links.iter().map(|link| 1.0 / link.bits_per_second as f64);
             let link_time: f64 =
-                if way.is_striped { 1.0 / links.map(f64::recip).sum::<f64>() } else { links.sum() };
+                if path.is_striped { 1.0 / links.map(f64::recip).sum::<f64>() } else { links.sum() };
             let disturbance = if donor == situation.source { cost::SOURCE_AS_DONOR } else { 0.0 };
-            // A site's sessions move together, and would all pull through one of two equal links.
+            // A site's sessions move together, and would otherwise all choose the same one of two equal links.
             let spread =
                 1.0 + scatter(situation.salt, u64::from(donor.0) << 32 | u64::from(newcomer.0)) / 8.0;
-            // Were sessions that are still choosing all to count each other, they would all change donors together.
-            let ahead = way.seconds(0, |session, other| other.is_under_way() || session < situation.salt);
+            // If sessions that have not started all counted each other, they would all change donors together.
+            let ahead = path.seconds(0, |session, other| other.is_under_way() || session < situation.salt);
             let crowding = 1.0 + ahead / cost::BACKLOG_AS_ONE_LINK_S;
             Some(((link_time * crowding + disturbance) * spread, donor))
         };
@@ -163,7 +170,7 @@ impl Planner<'_> {
     }
 
     /// The base's place among the others on its way, and the time that it has if they take turns.
-    fn book(&self, situation: &Situation, need: &Need, way: &Way) -> (BookedBase, Option<Duration>) {
+    fn book(&self, situation: &Situation, need: &Need, path: &BookedPath) -> (BookedBase, Option<Duration>) {
         let bytes =
             situation.fetch_of(need.host).and_then(|it| it.bytes_left).unwrap_or(situation.state_bytes);
         let now = self.timing.sky_time(self.now);
@@ -171,64 +178,74 @@ impl Planner<'_> {
             .own_booking()
             .into_iter()
             .flat_map(|it| &it.bases)
-            .filter(|it| it.stage != Stage::Planned);
-        let since = queued.filter(|it| it.vital == need.vital).map(|it| it.since).min().unwrap_or(now);
+            .filter(|it| it.status != BaseStatus::Planned);
+        let since = queued
+            .filter(|it| it.for_successor == need.for_successor)
+            .map(|it| it.since)
+            .min()
+            .unwrap_or(now);
         let mut base = BookedBase {
             since,
             to: need.host,
-            links: way.links.iter().map(Link::id).collect(),
-            bytes_per_link: way.bytes_per_link(bytes),
-            // What is overdue is due anew at each instant. Others' bookings are older, so each would wait for all the rest.
+            links: path.links.iter().map(Link::id).collect(),
+            bytes_per_link: path.bytes_per_link(bytes),
+            // An overdue base would be due "now" in every booking. Other sessions' bookings are older, so each would wait for all the rest.
             due: if need.due > self.now { self.timing.sky_time(need.due) } else { since },
-            vital: need.vital,
-            stage: if need.is_wanted { Stage::Paced } else { Stage::Planned },
+            for_successor: need.for_successor,
+            status: if need.is_wanted { BaseStatus::Paced } else { BaseStatus::Planned },
         };
-        let backlog = way.seconds(bytes, |_, other| other.stage != Stage::Planned || other.due <= base.due);
+        let backlog =
+            path.seconds(bytes, |_, other| other.status != BaseStatus::Planned || other.due <= base.due);
         let busyness = backlog / self.until(need.wanted).as_secs_f64().max(f64::MIN_POSITIVE);
-        if !need.is_wanted || (!way.is_striped && (busyness < BUSY || backlog < START_AHEAD_S)) {
+        if !need.is_wanted || (!path.is_striped && (busyness < BUSY || backlog < START_AHEAD_S)) {
             return (base, None);
         }
         if !need.is_started {
-            base.stage = self.stage(situation, &base, bytes, way);
+            base.status = self.status(situation, &base, bytes, path);
             let ahead =
-                way.seconds(0, |session, other| goes_first((session, other), (situation.salt, &base)));
+                path.seconds(0, |session, other| goes_first((session, other), (situation.salt, &base)));
             // Many sessions want their bases at the same instant, as when a plane comes within reach.
-            let has_heard = now >= base.since + HEARD_WITHIN || way.backlog(0) < START_AHEAD_S;
-            if ahead > START_AHEAD_S || base.stage == Stage::NoRoom || !has_heard {
+            let has_heard = now >= base.since + HEARD_WITHIN || path.backlog(0) < START_AHEAD_S;
+            if ahead > START_AHEAD_S || base.status == BaseStatus::NoRoom || !has_heard {
                 return (base, None);
             }
         }
-        base.stage = Stage::Started;
-        // The link runs no faster than its backlog needs, this base's and that of the most urgent one behind it.
-        let first_due = way.rivals().filter(|other| other.stage == Stage::Fits).map(|other| other.due).min();
+        base.status = BaseStatus::Started;
+        // Send only as fast as is needed to meet this base's deadline, and that of the most urgent base in the queue.
+        let first_due =
+            path.other_bases().filter(|other| other.status == BaseStatus::Fits).map(|other| other.due).min();
         let left = first_due.map_or(f64::INFINITY, |due| due.saturating_sub(now).as_secs_f64());
         let busyness = busyness.max(backlog / left.max(f64::MIN_POSITIVE));
-        let started = way.seconds(bytes, |_, other| other.crosses_before(base.due));
+        let started = path.seconds(bytes, |_, other| other.crosses_before(base.due));
         (base, Duration::try_from_secs_f64(started / busyness.clamp(BUSY / 2.0, 1.0)).ok())
     }
 
-    fn stage(&self, situation: &Situation, base: &BookedBase, bytes: u64, way: &Way) -> Stage {
+    fn status(&self, situation: &Situation, base: &BookedBase, bytes: u64, path: &BookedPath) -> BaseStatus {
         let now = self.timing.sky_time(self.now);
         let left = |due: Duration| due.saturating_sub(now).as_secs_f64();
         // A base that is overdue, as after a fault, goes first if the others have the time.
-        let longest =
-            way.rivals().filter(|other| other.vital).map(|other| left(other.due)).fold(0.0, f64::max);
-        let vital = way.seconds(bytes, |_, other| other.vital && other.stage != Stage::Planned);
-        let fitting = BookedBase { stage: Stage::Fits, ..base.clone() };
+        let longest = path
+            .other_bases()
+            .filter(|other| other.for_successor)
+            .map(|other| left(other.due))
+            .fold(0.0, f64::max);
+        let for_successor =
+            path.seconds(bytes, |_, other| other.for_successor && other.status != BaseStatus::Planned);
+        let fitting = BookedBase { status: BaseStatus::Fits, ..base.clone() };
         let arrives =
-            way.seconds(bytes, |session, other| goes_first((session, other), (situation.salt, &fitting)));
-        let most_logs = if way.log_share(0) > 0.0 { MOST_LOGS } else { 1.0 };
-        match base.vital {
-            _ if way.log_share(situation.log_bytes_per_second) > most_logs => Stage::NoRoom,
-            true if arrives <= left(base.due) || vital <= longest => Stage::Fits,
-            true => Stage::Late,
-            false if vital <= longest || longest == 0.0 => Stage::Fits,
-            false => Stage::Deferred,
+            path.seconds(bytes, |session, other| goes_first((session, other), (situation.salt, &fitting)));
+        let most_logs = if path.log_share(0) > 0.0 { MOST_LOGS } else { 1.0 };
+        match base.for_successor {
+            _ if path.log_share(situation.log_bytes_per_second) > most_logs => BaseStatus::NoRoom,
+            true if arrives <= left(base.due) || for_successor <= longest => BaseStatus::Fits,
+            true => BaseStatus::Late,
+            false if for_successor <= longest || longest == 0.0 => BaseStatus::Fits,
+            false => BaseStatus::Deferred,
         }
     }
 }
 
-/// Each base comes with its session.
+/// Whether `other` is ahead of `own` in the queue. Each is a session's salt and its base.
 fn goes_first(other: (u64, &BookedBase), own: (u64, &BookedBase)) -> bool {
     other.1.crosses_before(own.1.due) || turn(other.0, other.1) < turn(own.0, own.1)
 }
@@ -236,7 +253,7 @@ fn goes_first(other: (u64, &BookedBase), own: (u64, &BookedBase)) -> bool {
 /// Lower goes first. Of those that fit, the largest go first: they leave the least room unused, and the fewest logs
 /// on the link meanwhile. Of those that are late, the smallest, which are served again soonest.
 fn turn(session: u64, base: &BookedBase) -> impl Ord + use<> {
-    let due = if base.vital { base.due } else { base.due + SUCCESSORS_LEAD };
-    let fitting = (base.stage == Stage::Fits).then_some((due, Reverse(base.bytes_per_link)));
-    (base.stage, fitting, base.bytes_per_link, session)
+    let due = if base.for_successor { base.due } else { base.due + SUCCESSORS_LEAD };
+    let fitting = (base.status == BaseStatus::Fits).then_some((due, Reverse(base.bytes_per_link)));
+    (base.status, fitting, base.bytes_per_link, session)
 }

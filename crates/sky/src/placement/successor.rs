@@ -9,7 +9,7 @@ use crate::geometry::Pass;
 use crate::ids::HostId;
 use crate::salt::scatter;
 
-/// Keeps the instant of a session's fence independent of its taste in hosts.
+/// Keeps the instant of a session's fence independent of its preference for hosts.
 const FENCE_SUBJECT: u64 = u64::MAX;
 
 /// A planned handover, in orbit time.
@@ -27,7 +27,7 @@ impl Planner<'_> {
         }
         let unfit = situation.avoid.contains(&situation.source);
         if (serving.is_none() || unfit)
-            && let Some(handover) = self.escape(situation, view, serving)
+            && let Some(handover) = self.early_handover(situation, view, serving)
         {
             return Some(handover);
         }
@@ -39,7 +39,7 @@ impl Planner<'_> {
         let mut sources: Vec<(f64, HostId)> = (self.timetable.entries.iter())
             .filter(|entry| entry.pass.span().contains(self.now) && !avoid.contains(&entry.pass.host))
             .map(|entry| {
-                let own = self.taste(salt, entry.pass.host)
+                let own = self.preference(salt, entry.pass.host)
                     + self.short_pass_cost(entry.pass) / 2.0
                     + cost::busy(busy.of(entry.pass.host));
                 (entry.onward + cost::FIRST_SALT * own, entry.pass.host)
@@ -55,7 +55,7 @@ impl Planner<'_> {
         let from = own.pass;
         let priced = self.options(situation).filter_map(|entry| {
             let chain = self.timetable.chain(self.geometry, self.timing, own, entry)?;
-            Some((chain + self.bias(situation, entry.pass.host), entry.pass))
+            Some((chain + self.session_price(situation, entry.pass.host), entry.pass))
         });
         let to =
             self.cheapest_with_links(situation, view, priced).filter(|to| to.host != situation.source)?;
@@ -66,7 +66,7 @@ impl Planner<'_> {
         })
     }
 
-    /// Adds the price of each successor's links, for as long as that could change the choice: finding routes is dear.
+    /// Adds the price of each successor's links, for as long as that could change the choice: finding routes is expensive.
     fn cheapest_with_links(
         &self,
         situation: &Situation,
@@ -88,7 +88,7 @@ impl Planner<'_> {
 
     /// The share of the time left that a base would take to reach `host`, behind those that are ahead of it.
     ///
-    /// A session counts only the bases that have started or that go before its own. Were all to count each other, they
+    /// A session counts only the bases that have started or that go before its own. If all counted each other, they
     /// would all leave a busy link together.
     fn link_use(&self, situation: &Situation, view: &View, host: HostId) -> f64 {
         if situation.has_base(host) || host == situation.source {
@@ -101,8 +101,8 @@ impl Planner<'_> {
             other.crosses_before(due) || (fetch.is_none() && (other.due, session) < (due, situation.salt))
         };
         let donors = situation.hot.iter().copied().filter(|&it| self.is_known(it)).chain([situation.source]);
-        let seconds =
-            donors.filter_map(|donor| Some(self.way(situation, donor, host)?.seconds(bytes, is_ahead)));
+        let seconds = donors
+            .filter_map(|donor| Some(self.booked_path(situation, donor, host)?.seconds(bytes, is_ahead)));
         let left = self.until(self.last_moment(view)).max(self.timing.real(self.timing.retry));
         seconds.fold(f64::INFINITY, f64::min) / left.as_secs_f64()
     }
@@ -118,9 +118,9 @@ impl Planner<'_> {
         let rested = since + timing.least_stay.max(timing.seed);
         let first = first.max(rested.min(last - (last - first) / 3.0));
         // After its fence the log crosses the other way, and leaves the link to the bases that are still to come.
-        let way = self.way(situation, situation.source, to.host);
-        let is_needed =
-            way.is_some_and(|way| way.backlog(0) > self.until(last).as_secs_f64() && way.log_share(0) > 0.2);
+        let path = self.booked_path(situation, situation.source, to.host);
+        let is_needed = path
+            .is_some_and(|path| path.backlog(0) > self.until(last).as_secs_f64() && path.log_share(0) > 0.2);
         let earliest = to.rise + timing.connect * squeeze;
         let (first, span) =
             if is_needed { (earliest, (last - earliest) / 3.0) } else { (first, last - first) };
@@ -137,7 +137,7 @@ impl Planner<'_> {
     }
 
     /// The source is out of range or unfit. Returns nothing if no other host can serve sooner than it.
-    fn escape(&self, situation: &Situation, view: &View, serving: Option<Pass>) -> Option<Handover> {
+    fn early_handover(&self, situation: &Situation, view: &View, serving: Option<Pass>) -> Option<Handover> {
         // While the source still serves there is time to seed a near host. Otherwise clients are waiting.
         let unseeded = if serving.is_some() { 2.0 * cost::BASE } else { cost::OUTAGE };
         // A source that cannot keep up gains nothing by leaving for another that cannot.
@@ -154,7 +154,7 @@ impl Planner<'_> {
             let future = onward.min(cost::OUTAGE) + self.short_pass_cost(*pass);
             // It is worth waiting for a base to have a host that can keep up.
             let slow = if situation.busy.is_hopeless(pass.host) { cost::OUTAGE } else { 0.0 };
-            (wait + seeding + hop + future + slow + self.bias(situation, pass.host), *pass)
+            (wait + seeding + hop + future + slow + self.session_price(situation, pass.host), *pass)
         });
         let to = self.cheapest_with_links(situation, view, priced)?;
         match serving {
@@ -203,13 +203,13 @@ impl Planner<'_> {
     }
 
     /// How one session's price for a host differs from every other session's.
-    fn bias(&self, situation: &Situation, host: HostId) -> f64 {
+    fn session_price(&self, situation: &Situation, host: HostId) -> f64 {
         let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
         let advised = if situation.successor == Some(host) { cost::HYSTERESIS } else { 0.0 };
-        self.taste(situation.salt, host) + cost::busy(situation.busy.of(host)) - seeded - advised
+        self.preference(situation.salt, host) + cost::busy(situation.busy.of(host)) - seeded - advised
     }
 
-    fn taste(&self, salt: u64, host: HostId) -> f64 {
+    fn preference(&self, salt: u64, host: HostId) -> f64 {
         cost::PLANE_SALT * scatter(!salt, u64::from(self.geometry.plane(host)))
             + cost::HOST_SALT * scatter(salt, u64::from(host.0))
     }

@@ -1,6 +1,6 @@
-//! The passes over one site for the next while, each priced by the best chain that starts from it.
+//! The coming passes over one site, each priced by the best chain that starts from it.
 //!
-//! Taking the nearest successor every time walks into dead ends, from which the only way on is far.
+//! Always taking the nearest successor can lead to a host whose only successors are far away.
 //! Passes ordered by setting form an acyclic graph, so one backward sweep prices every chain.
 
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub(crate) struct Timetable {
     pub(super) ground: Ground,
     /// In order of setting.
     pub(super) entries: Vec<Entry>,
-    /// Those that have been asked for.
+    /// A cache of the routes that have been asked for.
     routes: Mutex<BTreeMap<(HostId, HostId), KnownRoute>>,
 }
 
@@ -40,7 +40,7 @@ type KnownRoute = (f64, Option<Route>);
 
 pub(super) struct Entry {
     pub pass: Pass,
-    /// As it is when the pass ends, which is when it matters most.
+    /// The delays at the end of the pass, when the handover happens.
     pub near: Neighbourhood,
     /// The price of the best chain from this pass to the end of the timetable.
     pub onward: f64,

@@ -27,17 +27,17 @@ impl Planner<'_> {
             present.extend(upcoming.iter().map(|slot| slot.host));
             let successor = handover.to.host;
             let base_due = self.successor_due(view, handover) - self.timing.catch_up;
-            let journey = self.journey(situation, successor);
+            let transfer_time = self.transfer_time(situation, successor);
             let has_started =
                 situation.members.contains(&successor) || situation.is_booked_as_started(successor);
-            let is_time = self.now + journey >= base_due || has_started;
+            let is_time = self.now + transfer_time >= base_due || has_started;
             if is_time && !present.contains(&successor) && self.reach_now(successor).is_some() {
                 upcoming.push(CrewSlot { host: successor, base_due });
                 present.push(successor);
             }
-            // Were the successor lost, there would be no time to send every base again. So its own
-            // standby is seeded from it as soon as can be.
-            let is_far = journey > self.timing.seed / 2.0 + self.timing.foresight
+            // If the successor were lost, there would be no time to send every base again. So its own
+            // standby is seeded from it as soon as possible.
+            let is_far = transfer_time > self.timing.seed / 2.0 + self.timing.foresight
                 || !self.geometry.parallel_links(situation.source, successor).is_empty();
             if situation.hot.contains(&successor) && is_far {
                 ahead = ahead.max(handover.fence);
@@ -51,9 +51,9 @@ impl Planner<'_> {
     }
 
     /// How long to allow for a base to go from the source to `successor`, with all that is booked on its way.
-    pub(super) fn journey(&self, situation: &Situation, successor: HostId) -> f64 {
-        let way = self.way(situation, situation.source, successor);
-        way.map_or(0.0, |way| way.backlog(situation.state_bytes)) / BUSY * self.timing.speedup
+    pub(super) fn transfer_time(&self, situation: &Situation, successor: HostId) -> f64 {
+        let path = self.booked_path(situation, situation.source, successor);
+        path.map_or(0.0, |path| path.backlog(situation.state_bytes)) / BUSY * self.timing.speedup
     }
 
     /// The next newcomer, found by asking what the advice will be at a later time. The fence takes the slots of `displaced`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use statite_sky::{Advice, Booking, Bookings, Fetching, HostId, LogPath, Situation, Sky, Stage};
+use statite_sky::{Advice, BaseStatus, Booking, Bookings, Fetching, HostId, LogPath, Situation, Sky};
 
 use crate::{secs, sky};
 
@@ -48,8 +48,8 @@ fn settle(sky: &Sky, sessions: &[Situation], now: f64) -> Vec<Advice> {
     advice
 }
 
-fn stage_of_successor(advice: &Advice) -> Stage {
-    advice.booking.bases.iter().find(|base| base.vital).unwrap().stage
+fn status_of_successor(advice: &Advice) -> BaseStatus {
+    advice.booking.bases.iter().find(|base| base.for_successor).unwrap().status
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn state_crosses_once_and_bases_take_turns() {
     let advice = settle(&planes(&[(0, 3, 50), (1, 4, 50)]), &sessions, 150.0);
     let bases = advice.iter().flat_map(|advice| &advice.booking.bases);
     assert_eq!(bases.clone().count(), 6, "each session books one base: {advice:?}");
-    assert_eq!(bases.filter(|base| base.stage == Stage::Started).count(), 1);
+    assert_eq!(bases.filter(|base| base.status == BaseStatus::Started).count(), 1);
 }
 
 #[test]
@@ -83,24 +83,27 @@ fn under_overload_those_that_can_arrive_go_first_and_the_rest_get_none_of_the_li
     let fetching = vec![Fetching { host: HostId(3), donor: Some(HostId(0)), bytes_left: Some(100 * MIB) }];
     let members = [1, 2, 3].map(HostId).into();
     let first = Situation { fetching, members, successor: Some(HostId(3)), ..sessions[0].clone() };
-    let mut stages = Vec::new();
+    let mut statuses = Vec::new();
     for _ in 0..4 {
-        stages.clear();
+        statuses.clear();
         for session in [&first].into_iter().chain(&sessions[1..]) {
             let advice =
                 sky.advise(&Situation { bookings: Arc::new(bookings.clone()), ..session.clone() }, secs(1.0));
-            stages.push(stage_of_successor(&advice));
+            statuses.push(status_of_successor(&advice));
             bookings.insert(Arc::new(advice.booking));
         }
     }
-    assert_eq!(stages, [Stage::Started, Stage::Late, Stage::Late, Stage::Fits, Stage::Fits]);
+    assert_eq!(
+        statuses,
+        [BaseStatus::Started, BaseStatus::Late, BaseStatus::Late, BaseStatus::Fits, BaseStatus::Fits]
+    );
 }
 
 #[test]
 fn an_urgent_base_does_not_wait_for_those_that_are_paced_to_later_deadlines() {
     let sky = planes(&[(0, 3, 2500)]);
     let mut booking = sky.advise(&session(0, 256), secs(190.0)).booking;
-    booking.bases.iter_mut().for_each(|base| (base.stage, base.due) = (Stage::Paced, secs(300.0)));
+    booking.bases.iter_mut().for_each(|base| (base.status, base.due) = (BaseStatus::Paced, secs(300.0)));
     let others = (1..20).map(|session| Arc::new(Booking { session, ..booking.clone() }));
     let mut bookings: Bookings = others.collect();
     let mut advise = |now| {
@@ -109,7 +112,7 @@ fn an_urgent_base_does_not_wait_for_those_that_are_paced_to_later_deadlines() {
         advice
     };
     advise(secs(190.0));
-    assert_eq!(stage_of_successor(&advise(secs(191.5))), Stage::Started);
+    assert_eq!(status_of_successor(&advise(secs(191.5))), BaseStatus::Started);
 }
 
 #[test]
@@ -129,16 +132,16 @@ fn overdue_bases_do_not_all_wait_for_each_other_when_bookings_are_stale() {
         // Each hears only of the others' places in the queue, a second late.
         let queued = |advice: &Advice| {
             let mut booking = advice.booking.clone();
-            booking.bases.iter_mut().for_each(|base| base.stage = Stage::Fits);
+            booking.bases.iter_mut().for_each(|base| base.status = BaseStatus::Fits);
             Arc::new(booking)
         };
         bookings = Arc::new(advice.iter().map(queued).collect());
     }
-    let stages: Vec<_> = advice.iter().map(|advice| advice.booking.bases[0].stage).collect();
+    let statuses: Vec<_> = advice.iter().map(|advice| advice.booking.bases[0].status).collect();
     assert_eq!(
-        stages.iter().filter(|&&it| it == Stage::Started).count(),
+        statuses.iter().filter(|&&it| it == BaseStatus::Started).count(),
         2,
-        "one for each donor: {stages:?}"
+        "one for each donor: {statuses:?}"
     );
 }
 

@@ -1,4 +1,4 @@
-//! Standard input, output and error. A command's lead to its clients, and can block. A reactor's lead to the log.
+//! Standard input, output and error. For a command they are connected to its clients, and can block. For a reactor, output goes to the log.
 
 use std::task::Poll;
 

@@ -7,32 +7,37 @@ use crate::ids::HostId;
 use crate::routing::Link;
 
 /// The share of a link that is planned for. Headers and pacing take the rest.
-const USABLE: f64 = 0.9;
-/// Bases are taken to get this share of a link, however many logs it has.
+pub(super) const USABLE: f64 = 0.9;
+/// Bases are assumed to get at least this share of a link, however many logs it has.
 const LEAST_SPARE: f64 = 0.05;
 
-pub(super) struct Way<'a> {
+pub(super) struct BookedPath<'a> {
     /// One after another, or side by side if the base is striped over them.
     pub links: Vec<Link>,
     pub is_striped: bool,
     /// For each link, the bytes per second of other sessions' logs.
     logs: Vec<f64>,
     /// Other sessions' bases, once for each link that they share, with their session and that link's place.
-    rivals: Vec<(u64, &'a BookedBase, usize)>,
+    other_bases: Vec<(u64, &'a BookedBase, usize)>,
 }
 
 impl Planner<'_> {
-    pub(super) fn way<'a>(&self, situation: &'a Situation, from: HostId, to: HostId) -> Option<Way<'a>> {
+    pub(super) fn booked_path<'a>(
+        &self,
+        situation: &'a Situation,
+        from: HostId,
+        to: HostId,
+    ) -> Option<BookedPath<'a>> {
         let reachable_at =
             self.geometry.reach(to, self.now).map_or(self.now, |reach| reach.start.max(self.now));
         let parallel = self.geometry.parallel_links_at(from, to, reachable_at);
         let is_striped = !parallel.is_empty();
         let links = if is_striped { parallel } else { self.route(from, to)?.links };
-        let (mut logs, mut rivals) = (vec![0.0; links.len()], Vec::new());
+        let (mut logs, mut other_bases) = (vec![0.0; links.len()], Vec::new());
         for (place, link) in links.iter().map(Link::id).enumerate() {
             for Booking { session, log_bytes_per_second, log_links, bases, .. } in situation.others_on(link) {
                 logs[place] += if log_links.contains(&link) { *log_bytes_per_second as f64 } else { 0.0 };
-                rivals.extend(
+                other_bases.extend(
                     bases
                         .iter()
                         .filter(|base| base.links.contains(&link))
@@ -40,11 +45,11 @@ impl Planner<'_> {
                 );
             }
         }
-        Some(Way { links, is_striped, logs, rivals })
+        Some(BookedPath { links, is_striped, logs, other_bases })
     }
 }
 
-impl Way<'_> {
+impl BookedPath<'_> {
     pub fn bytes_per_link(&self, bytes: u64) -> u64 {
         if self.is_striped { bytes / self.links.len() as u64 } else { bytes }
     }
@@ -52,7 +57,8 @@ impl Way<'_> {
     /// The real seconds in which `bytes` would cross, together with the other sessions' bases that are `counted`.
     pub fn seconds(&self, bytes: u64, counted: impl Fn(u64, &BookedBase) -> bool) -> f64 {
         let mut loads = vec![self.bytes_per_link(bytes) as f64; self.links.len()];
-        for &(_, base, place) in self.rivals.iter().filter(|(session, base, _)| counted(*session, base)) {
+        for &(_, base, place) in self.other_bases.iter().filter(|(session, base, _)| counted(*session, base))
+        {
             loads[place] += base.bytes_per_link as f64;
         }
         let spare = |(link, logs): (&Link, &f64)| {
@@ -71,8 +77,8 @@ impl Way<'_> {
         self.seconds(bytes, |_, _| true)
     }
 
-    pub fn rivals(&self) -> impl Iterator<Item = &BookedBase> {
-        self.rivals.iter().map(|&(_, base, _)| base)
+    pub fn other_bases(&self) -> impl Iterator<Item = &BookedBase> {
+        self.other_bases.iter().map(|&(_, base, _)| base)
     }
 
     /// For each link, the share that logs would take with one more of this rate.

@@ -21,7 +21,7 @@ const HOT_BEFORE_SET: Duration = Duration::from_secs(4);
 
 pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     let step = sky.timing.real(STEP_S);
-    let mut stage = Stage {
+    let mut shared = Shared {
         sky,
         step,
         now: Duration::ZERO,
@@ -36,9 +36,9 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         demand.sessions.iter().enumerate().filter(|(_, session)| sky.site_name(session.site).is_some());
     let mut sessions: Vec<_> = known.map(|(index, demand)| Session::new(index, demand)).collect();
 
-    while stage.now < demand.duration {
+    while shared.now < demand.duration {
         for drain in
-            demand.drains.iter().filter(|it| (stage.now..stage.now + step).contains(&it.during.start))
+            demand.drains.iter().filter(|it| (shared.now..shared.now + step).contains(&it.during.start))
         {
             let hosts = drained_hosts(sky, &drain.hosts, &sessions);
             for session in &mut sessions {
@@ -48,27 +48,28 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         for session in &mut sessions {
             let outlook = &mut sites[session.demand.site.0 as usize];
             outlook.session_s += step.as_secs_f64();
-            session.step(&mut stage, outlook);
+            session.step(&mut shared, outlook);
         }
-        stage
-            .load
-            .note_hosts(stage.now, sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)));
-        stage.load.note_links(stage.now, step, sessions.iter().flat_map(Session::flows));
+        shared.load.note_hosts(
+            shared.now,
+            sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)),
+        );
+        shared.load.note_links(shared.now, step, sessions.iter().flat_map(Session::flows));
 
-        stage.now += step;
+        shared.now += step;
     }
 
     for session in &sessions {
         sites[session.demand.site.0 as usize].sessions += 1;
-        stage
+        shared
             .forecast
             .stays
             .extend(session.crew.as_ref().map(|crew| session.stay(crew, demand.duration, None)));
     }
     sites.retain(|outlook| outlook.sessions > 0);
     sites.iter_mut().for_each(|outlook| outlook.gaps = gaps(sky, outlook.site, demand.duration));
-    stage.forecast.stays.sort_by_key(|stay| (stay.session, stay.from));
-    let (hosts, links, fleet_peak) = stage.load.peaks();
+    shared.forecast.stays.sort_by_key(|stay| (stay.session, stay.from));
+    let (hosts, links, fleet_peak) = shared.load.peaks();
     Forecast {
         duration: demand.duration,
         speedup: sky.speedup(),
@@ -76,8 +77,8 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         hosts,
         links,
         fleet_peak,
-        ground: GroundUse::of(sky, demand, &stage.forecast.stays),
-        ..stage.forecast
+        ground: GroundUse::of(sky, demand, &shared.forecast.stays),
+        ..shared.forecast
     }
 }
 
@@ -106,12 +107,12 @@ fn gaps(sky: &Sky, site: SiteId, duration: Duration) -> Vec<(SkyTime, SkyTime)> 
 }
 
 /// What all sessions share.
-struct Stage<'a> {
+struct Shared<'a> {
     sky: &'a Sky,
     step: Duration,
     now: SkyTime,
     load: Load<'a>,
-    /// Each session's latest. Here all know of each other's at once.
+    /// Each session's latest booking. In a forecast, every session sees the others' at once.
     bookings: Arc<Bookings>,
     forecast: Forecast,
     duration: Duration,
@@ -119,7 +120,7 @@ struct Stage<'a> {
     placed: BTreeMap<(usize, HostId), usize>,
 }
 
-impl Stage<'_> {
+impl Shared<'_> {
     fn hold(&mut self, host: HostId, session: &Session, seeded: SkyTime) {
         self.load.hold(host, session.demand);
         self.placed.insert((session.index, host), self.forecast.placements.len());
@@ -171,42 +172,43 @@ impl<'a> Session<'a> {
         Self { index, demand, crew: None, excluded: Vec::new() }
     }
 
-    fn step(&mut self, stage: &mut Stage, outlook: &mut SiteOutlook) {
-        self.excluded.retain(|&(_, until)| until > stage.now);
-        let Some(mut crew) = self.crew.take().or_else(|| self.create(stage)) else { return };
+    fn step(&mut self, shared: &mut Shared, outlook: &mut SiteOutlook) {
+        self.excluded.retain(|&(_, until)| until > shared.now);
+        let Some(mut crew) = self.crew.take().or_else(|| self.create(shared)) else { return };
         let advice = loop {
-            let advice = stage.sky.advise(&self.situation(&crew, stage), stage.now);
+            let advice = shared.sky.advise(&self.situation(&crew, shared), shared.now);
             let mut joining = advice
                 .crew
                 .iter()
                 .chain(&advice.upcoming)
                 .filter(|&&host| !crew.members().any(|member| member == host));
-            match joining.find(|&&host| !stage.load.has_room(host, self.demand)) {
-                Some(&full) => self.exclude(full, stage),
+            match joining.find(|&&host| !shared.load.has_room(host, self.demand)) {
+                Some(&full) => self.exclude(full, shared),
                 None => break advice,
             }
         };
         crew.successor = advice.next.map(|next| next.to);
         crew.log_paths.clone_from(&advice.log_paths);
-        Arc::make_mut(&mut stage.bookings).insert(Arc::new(advice.booking.clone()));
-        self.seed(&mut crew, &advice, stage);
-        crew.account(&advice, stage, outlook);
-        self.fence(&mut crew, &advice, stage);
+        Arc::make_mut(&mut shared.bookings).insert(Arc::new(advice.booking.clone()));
+        self.seed(&mut crew, &advice, shared);
+        crew.account(&advice, shared, outlook);
+        self.fence(&mut crew, &advice, shared);
         self.crew = Some(crew);
     }
 
-    fn create(&mut self, stage: &mut Stage) -> Option<Crew> {
+    fn create(&mut self, shared: &mut Shared) -> Option<Crew> {
         loop {
-            let hosts = stage.sky.first_crew(self.demand.site, self.demand.salt, &self.avoid(), stage.now)?;
-            if let Some(&full) = hosts.iter().find(|&&host| !stage.load.has_room(host, self.demand)) {
-                self.exclude(full, stage);
+            let hosts =
+                shared.sky.first_crew(self.demand.site, self.demand.salt, &self.avoid(), shared.now)?;
+            if let Some(&full) = hosts.iter().find(|&&host| !shared.load.has_room(host, self.demand)) {
+                self.exclude(full, shared);
                 continue;
             }
-            hosts.iter().for_each(|&host| stage.hold(host, self, stage.now));
+            hosts.iter().for_each(|&host| shared.hold(host, self, shared.now));
             let [source, voters @ ..] = hosts;
             return Some(Crew {
                 source,
-                since: stage.now,
+                since: shared.now,
                 voters: voters.into(),
                 learners: Vec::new(),
                 successor: None,
@@ -216,12 +218,12 @@ impl<'a> Session<'a> {
     }
 
     /// Brings the crew towards the advised one. A voter leaves only when a learner can take its slot.
-    fn seed(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
+    fn seed(&self, crew: &mut Crew, advice: &Advice, shared: &mut Shared) {
         let expected = |host| advice.crew.contains(&host) || advice.upcoming.contains(&host);
         for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
-            stage.release(dropped.host, self);
+            shared.release(dropped.host, self);
         }
-        let step_s = stage.step.as_secs_f64();
+        let step_s = shared.step.as_secs_f64();
         for &(host, within) in &advice.seed_within {
             if !crew.members().any(|member| member == host) && !advice.waiting.contains(&host) {
                 let donors =
@@ -237,18 +239,18 @@ impl<'a> Session<'a> {
                     missing_mbit: self.demand.base_mib * MBIT_PER_MIB,
                     rate_mbit: 0.0,
                 });
-                stage.hold(host, self, stage.duration);
-                stage.forecast.bases += 1;
+                shared.hold(host, self, shared.duration);
+                shared.forecast.bases += 1;
             }
             if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
-                learner.due = learner.due.min(stage.now + within);
+                learner.due = learner.due.min(shared.now + within);
                 let paced = learner.missing_mbit.max(0.0)
-                    / learner.due.saturating_sub(stage.now).as_secs_f64().max(step_s);
-                let (asked, granted) = stage.load.base_rate(learner.donor, host, paced, stage.now);
+                    / learner.due.saturating_sub(shared.now).as_secs_f64().max(step_s);
+                let (asked, granted) = shared.load.base_rate(learner.donor, host, paced, shared.now);
                 learner.rate_mbit = asked;
                 learner.missing_mbit -= granted * step_s;
                 if learner.missing_mbit < 1e-6 {
-                    stage.note_seeded(host, self);
+                    shared.note_seeded(host, self);
                 }
             }
         }
@@ -260,19 +262,19 @@ impl<'a> Session<'a> {
             if crew.successor == Some(seeded.host)
                 && source_sets.is_none_or(|&(_, left)| left < HOT_BEFORE_SET)
             {
-                stage.forecast.late_successors += 1;
+                shared.forecast.late_successors += 1;
             }
-            // Of two voters that are on their way out, one that is still in range goes last.
+            // Of two voters that are to be removed, one that is still in range is removed last.
             let leaving = crew.voters.iter_mut().filter(|voter| !advice.crew.contains(voter));
             let slot = leaving.min_by_key(|voter| advice.in_range.iter().any(|(host, _)| host == *voter));
             let retired = slot.map_or(seeded.host, |slot| std::mem::replace(slot, seeded.host));
-            stage.release(retired, self);
+            shared.release(retired, self);
         }
     }
 
-    fn fence(&self, crew: &mut Crew, advice: &Advice, stage: &mut Stage) {
-        let Some(next) = advice.next.filter(|next| next.after < stage.step) else { return };
-        let (sky, source, at) = (stage.sky, crew.source, stage.now + next.after);
+    fn fence(&self, crew: &mut Crew, advice: &Advice, shared: &mut Shared) {
+        let Some(next) = advice.next.filter(|next| next.after < shared.step) else { return };
+        let (sky, source, at) = (shared.sky, crew.source, shared.now + next.after);
         let Some(route) = sky.route(source, next.to, at) else { return };
         let mesh = |from, to| Some(sky.route(from, to, at)?.delay);
         let Some(slot) = crew.voters.iter().position(|&voter| voter == next.to) else { return };
@@ -281,7 +283,7 @@ impl<'a> Session<'a> {
             it.missing_mbit < 1e-6 && advice.crossing.is_some_and(|plan| plan.voter == Some(it.host))
         };
         if let Some(learner) = crew.learners.iter().position(is_ready) {
-            stage.release(old_third, self);
+            shared.release(old_third, self);
             crew.voters[1 - slot] = crew.learners.remove(learner).host;
         }
 
@@ -299,12 +301,12 @@ impl<'a> Session<'a> {
         let copies = forwarded.map_or(0.0, |crossing| if crossing.voter.is_some() { 2.0 } else { 1.0 });
         let forwarded_mbit = copies * self.demand.log_mbit;
         let hop = Hop { to: next.to, delay: route.delay, links: route.links.len(), pause, forwarded_mbit };
-        stage.forecast.stays.push(self.stay(crew, at, Some(hop)));
+        shared.forecast.stays.push(self.stay(crew, at, Some(hop)));
         std::mem::swap(&mut crew.voters[slot], &mut crew.source);
         (crew.since, crew.successor, crew.log_paths) = (at, None, Vec::new());
     }
 
-    fn situation(&self, crew: &Crew, stage: &Stage) -> Situation {
+    fn situation(&self, crew: &Crew, shared: &Shared) -> Situation {
         let bytes = |mbit: f64| (mbit * 1e6 / 8.0) as u64;
         let fetching = crew.learners.iter().filter(|learner| !crew.is_seeded(learner.host));
         let fetching = fetching.map(|&Learner { host, donor, missing_mbit, .. }| Fetching {
@@ -312,16 +314,16 @@ impl<'a> Session<'a> {
             donor: Some(donor),
             bytes_left: Some(bytes(missing_mbit)),
         });
-        let site = stage.sky.stable_name(self.demand.site).expect("sessions at other sites are left out");
+        let site = shared.sky.stable_name(self.demand.site).expect("sessions at other sites are left out");
         Situation {
-            tenure: stage.now.saturating_sub(crew.since),
+            tenure: shared.now.saturating_sub(crew.since),
             members: crew.members().collect(),
             successor: crew.successor,
             hot: crew.members().filter(|&host| crew.is_seeded(host)).collect(),
             fetching: fetching.collect(),
             state_bytes: bytes(self.demand.base_mib * MBIT_PER_MIB),
             log_bytes_per_second: bytes(self.demand.log_mbit),
-            bookings: stage.bookings.clone(),
+            bookings: shared.bookings.clone(),
             avoid: self.avoid(),
             ..Situation::new(site, self.demand.salt, crew.source)
         }
@@ -331,9 +333,9 @@ impl<'a> Session<'a> {
         self.excluded.iter().map(|&(host, _)| host).collect()
     }
 
-    fn exclude(&mut self, host: HostId, stage: &mut Stage) {
-        self.excluded.push((host, stage.now + stage.sky.timing.real(EXCLUDE_FOR_S)));
-        stage.forecast.declined += 1;
+    fn exclude(&mut self, host: HostId, shared: &mut Shared) {
+        self.excluded.push((host, shared.now + shared.sky.timing.real(EXCLUDE_FOR_S)));
+        shared.forecast.declined += 1;
     }
 
     fn stay(&self, crew: &Crew, until: SkyTime, hop: Option<Hop>) -> Stay {
@@ -372,17 +374,17 @@ impl Crew {
             || self.learners.iter().any(|it| it.host == host && it.missing_mbit < 1e-6)
     }
 
-    fn account(&self, advice: &Advice, stage: &Stage, outlook: &mut SiteOutlook) {
+    fn account(&self, advice: &Advice, shared: &Shared, outlook: &mut SiteOutlook) {
         let in_range = |host: &HostId| advice.in_range.iter().any(|(seen, _)| seen == host);
-        let step_if = |condition: bool| if condition { stage.step.as_secs_f64() } else { 0.0 };
+        let step_if = |condition: bool| if condition { shared.step.as_secs_f64() } else { 0.0 };
         outlook.covered_s += step_if(!advice.in_range.is_empty());
         outlook.served_s += step_if(in_range(&self.source));
         outlook.standby_s += step_if(in_range(&self.source) && self.voters.iter().any(in_range));
         outlook.standby_offered_s += step_if(advice.in_range.len() >= 2);
 
-        let planes = || self.voters.iter().chain([&self.source]).map(|&host| stage.sky.plane(host));
+        let planes = || self.voters.iter().chain([&self.source]).map(|&host| shared.sky.plane(host));
         let together =
             planes().map(|plane| planes().filter(|&other| other == plane).count()).max().unwrap_or(1);
-        outlook.plane_s[together - 1] += stage.step.as_secs_f64();
+        outlook.plane_s[together - 1] += shared.step.as_secs_f64();
     }
 }
