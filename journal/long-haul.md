@@ -82,3 +82,10 @@ and an input cost 148.2 and 150.0 µs. The second one's bases were not worth pac
 **Ageing accounts for 4 or 5 points of the 18.** The rest has another cause. I think that it is the machine: the same scenario has given 0.96, 1.05, 1.05 and 1.15, and
 with a state that does not age it gave 1.06. That is not proved, since those runs did not measure the machine. A report now has `compute_us_per_input.by_minute`,
 the time of the same fixed work throughout the run. If it stays flat while `growth.cpu` rises, the runtime is at fault.
+
+**The independent check** accepted the new scenario only as an addition. A tenth of its larger bases is 28 MB where it was 23, and it cannot see packing get worse.
+So `long-haul-ageing.toml` stands as a miss of promise 14.
+
+**The new scenario has not been run at full size.** One run at `e0dac8d`, with states of 32 MiB on a machine that was overloaded with builds, **failed**. It had refusals with no fault,
+and one host answered while out of range. Link bytes grew by 0.999, processor time by 1.07, memory by 1.09 and disk by **1.16**, while the fixed work took 12.8 to 14.3 µs.
+I traced neither the late answer nor the disk's growth.
