@@ -51,6 +51,11 @@ The [audit](audit.md) lost a session to two emptied disks, 5 s apart. Between th
 A planned swap could do the same in the second before a death is noticed. A voter now leaves only while the other has answered within 150 ms, which costs nothing, since no change could commit without it.
 In that run a learner then failed to replace the dead voter, probably because its log was over 150 ms behind on a busy machine. To replace a lost voter, it may now be up to 1 s behind.
 
+## A batch that ran for seconds
+
+The audit also lost four sessions to two disks that were emptied 10 s apart, on hosts with one core each. Replacing a dead voter usually takes 0.6 s, and there took up to 17 s. The crew cannot change while a batch of turns runs,
+and a batch was sized by how long earlier turns had taken, so one ran for 11 s when turns went from microseconds to 50 ms. A batch now ends after 30 ms, as one that has emitted too much already did.
+
 ## Wrong guesses
 
 - **That a full session could always wait 250 ms before it gave a place away.** A story holds that a goodbye frees it at once, and for a token with one process that is right.

@@ -152,6 +152,11 @@ impl<A: App> Machine<A> {
     /// A turn that traps ends the entry with a note, and leaves the app half changed unless it can be
     /// undone (`undo.rs`). Projections never run that turn, so they still hold the state before it.
     pub fn run(&mut self, batch: Batch) -> Ran {
+        self.run_while(batch, || true)
+    }
+
+    /// The same, but stops early if `has_time` is false after a turn.
+    pub fn run_while(&mut self, batch: Batch, mut has_time: impl FnMut() -> bool) -> Ran {
         let Batch { position, host, upgrade, events, mut notes, most_bytes, sent_ahead, .. } = batch;
         self.note_expiries(&mut notes);
         self.undo.expire(&mut self.app, self.base_metadata.ledger.uptime);
@@ -174,7 +179,7 @@ impl<A: App> Machine<A> {
                 }
             }
         }
-        while may_run && tape.len() + outcome.weight < most_bytes {
+        while may_run && tape.len() + outcome.weight < most_bytes && (turns.is_empty() || has_time()) {
             let event = match self.app.next_timer() {
                 Some((id, Duration::ZERO)) if timers < TIMERS_PER_BATCH => {
                     timers += 1;

@@ -145,7 +145,7 @@ impl Process {
                 Order::Run(mut batch) => {
                     set_payloads(&mut batch.events, Bytes::new());
                     let position = batch.position;
-                    let mut report = copy.runner.run(job, batch, usage);
+                    let mut report = copy.runner.run(job, batch, || true, usage);
                     if let Some(JobReport { report: CopyReport::Ran { ran, .. }, .. }) = &mut report {
                         set_payloads(&mut ran.left_over, zeros(costs.input_bytes()));
                         let length =

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use statite_membrane::{Finish, Wasm};
 use statite_protocol::{
@@ -13,6 +13,10 @@ use statite_sys::give_way;
 use super::speed::{Governor, Stopwatch};
 use super::work::{CopyStatus, CutProgress, Work};
 use crate::dependencies::Dependencies;
+
+/// A batch is sized by how long earlier turns took, so it can run for seconds if turns become slow. The source can neither
+/// replace a lost voter nor fence while one runs, so a batch ends with the first turn that finishes after this long.
+const LONGEST_BATCH: Duration = Duration::from_millis(30);
 
 pub(super) struct Instance {
     pub dependencies: Arc<Dependencies>,
@@ -80,7 +84,7 @@ impl Instance {
             Usage { busy, running, state_bytes }
         };
         match order {
-            Order::Run(batch) => runner.run(number, batch, measure),
+            Order::Run(batch) => runner.run(number, batch, || work.began.elapsed() < LONGEST_BATCH, measure),
             Order::Replay { entries, eager } => {
                 let wanted = entries.iter().take_while(|_| !status.discarded.load(Ordering::Relaxed));
                 runner.replay(

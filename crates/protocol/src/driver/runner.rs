@@ -49,10 +49,11 @@ impl<A: App> Runner<A> {
         &mut self,
         job: u64,
         batch: Batch,
+        has_time: impl FnMut() -> bool,
         measure: impl FnOnce(&A, u32) -> Usage,
     ) -> Option<JobReport> {
         let machine = self.machine.as_mut()?;
-        let ran = machine.run(batch);
+        let ran = machine.run_while(batch, has_time);
         let usage = measure(&machine.app, ran.outcome.turns);
         self.machine.take_if(|_| ran.is_spoiled);
         Some(self.report(job, CopyReport::Ran { ran, usage }))

@@ -108,6 +108,20 @@ fn an_entry_is_refused_if_it_is_out_of_order_or_its_digest_differs() {
 }
 
 #[test]
+fn a_batch_that_is_out_of_time_still_runs_one_turn_and_leaves_the_rest() {
+    for (mut checks_passed, turns) in [(0, 1), (2, 3), (9, 5)] {
+        let mut machine = emitting(Emission::Output { to: None, payload: "8 bytes.".into() });
+        let ran = machine.run_while(batch(&machine, vec![input(1, ""); 5]), || {
+            checks_passed -= 1;
+            checks_passed >= 0
+        });
+        assert_eq!((ran.outcome.turns, ran.left_over.len() as u32), (turns, 5 - turns));
+        let ran = machine.run(Batch { sent_ahead: true, ..batch(&machine, vec![input(1, "")]) });
+        assert_eq!(ran.outcome.turns, u32::from(turns == 5));
+    }
+}
+
+#[test]
 fn a_batch_stops_at_its_size_and_the_one_sent_behind_it_runs_nothing() {
     // Each turn takes ten bytes of tape, eight of output, and the overhead of one output.
     for (most_bytes, turns) in [(0, 0), (100, 2), (101, 3), (250, 5)] {

@@ -126,7 +126,7 @@ impl World {
             };
             (machine.app.environment, machine.app.copies_made, copy.job) = (environment, 0, number);
             let report = match order {
-                Order::Run(batch) => copy.runner.run(number, batch, usage),
+                Order::Run(batch) => copy.runner.run(number, batch, || true, usage),
                 Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),
                 Order::DeltaSync { donor } => {
                     copy.awaits = Some(Await::DeltaSync);

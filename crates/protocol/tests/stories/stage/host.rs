@@ -130,7 +130,7 @@ impl Host {
                 Usage { busy, running: busy, ..Usage::default() }
             };
             let report = match order {
-                Order::Run(batch) => copy.run(number, batch, measure),
+                Order::Run(batch) => copy.run(number, batch, || true, measure),
                 Order::Replay { entries, .. } => copy.replay(number, entries.iter(), measure),
                 Order::DeltaSync { .. } => unreachable!("the stage only replays"),
             };
