@@ -52,7 +52,7 @@ After the first alone, three seeds of four still had 4 to 10 late successors. Af
 
 **A busy machine looked like a queue.** `plane-pass.toml` has no refusal in a dry run, and had 183 and then 104 on 32 real cores, 30 of them busy. Its thin links were about a quarter full. The throttle backs off when the quickest of
 three probes is 3 ms late, and on that machine inputs were 7 ms late at the median. With such delays in a model of one link, a sender used 4% of it. One whose deadline is slipping now discounts the usual spread of its probes, and uses 79%.
-Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](../docs/results/README.md) have the runs since.
+An ordinary donor does so only below 15% of the link, since in [the fleet](fleet-600.md) the donors of many cells together overflowed a queue. Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](../docs/results/README.md) have the runs since.
 
 **The dry run was wrong once.** It sent a transfer's dropped pieces again all at once, which a paced sender does not, and the bursts could keep a log off a link for a minute. Before that was corrected,
 two scenarios of the 65 at 0.5 to 0.7 had refusals.

@@ -122,7 +122,10 @@ impl Throttle {
         self.spread += (self.round.most_delay - self.round.least_delay - self.spread) / SPREAD_ROUNDS;
         // On a busy machine even the quickest probe of a round is often late. While shipments are behind, delay
         // up to the usual spread counts as that noise. Live traffic there is already as late.
-        let noise = if self.is_behind { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
+        // A relay has its link to itself. Donors may be many, and together would overflow the queue, so each does this
+        // only to keep a small share.
+        let discounts = self.is_behind && (self.is_backlogged || self.share < FIRST_SHARE);
+        let noise = if discounts { (self.spread - QUIET_SPREAD).max(0.0) } else { 0.0 };
         let queue = self.round.least_delay - self.baselines[0].min(self.baselines[1]) - noise;
         let used = self.round.busy / (now - self.round.began).as_secs_f64();
         if queue > if self.is_behind { TOLERATED_WHEN_BEHIND } else { TOLERATED_QUEUE } {
@@ -175,10 +178,13 @@ mod tests {
     /// Runs greedy senders over one link for ten seconds, each planning for 80% of it. Returns the
     /// link's use and its longest queue in seconds, over the last eight.
     fn share_a_link(senders: usize, is_behind: bool, noise: impl Fn(u32) -> f64) -> (f64, f64) {
+        run_link(senders, |start| Throttle { is_behind, ..Throttle::new(start) }, noise)
+    }
+
+    fn run_link(senders: usize, new: impl Fn(Instant) -> Throttle, noise: impl Fn(u32) -> f64) -> (f64, f64) {
         let (start, base_round_trip, step) =
             (Instant::now(), Duration::from_millis(8), Duration::from_millis(1));
-        let mut throttles: Vec<_> =
-            (0..senders).map(|_| Throttle { is_behind, ..Throttle::new(start) }).collect();
+        let mut throttles: Vec<_> = (0..senders).map(|_| new(start)).collect();
         let (mut queue, mut echoes, mut carried, mut longest) = (0.0_f64, Vec::new(), 0.0, 0.0_f64);
         for tick in 0..10_000 {
             let now = start + step * tick;
@@ -228,8 +234,10 @@ mod tests {
             let uniform = |probe: u32| {
                 f64::from((probe / 2 + 1).pow(2).wrapping_mul(2_654_435_761) >> 8 | 1) / 16_777_216.0
             };
-            let (used, _) = share_a_link(1, true, |probe| -mean * uniform(probe).ln());
-            assert!(used > 0.7, "{used} with delays of {mean} s");
+            let noise = |probe| -mean * uniform(probe).ln();
+            let relay = |start| Throttle { is_behind: true, is_backlogged: true, ..Throttle::new(start) };
+            let (by_relay, by_donor) = (run_link(1, relay, noise).0, share_a_link(1, true, noise).0);
+            assert!(by_relay > 0.7 && by_donor > 0.08, "{by_relay} and {by_donor} with delays of {mean} s");
         }
     }
 
