@@ -12,7 +12,6 @@ use wasmparser::{
 
 use super::{
     Summary,
-    instrument::Frame,
     rejection::{Reason, Rejection},
 };
 use crate::{
@@ -37,6 +36,27 @@ const UNMOVABLE: &[(WasmFeatures, &str, &str)] = &[
     (WasmFeatures::MULTI_MEMORY, "several memories", "of which a base holds only one"),
     (WasmFeatures::MEMORY64, "64-bit memory", "which a base cannot hold"),
 ];
+
+/// What a call of one function is charged against [`stack::STACK_BUDGET`].
+#[derive(Clone, Copy)]
+pub(crate) struct Frame {
+    /// Parameters included.
+    pub locals: u32,
+    pub bytes: u32,
+    pub calls: bool,
+}
+
+/// A reactor's host calls never call back, so they add no depth. A command's do, and they need to know the depth
+/// in order to unwind it.
+pub(super) fn deepens(operator: &Operator, outline: &Outline) -> bool {
+    match operator {
+        Operator::Call { function_index } => {
+            *function_index >= outline.imported_functions || outline.summary.is_command
+        }
+        Operator::CallIndirect { .. } => true,
+        _ => false,
+    }
+}
 
 /// What rewriting and instantiation need to know about a module.
 pub(crate) struct Outline {
@@ -269,7 +289,7 @@ impl<'a> Inspection<'a> {
             instructions = instructions.saturating_add(stack::weight(&operator, results));
             validator.op(offset, &operator)?;
             operands = operands.max(validator.operand_stack_height());
-            calls |= super::instrument::deepens(&operator, &self.outline);
+            calls |= deepens(&operator, &self.outline);
             if let Some(instruction) = changes_hidden_state(&operator) {
                 self.reject_once(Reason::HiddenState { function: index, instruction });
             }

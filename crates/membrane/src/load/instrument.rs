@@ -3,7 +3,10 @@
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 use wasmparser::{FunctionBody, Operator};
 
-use super::{inspect::Outline, rejection::Reason};
+use super::{
+    inspect::{Frame, Outline, deepens},
+    rejection::Reason,
+};
 use crate::{PAGE, region::ADDRESS_SPACE, stack::STACK_BUDGET};
 
 /// The size of the second memory, which has one byte, or card, for each page of the first.
@@ -22,27 +25,6 @@ pub(crate) enum Variant {
     Plain,
     /// What runs while a cut is being taken: each write also marks its page's card.
     Marking,
-}
-
-/// What a call of one function is charged against [`STACK_BUDGET`].
-#[derive(Clone, Copy)]
-pub(crate) struct Frame {
-    /// Parameters included.
-    pub locals: u32,
-    pub bytes: u32,
-    pub calls: bool,
-}
-
-/// A reactor's host calls never call back, so they add no depth. A command's do, and they need to know the depth
-/// in order to unwind it.
-pub(super) fn deepens(operator: &Operator, outline: &Outline) -> bool {
-    match operator {
-        Operator::Call { function_index } => {
-            *function_index >= outline.imported_functions || outline.summary.is_command
-        }
-        Operator::CallIndirect { .. } => true,
-        _ => false,
-    }
 }
 
 /// The locals that instrumentation adds after a function's own.
