@@ -10,12 +10,12 @@ use statite_sky::SkyTime;
 
 use crate::record::{base64, micros};
 
-/// Each client's events must come in the order in which they happened. The sink's and the faults'
-/// may lag behind them a little.
+/// Each client's events must come in the order in which they happened. Sink and fault events may lag behind them a
+/// little.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    /// The application offered an input. Its latency counts from `due`, however late that was done.
+    /// The application offered an input. Its latency counts from `due`, however late it was actually offered.
     Offered {
         client: ClientId,
         input: Seq,
@@ -33,13 +33,13 @@ pub enum Event {
         first: Seq,
         #[serde(with = "base64::each")]
         outputs: Vec<Bytes>,
-        /// Without this, it is judged as if it had left when it arrived.
+        /// When it left its host. If this is unknown, its arrival time is used.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         sent: Option<Departure>,
     },
-    /// A member named the crew. This only chooses the floor that latency is compared with.
+    /// A member reported the current crew. This is used only to compute the latency floor.
     Crew { term: Term, hosts: Vec<HostId> },
-    /// The application was told that its inputs are saved this far.
+    /// The application was told that its inputs up to `through` are saved.
     Acknowledged { client: ClientId, through: Seq },
     /// The application was given an output.
     Delivered {
@@ -52,7 +52,7 @@ pub enum Event {
     },
     /// The application was told of a refusal.
     Refused { client: ClientId, refusal: Refusal },
-    /// An effect reached the sink, which applied it, or else knew its key or rejected its term.
+    /// An effect reached the sink. It is not `applied` if its key was a duplicate or its term was stale.
     Effect {
         term: Term,
         effect: Seq,
@@ -65,7 +65,7 @@ pub enum Event {
     /// Every input of the load has been served. What is offered after this inspects the final state,
     /// which takes long, so it is checked for safety but not timed.
     LoadEnded,
-    /// The load has stopped and has had time to drain. A record without this was cut.
+    /// The load has stopped and has had time to drain. A record without this is truncated.
     End {
         /// How many inputs the schedule made due, over all the session's clients.
         inputs_due: u64,
@@ -96,8 +96,8 @@ impl Event {
     }
 }
 
-/// When the link emulator took a packet from its host, on the client's clock. The two bounds differ by
-/// what is not known of the offset between the two machines' clocks.
+/// When the link emulator took a packet from its host, on the client's clock. The two bounds differ by the uncertainty
+/// in the offset between the two machines' clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     #[serde(rename = "earliest_us", with = "micros")]
@@ -108,13 +108,13 @@ pub struct Departure {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// For people; no checker reads it.
+    /// A description for people. No checker reads it.
     pub kind: String,
-    /// How long it goes on acting. A kill is over at once, unless the session must wait for the restart.
+    /// How long it lasts. A kill lasts no time, unless the session has to wait for the host to restart.
     #[serde(rename = "lasts_us", with = "micros")]
     pub lasts: Duration,
     pub severity: Severity,
-    /// It can make a packet arrive long after it was meant to: a freeze, or packets held, repeated or reordered.
+    /// It can deliver packets very late: it freezes a process, or holds, duplicates or reorders packets.
     pub delays_packets: bool,
 }
 
@@ -122,7 +122,7 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Severity {
-    /// One host, or noise on links. The session must carry on if the sky offers a standby.
+    /// One host, or noise on links. The session must carry on if a standby is in range.
     Single,
     /// No majority is left, the client can reach no crew, or no capable host is in range. The
     /// session may refuse, and must reopen.

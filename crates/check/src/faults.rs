@@ -16,7 +16,7 @@ impl Hit {
         Self { began, ended: began.saturating_add(fault.lasts), fault: fault.clone() }
     }
 
-    /// Whether the fault or its aftermath overlaps this time.
+    /// Whether `from..=until` overlaps the fault or the [`AFTERMATH`] that follows it.
     pub fn touches(&self, from: SkyTime, until: SkyTime) -> bool {
         self.began <= until && from <= self.ended.saturating_add(AFTERMATH)
     }

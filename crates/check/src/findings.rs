@@ -1,11 +1,11 @@
-//! What is left of the record once it has been checked: small enough to send between machines.
+//! The result of checking a record. It is small enough to send between machines.
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::SiteId;
 
 use crate::{Coverage, Distribution, Excuse, Handover, Latencies, Seeding, Spread, Usage, Violation};
 
-/// Of one session, one machine or a whole run.
+/// The findings of one session, one machine or a whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
     pub sessions: Vec<SessionFindings>,
@@ -15,9 +15,9 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     #[serde(default)]
     pub coverage: Coverage,
-    /// Added by whoever watches the hosts.
+    /// Added by the caller, from hosts' reports.
     pub seedings: Vec<Seeding>,
-    /// Added by whoever watches the hosts: one series for each machine, in order of time.
+    /// Added by the caller: one series for each machine, in order of time.
     pub usage: Vec<Vec<Usage>>,
 }
 
@@ -32,7 +32,7 @@ pub struct SessionFindings {
     pub above_floor_ms: Spread,
     pub stalls: u64,
     pub longest_gap_ms: f64,
-    /// One for each fault that hit it.
+    /// The time to resume after each fault that hit the session.
     pub resumes_s: Vec<f64>,
     pub refusals: u64,
     #[serde(default)]

@@ -1,11 +1,11 @@
 //! One checker for each promise, over what clients, the sink and the operating system recorded.
 //!
-//! Give each session a [`SessionCheck`] and feed it that session's [`Event`]s as they happen. It
-//! keeps a few seconds of them, and ends in small [`Findings`]. Those of all sessions and machines
-//! merge into one, which [`Findings::judge`] turns into the run's [`Verdict`].
+//! Give each session a [`SessionCheck`] and feed it that session's [`Event`]s as they happen. It keeps a few seconds of
+//! them, and produces small [`Findings`]. The findings of all sessions and machines merge into one, which
+//! [`Findings::judge`] turns into the run's [`Verdict`].
 //!
-//! This crate must not believe what a host says of itself. The one exception is when a successor
-//! became hot ([`Seeding`]), which nothing outside a host can see.
+//! This crate must not trust what hosts report about themselves. The one exception is when a successor became hot
+//! ([`Seeding`]), which nothing outside a host can see.
 
 mod coverage;
 mod event;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Overload;
 
-/// After a fault has ended, this much more time is still put down to it.
+/// A fault excuses slow service for this long after it has ended.
 pub const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// The defaults are the promises. A scenario sets only `lossy`, `least_handovers` and `overloads`.
@@ -18,21 +18,21 @@ pub struct Limits {
     pub pause_p95_ms: f64,
     pub above_floor_p50_ms: f64,
     pub above_floor_p999_ms: f64,
-    /// The orbit time for each planned move, on average, where windows allow it.
+    /// The least average orbit time between planned moves, unless shorter windows force more moves.
     pub stay_s: f64,
     pub resume_s: f64,
-    /// How soon after its cause has ended a refusal must have.
+    /// A refusal must end within this time after its cause has ended.
     pub reopen_s: f64,
-    /// The same after an overload, from when there is room.
+    /// The same limit after an overload, counted from when there is enough capacity again.
     pub reopen_after_overload_s: f64,
     pub catch_up_s: f64,
-    /// The most that late may be to early, as a ratio.
+    /// The largest allowed ratio of a cost late in a long run to the same cost early in it.
     pub growth: f64,
     pub pause_growth_ms: f64,
-    /// A run with fewer planned handovers, or fewer controls, than this has shown too little.
+    /// A run with fewer planned handovers, or fewer controls, than this fails for lack of evidence.
     pub least_handovers: usize,
-    /// How long after a later term's first packet an older term's may leave, without a fault. A busy
-    /// machine can stop a host between checking its lease and sending.
+    /// How long after a later term's first packet a packet of an older term may leave, without a fault. A busy machine
+    /// can deschedule a host between checking its lease and sending.
     pub flight_spread_ms: f64,
     /// Computed from the scenario, and in order of time.
     pub overloads: Vec<Overload>,

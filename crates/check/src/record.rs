@@ -24,7 +24,7 @@ struct Line<E> {
     event: E,
 }
 
-/// Give it a buffered `out`.
+/// Writes a record. `out` should be buffered.
 pub struct Writer<W> {
     out: W,
 }

@@ -20,7 +20,7 @@ use crate::service::rare_refusal::RareRefusal;
 use crate::statistics::millis;
 use crate::{Event, Findings, Handover, Limits, Oracle, Promise, SessionFindings, Violation};
 
-/// How often finished spans are measured and old samples let go.
+/// How often finished spans are measured and old samples dropped.
 const SWEEP: Duration = Duration::from_millis(100);
 
 /// Which session a record is of.
@@ -29,7 +29,7 @@ pub struct Subject {
     /// Its number in the run, from zero.
     pub session: u32,
     pub site: SiteId,
-    /// The run's seed, which places the controls.
+    /// The run's seed, from which the controls' instants are drawn.
     pub seed: u64,
 }
 
@@ -179,7 +179,7 @@ impl<O: Oracle> SessionCheck<O> {
         (self.offered, self.served)
     }
 
-    /// `None` once the session has differed from it.
+    /// The reference run. `None` once the session has diverged from it.
     pub fn oracle(&mut self) -> Option<&mut O> {
         self.safety.oracle()
     }
@@ -204,7 +204,7 @@ impl<O: Oracle> SessionCheck<O> {
         self.safety.violations()
     }
 
-    /// A refusal that promise 11 allows needs no overload to account for it.
+    /// A refusal is judged by promise 11 first, and by promise 16 only if promise 11 does not allow it.
     fn judge_refusals(&mut self, end: SkyTime) {
         let (Safety { faults, violations, .. }, limits) = (&mut self.safety, &self.limits);
         for episode in self.refusals.episodes() {

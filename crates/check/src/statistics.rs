@@ -35,7 +35,7 @@ impl Spread {
     }
 }
 
-/// Any number of durations in little space, each rounded up by at most a thousandth.
+/// A histogram of durations, each rounded up by at most a thousandth.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub struct Distribution(Histogram<u64>);

@@ -31,7 +31,7 @@ pub struct Figures {
     /// Of planned handovers between hosts that are 20 ms or more apart.
     #[serde(default)]
     pub far_pause_ms: Spread,
-    /// The same, against the lowest median of the 10 s before each.
+    /// The same handovers, with the lowest median of the 10 s before each as the baseline.
     #[serde(default)]
     pub far_early_pause_ms: Spread,
     /// Of planned handovers.
@@ -41,14 +41,14 @@ pub struct Figures {
     pub hop_ms: Spread,
     /// Of every input served, faults or not.
     pub latency_ms: Latency,
-    /// What promise 9 judges: latency less the floor, leaving out faults.
+    /// What promise 9 judges: latency minus the floor, leaving out faults.
     pub above_floor_ms: Spread,
     pub stalls_per_session_hour: Option<f64>,
     /// Over sessions, the longest time that each had an input waiting and delivered nothing.
     pub output_gap_ms: Spread,
     pub resume_s: Spread,
     pub refusals: u64,
-    /// Those refused at least once.
+    /// How many sessions were refused at least once.
     pub sessions_refused: u64,
     pub catch_up_s: Spread,
     pub growth: Growth,
@@ -118,7 +118,7 @@ impl Findings {
         let mut coverage = self.coverage.clone();
         for (promise, samples) in [
             (Promise::CompleteRecord, self.sessions.len() as u64),
-            // After a fault a session could have carried on from older state.
+            // Every fault tests this promise too, since the session could have resumed from older state.
             (Promise::HonestRefusal, figures.refusals + figures.resume_s.count),
             (Promise::Pause, figures.pause_ms.count),
             (Promise::NoHiding, if limits.lossy { 0 } else { figures.above_floor_ms.count }),

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use statite_sky::SkyTime;
 
-/// One broken checker would otherwise report thousands of times a second.
+/// Without a cap, one bug could produce thousands of violations a second.
 const KEPT_PER_PROMISE: usize = 4;
 
 /// The discriminants are the promises' numbers.
@@ -105,7 +105,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// What a checker says of one event: nothing, or how it breaks the checker's promise.
+/// A checker's result: `Ok`, or how the promise was broken.
 pub(crate) type Check = Result<(), String>;
 
 /// Fails the enclosing [`Check`] with a message unless the condition holds.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use statite_membrane::{Engine, Trial};
 
-/// The time that computing takes here, over its time on the reference processor. It is measured once.
+/// The time that a fixed computation takes here, divided by its time on the reference processor. Measured once.
 pub(crate) fn slowness() -> Result<f64, &'static str> {
     static MEASURED: LazyLock<Result<f64, String>> = LazyLock::new(|| {
         let mut trial = Trial::new(Engine::Cranelift).map_err(|error| error.to_string())?;

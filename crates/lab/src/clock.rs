@@ -1,4 +1,4 @@
-//! The one time line of a run: the sky's schedule.
+//! A run's clock. It gives times in the sky's schedule.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,7 +33,7 @@ impl Clock {
     }
 }
 
-/// A flag that is raised once, and cuts short every sleep on it.
+/// A flag that is raised once. Raising it wakes every thread that sleeps on it.
 #[derive(Debug, Default)]
 pub(crate) struct Latch {
     raised: Mutex<bool>,

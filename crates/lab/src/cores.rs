@@ -1,8 +1,8 @@
-//! Which of this machine's cores the lab keeps for its own timekeeping.
+//! Reserves some of this machine's cores for the lab's timing-sensitive threads.
 //!
-//! A thread that sleeps wakes late, and whoever wakes it pays for the interrupt. Both would be put
-//! down to the system under test. So where there are cores to spare, the threads that relay live
-//! packets and offer inputs each get one to themselves and poll, and all else keeps off them.
+//! A sleeping thread wakes late, and the thread that wakes it pays for the interrupt. Both delays would be attributed
+//! to the system under test. So if there are cores to spare, each thread that relays live packets or offers inputs gets
+//! its own core and polls. Everything else runs on the other cores.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,9 +16,9 @@ use crate::scenario::{Scenario, SessionPlan};
 
 /// With fewer, polling would take cores that hosts need.
 const CORES_TO_SPARE: usize = 16;
-/// The batches of inputs a second that one thread sends, or relays all the packets for, while idle
-/// most of the time. It must be, or one session's work would often wait behind another's. More threads
-/// than that only cost: each polls on a core, or has to be woken for work that another would have met.
+/// How many batches of inputs a second one thread can send or relay while staying mostly idle. If it were busier, one
+/// session's work would often wait behind another's. More threads than needed are a waste: each polls on a core, or has
+/// to be woken for work that a running thread would have picked up.
 const BATCHES_PER_THREAD: f64 = 12_000.0;
 
 /// Dropping it gives the cores back.
@@ -28,7 +28,7 @@ pub(crate) struct Cores {
     pub relay: Vec<usize>,
     /// One for each load thread. Empty if they sleep.
     pub load: Vec<usize>,
-    /// The one that takes the disk's interrupts, if it is kept from the hosts.
+    /// The core that handles the disk's interrupts, if hosts are kept off it.
     pub disk: Option<usize>,
     reservation: Option<Reservation>,
 }
@@ -36,7 +36,7 @@ pub(crate) struct Cores {
 struct Reservation {
     thread: Pid,
     allowed: CpuSet,
-    /// A name that only one process can hold, so that two labs never poll on the same cores.
+    /// A socket name that only one process can bind. It keeps two labs from polling on the same cores.
     _claim: UnixDatagram,
 }
 
@@ -47,7 +47,7 @@ impl Cores {
     }
 
     fn try_reserve(scenario: &Scenario, sky: &Sky) -> Option<Self> {
-        // This heeds a container's quota, which the set of allowed cores does not.
+        // This respects a container's quota, which the set of allowed cores does not.
         let usable = std::thread::available_parallelism().ok()?.get();
         let (relay, load) = polling_threads(scenario, &scenario.session_plans(sky), usable)?;
         let allowed = sched_getaffinity(None).ok()?;
@@ -83,7 +83,7 @@ impl Cores {
 
     /// How many threads should relay live packets, on a machine that has use for at most `most`.
     pub fn relay_threads(&self, scenario: &Scenario, sky: &Sky, most: usize) -> usize {
-        // Without a core of its own, a thread gets only its share of a crowded machine. So there are twice as many.
+        // Without a core of its own, a thread gets only its share of a crowded machine. So use twice as many threads.
         let needed = || (2 * threads_for(scenario, &scenario.session_plans(sky))).clamp(1, most);
         match self.relay.len() {
             0 => scenario.lab.live_threads.unwrap_or_else(needed),
@@ -113,14 +113,15 @@ pub(crate) fn polling_threads(
     polls.then_some((relay, load.min(plans.len())))
 }
 
-/// Confines the calling thread.
+/// Pins the calling thread to these cores.
 pub(crate) fn keep_to(cores: &[usize]) -> rustix::io::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     sched_setaffinity(None, &set)
 }
 
-/// The work goes by packets, and a client sends all the inputs of one interval together.
+/// Counts batches and not inputs, because the work is per packet and a client sends the inputs of one interval
+/// together.
 fn threads_for<'a>(scenario: &Scenario, plans: impl IntoIterator<Item = &'a SessionPlan>) -> usize {
     let batches = |SessionPlan { load, .. }: &SessionPlan| {
         load.input_rate().min(f64::from(load.clients) * 1e3 / scenario.clients.batch_ms)
@@ -128,7 +129,7 @@ fn threads_for<'a>(scenario: &Scenario, plans: impl IntoIterator<Item = &'a Sess
     (plans.into_iter().map(batches).sum::<f64>() / BATCHES_PER_THREAD).ceil() as usize
 }
 
-/// How many each core has had, from the text of `/proc/interrupts`. Devices' rows have numbers.
+/// Counts each core's device interrupts, from the text of `/proc/interrupts`. Devices' rows have numeric labels.
 fn device_interrupts(table: &str) -> BTreeMap<usize, u64> {
     let mut rows = table.lines().map(str::split_whitespace);
     let heads = rows.next().into_iter().flatten();

@@ -67,14 +67,14 @@ pub enum Event {
     Violation {
         violation: Violation,
     },
-    /// A host's process ended, and no fault had asked it to.
+    /// A host's process ended, and no fault killed it.
     Crashed {
         host: HostId,
         #[serde(default)]
         cell: CellId,
         how: String,
     },
-    /// What a host says of itself. It explains, and proves nothing.
+    /// A host's report about itself. It helps to explain a run, and no promise is judged by it.
     Notice {
         host: HostId,
         #[serde(default)]
@@ -82,7 +82,7 @@ pub enum Event {
         id: SessionId,
         notice: Notice,
     },
-    /// Why a host chose as it did, or how far it has got. This proves nothing either.
+    /// A host's reason for a choice, or its progress. No promise is judged by this either.
     Explained {
         host: HostId,
         id: SessionId,
@@ -125,18 +125,19 @@ pub struct Second {
     pub link_use: f64,
     /// By session, the host that its latest outputs came from.
     pub sources: Vec<Option<HostId>>,
-    /// The hosts that lack a process.
+    /// The hosts that have a process down.
     pub down: Vec<HostId>,
 }
 
 pub(crate) struct Feed {
     clock: Clock,
     subscribers: Mutex<Vec<Sender<Stamped>>>,
-    /// Its first error is kept in its place.
+    /// The first write error replaces the file, and is returned by `close`.
     file: Mutex<io::Result<BufWriter<File>>>,
 }
 
-/// Opens a file of lines, empty unless it `continues`. A last line that was cut short is then ended.
+/// Opens a log file for appending. It is truncated unless `continues` is set, in which case a partial last line gets
+/// its newline.
 pub(crate) fn open_log(path: &Path, continues: bool) -> io::Result<File> {
     let mut file = File::options().create(true).append(true).open(path)?;
     if !continues {

@@ -1,4 +1,4 @@
-//! Where everything that hosts say of themselves arrives.
+//! Collects what hosts report about themselves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::feed::{Event, Feed};
 use crate::roles::Roles;
 use crate::seedings::Seedings;
 
-/// Enough to recognise any source that could still have a request on its way.
+/// How many past sources are remembered: enough for any that could still have a request in flight to the sink.
 const SOURCES_KEPT: usize = 16;
 
 pub(crate) struct HostReports {
@@ -34,7 +34,7 @@ pub(crate) struct Story {
     pub sources: BTreeMap<Term, HostId>,
 }
 
-/// A host that a trap holds, and what it had just said.
+/// A host that a trap is blocking, and the notice that triggered the trap.
 pub(crate) struct Sprung {
     pub host: HostId,
     pub session: SessionId,
@@ -75,7 +75,7 @@ impl HostReports {
         self.story(session, |story| story.cell)
     }
 
-    /// Also those that the lab did not create.
+    /// Every session that a host has reported, including those that the lab did not create.
     pub fn session_ids(&self) -> Vec<SessionId> {
         self.sessions.lock().keys().copied().collect()
     }
@@ -100,7 +100,7 @@ impl Watcher for HostReports {
             }
             Report::Sprung(id, session, notice) => {
                 if let Some((_, waiting)) = self.traps.lock().iter().find(|(trap, _)| trap.id == id) {
-                    // Only the first host to spring a trap counts.
+                    // Only the first host to trigger a trap counts.
                     let _ = waiting.try_send(Sprung { host, session, notice });
                 }
             }

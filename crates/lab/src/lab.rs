@@ -40,12 +40,12 @@ pub struct Options {
     pub out: PathBuf,
     /// Also keep the clients' raw record, which is large.
     pub record: bool,
-    /// Ways in for callers other than the lab: at a site, or with `None` on a wire that reaches
-    /// every host. See [`Lab::gateway`].
+    /// Gateways for clients and operators outside the lab. Each is at a site, or with `None` has a direct link to every
+    /// host. See [`Lab::gateway`].
     pub gateways: Vec<Option<SiteId>>,
     /// The machines that share the run, if this is not the only one. See [`Lab::run_share`].
     pub place: Option<Place>,
-    /// Where the scenario's load is above 1, as a dry run's setup computes it.
+    /// The periods in which the scenario's load exceeds capacity, as computed by the dry-run crate.
     pub overloads: Vec<Overload>,
 }
 
@@ -86,7 +86,8 @@ impl Options {
         })
     }
 
-    /// Makes the output directory, without any earlier report. Returns the one for raw records, if they are wanted.
+    /// Creates the output directory and removes any earlier report. Returns the directory for raw records, if they are
+    /// wanted.
     fn prepare_out(&self) -> Result<Option<PathBuf>, Error> {
         let records = self.record.then(|| self.out.join("record"));
         fs::create_dir_all(records.as_ref().unwrap_or(&self.out)).doing(self.writing())?;
@@ -174,7 +175,7 @@ impl Lab {
         (&self.world.testbed.cluster, &self.world.testbed.key)
     }
 
-    /// The address that any number of callers bind to use this one of [`Options::gateways`].
+    /// The address that callers bind in order to use the gateway at `index` in [`Options::gateways`].
     pub fn gateway(&self, index: usize) -> SocketAddr {
         self.world.testbed.emulator.gateway(index)
     }
@@ -269,7 +270,7 @@ impl Handle {
     }
 }
 
-/// The first machine decides when the sky begins to move, and the others take its word and its layout.
+/// The first machine decides when the sky begins to move, and the others adopt that time and its layout.
 fn meet(place: Place, scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Result<Meeting, Error> {
     let (ground, this) = (place.ground(scenario)?, place.this);
     if this != 0 {
@@ -287,7 +288,7 @@ fn meet(place: Place, scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> 
     Meeting::call(place, scenario, layout, lead + setup + scenario.warm_up)
 }
 
-/// First a wire for each machine's operator, then every session's clients.
+/// The emulator's terminals: first one for each machine's operator, then every session's clients.
 fn terminals(fleet: &Fleet, plans: &[SessionPlan]) -> Vec<Terminal> {
     let wires = (0..fleet.place.machines.len()).map(|machine| Terminal { site: None, machine });
     let clients = plans.iter().zip(&fleet.layout.sessions).flat_map(|(plan, &machine)| {
@@ -296,7 +297,7 @@ fn terminals(fleet: &Fleet, plans: &[SessionPlan]) -> Vec<Terminal> {
     wires.chain(clients).collect()
 }
 
-/// A guess that errs on the long side. Most of it is for filling memory that was never used before.
+/// A generous estimate of the time to set up. Most of it is spent touching memory for the first time.
 fn setup_time(plans: &[SessionPlan], layout: &Layout, place: &Place) -> Duration {
     /// The busiest machine of a fleet may have several times the mean.
     const UNEVENNESS: f64 = 4.0;

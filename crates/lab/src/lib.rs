@@ -1,7 +1,7 @@
 //! The lab runs a [`Scenario`](scenario::Scenario) on real processes and judges it from outside.
 //!
-//! [`Lab::start`] builds a `cluster`: keys, the link emulator, and one process for each host, with a
-//! [`FaultInjector`] inside it as its machine. [`Lab::run`] then creates the sessions and follows `run`:
+//! [`Lab::start`] builds a `cluster`: keys, the link emulator, and one process for each host, with a [`FaultInjector`]
+//! inside it. [`Lab::run`] then creates the sessions and starts these threads (see `run`):
 //!
 //! | Threads | Work |
 //! |---|---|
@@ -9,16 +9,16 @@
 //! | one for each session (`load`) | Check all that comes back |
 //! | one on the disk's core, if the lab has reserved `cores` | Keep that core awake, by checking too |
 //! | the `sink`'s | Answer effects |
-//! | one for each fault (`faults`) | Wait for its time or phase, strike, and heal |
+//! | one for each fault (`faults`) | Wait for its time or phase, apply it, and heal it |
 //! | one for each session that opens or closes meanwhile (`lifetime`) | Act as its operator |
-//! | one for each host | Pass what the host says of itself to `host_reports`, by which faults are aimed |
+//! | one for each host | Pass the host's reports to `host_reports`, which is used to aim faults |
 //! | the caller's | Read the `meter` each second, and at the end write the [`report`] |
 //!
 //! On several machines each has a lab like this one, and the `fleet` keeps them in step. The `bare_path` then
 //! measures those machines without the product.
 //!
-//! Others watch through the [`feed`] and steer through a [`Handle`]. This crate must not know a
-//! host's internals, and never takes a host's word as proof.
+//! Others watch through the [`feed`] and steer through a [`Handle`]. This crate must not know a host's internals, and
+//! never judges a promise by a host's own report.
 
 mod bare_path;
 mod calibration;

@@ -10,7 +10,8 @@ use statite_sky::SkyTime;
 use crate::world::{Session, World};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// A creation may be declined, and a source that is lost forgets a close that it had not committed.
+/// Requests are repeated at this interval: a creation may be declined, and an uncommitted close is lost with its
+/// source.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ impl Wait {
     }
 }
 
-/// Returns once the session is as it will stay, or its clients have given up.
+/// Opens and closes the session on schedule. Returns when that is done, or its clients have given up.
 pub(crate) fn operate(world: &World, session: &Session) -> LifetimeRecord {
     let (gauges, lifetime) = (&session.gauges, session.plan.lifetime);
     let operator = Operator { world, session };
@@ -56,7 +57,7 @@ pub(crate) fn operate(world: &World, session: &Session) -> LifetimeRecord {
         && operator.wait_until(|_| gauges.audited.load(Relaxed))
         && let Some((id, _)) = session.home()
     {
-        // Only the clients' word counts.
+        // The reply is ignored: the close counts only once the clients have seen it.
         let close = || _ = world.operator.lock().close(id);
         record.closing = Some(operator.ask(close, || gauges.closed.load(Relaxed)));
     }

@@ -1,4 +1,4 @@
-//! What each machine of a fleet had to bear in each second, and which machines each session depended on.
+//! The load on each machine of a fleet in each second, and which machines each session depended on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -8,7 +8,7 @@ use statite_emulator::PeerTraffic;
 
 use crate::world::World;
 
-/// A pair's second is kept only if it comes to this share of `fleet.pair_mbit`, or has a long delay.
+/// A pair of machines is recorded for a second only if it used this share of `fleet.pair_mbit`, or had a long delay.
 pub(crate) const FULL_PAIR: f64 = 0.9;
 pub(crate) const LONG_DELAY_MS: u32 = 50;
 
@@ -16,8 +16,8 @@ pub(crate) const LONG_DELAY_MS: u32 = 50;
 pub struct MachineLoad {
     pub machine: usize,
     pub seconds: Vec<MachineSecond>,
-    /// For each session whose clients are here, the other machines that held a member, whenever that changed.
-    /// This is the hosts' own word.
+    /// For each session whose clients are here, the machines that held a member, recorded at each change. This comes
+    /// from host reports.
     pub crews: BTreeMap<u32, Vec<(u32, BTreeSet<usize>)>>,
 }
 
@@ -25,7 +25,7 @@ pub struct MachineLoad {
 pub struct MachineSecond {
     /// When it ended, in the sky's schedule.
     pub at_s: u32,
-    /// Of all the cores' time, in percent: what was not idle, and the part of that for which the hypervisor ran others.
+    /// Percentages of all cores' time: `busy` is time not idle, and `stolen` is the part of it taken by the hypervisor.
     pub busy: u32,
     pub stolen: u32,
     /// Sent and received.
@@ -33,10 +33,10 @@ pub struct MachineSecond {
     pub mbit_sent: u32,
     /// The longest that the network took to bring a live datagram.
     pub delay_ms: u32,
-    /// By peer, what was sent to it, where that filled the pair.
+    /// Each peer to which the link was full, with the Mbit/s sent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub full_pairs: Vec<(usize, u32)>,
-    /// By peer, the longest delay from it, where that was long.
+    /// Each peer from which the delay was long, with the longest delay in milliseconds.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slow_pairs: Vec<(usize, u32)>,
 }

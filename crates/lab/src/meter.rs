@@ -10,11 +10,10 @@ use statite_sky::ProcessId;
 use crate::feed::Second;
 use crate::world::World;
 
-/// The most that one process has held at any reading. The two need not fall together.
+/// The peak disk use and number of copies of one process. The two peaks may be at different times.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProcessPeak {
-    /// With its part of the files that its machine keeps for reuse. Those belong to no one process,
-    /// and are divided by what each has in use.
+    /// Includes a share of the machine's file pool, in proportion to the disk that the process has in use.
     pub disk_bytes: u64,
     pub copies: usize,
 }

@@ -24,12 +24,12 @@ struct Needs {
 }
 
 impl Needs {
-    /// Hosts are spread to even out their load, so a machine's part of it follows their number.
+    /// Hosts are spread to even out their load, so a machine's share is proportional to its number of processes.
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
         let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
         for SessionPlan { load, site, .. } in sessions {
             let state = load.state_bytes_after(load.active_during(scenario.duration));
-            // Beside each member's copy there is a base being cut.
+            // One copy for each member, and one for a base that is being written.
             needs.memory += (MEMBERS + 1) * state;
             needs.bases += (MEMBERS + 1) * (state as f64 * load.incompressible) as u64;
             // A process holds its cell's share of a site's sessions, and the more it holds, the shorter their logs.

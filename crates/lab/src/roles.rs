@@ -1,4 +1,4 @@
-//! Who does what for each session, by the hosts' own word. It serves to aim faults.
+//! Which host has which role in a session, according to host reports. This is used to aim faults.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ pub(crate) struct Roles {
     pub source: Option<HostId>,
     term: Term,
     crew: Option<Crew>,
-    /// It may not be a member yet.
+    /// The successor that the source has chosen. It may not be a member yet.
     chosen: Option<HostId>,
     standby: Option<HostId>,
 }
@@ -54,7 +54,7 @@ impl Roles {
         voters.filter(|&host| Some(host) != self.source).collect()
     }
 
-    /// Only once it is a member, since until then a fault on it would not touch the session.
+    /// The chosen successor, once it is a member. Until then a fault on it would not affect the session.
     pub fn successor(&self) -> Option<HostId> {
         self.chosen.filter(|host| self.members().contains(host))
     }

@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long past the time allowed for setting up a session may take to answer.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The threads that attend to the sessions.
+/// The threads that drive and check the sessions.
 #[derive(Default)]
 struct SessionThreads<'scope> {
     offering: Vec<ScopedJoinHandle<'scope, Result<Distribution, Error>>>,
@@ -96,7 +96,8 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     Ok(evidence)
 }
 
-/// On a busy machine a close can come too late for the load to outlast the time in which its memory must come back.
+/// Takes one more reading if the load ended before the deadline for releasing a closed session's memory. On a busy
+/// machine a close can be that late.
 fn measure_after_late_close(world: &World, evidence: &mut Evidence) {
     let last_close = evidence.lifetimes.iter().filter_map(|it| it.closing?.done_s).reduce(f64::max);
     let (Some(closed_s), Some(series)) = (last_close, evidence.findings.usage.last_mut()) else { return };
@@ -179,7 +180,7 @@ fn warm_up(world: &World, session_threads: &SessionThreads) -> Result<SkyTime, E
     Ok(start)
 }
 
-/// Other threads do the offering. This one reads the meters until the load ends.
+/// Reads the meters each second until the load ends. Other threads offer the inputs.
 fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     let (clock, period) = (world.testbed.clock, &world.period);
     let sleep_until = |time: SkyTime| {

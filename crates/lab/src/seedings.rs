@@ -1,4 +1,4 @@
-//! Pieces each projection's history together from notices, for the promise about catching up.
+//! Reconstructs each projection's seeding from host notices, for promise 13 (catch-up).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,13 +7,13 @@ use statite_check::Seeding;
 use statite_protocol::{HostId, MoveCause, Notice, SiteId};
 use statite_sky::{Sky, SkyTime};
 
-/// A base that is asked for within this is sent as fast as the link allows.
+/// A base whose deadline is at most this far away is sent as fast as the link allows.
 const HURRIED: Duration = Duration::from_secs(2);
 
-/// Of one session.
+/// The seedings of one session.
 #[derive(Default)]
 pub(crate) struct Seedings {
-    /// Each host's latest.
+    /// Each host's latest seeding.
     open: BTreeMap<HostId, Progress>,
     done: Vec<(HostId, Progress)>,
 }
@@ -46,7 +46,7 @@ impl Seedings {
         }
     }
 
-    /// Leaves out a seeding that was given up, and one of which `disturbed(from, until)` is true.
+    /// Leaves out a seeding that was abandoned, and any for which `disturbed(from, until)` is true.
     pub fn finish(
         &self,
         session: u32,

@@ -31,7 +31,7 @@ struct SinkState {
     clock: Clock,
     host_reports: Arc<HostReports>,
     accounts: Mutex<BTreeMap<SessionId, Account>>,
-    /// Each with the number of requests that it has harmed.
+    /// The active partitions by fault number, each with the number of requests that it has affected.
     cuts: Mutex<BTreeMap<usize, (Cut, u64)>>,
 }
 
@@ -77,7 +77,7 @@ impl Sink {
         self.books.cuts.lock().insert(fault, (cut, 0));
     }
 
-    /// Returns how many requests the cut harmed.
+    /// Heals the partition, and returns how many requests it affected.
     pub fn mend(&self, fault: usize) -> u64 {
         self.books.cuts.lock().remove(&fault).map_or(0, |(_, harmed)| harmed)
     }
@@ -102,7 +102,7 @@ impl SinkState {
         Ok(())
     }
 
-    /// `None` leaves the caller waiting in vain.
+    /// `None` means that no response is sent, and the caller times out.
     fn serve(&self, request: &Request, body: Bytes) -> Option<Response> {
         let Some(session) = header::<SessionId>(request, "statite-session") else {
             return Some(Response::text(StatusCode::BAD_REQUEST, "the header Statite-Session is missing"));
@@ -151,7 +151,8 @@ impl SinkState {
 }
 
 impl Account {
-    /// Returns whether the effect was applied. One that skips a number is, so that the checker sees it.
+    /// Returns whether the effect was applied. An effect that skips a number is applied, so that the checker sees the
+    /// gap.
     fn take(&mut self, effect: Seq, term: Term, body: &Bytes) -> (bool, Response) {
         if term < self.term {
             return (

@@ -1,4 +1,4 @@
-//! A missing or cut record fails the run.
+//! A missing or truncated record fails the run.
 
 use crate::Event;
 use crate::violation::{Check, require};

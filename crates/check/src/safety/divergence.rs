@@ -1,4 +1,4 @@
-//! Promise 6: the session behaves as the same module would, run once and never moved.
+//! Promise 6: the session behaves as the same module would on one host that never hands over.
 
 use bytes::Bytes;
 use statite_protocol::{ClientId, Seq};
@@ -7,10 +7,10 @@ use super::standing::Standing;
 use crate::violation::{Check, require};
 use crate::{Coverage, Event, Promise};
 
-/// That unmoved run. An error says how the session differs from it.
+/// The reference run: the same module on the same inputs, never moved. Errors say how the session differs from it.
 ///
-/// Only the app's author knows how to read host-call results out of outputs, so each app brings its
-/// own. It must also see to it that the app's monotonic clock never goes back.
+/// Only the app's author knows how to read host-call results out of outputs, so each app supplies its own oracle. The
+/// oracle must also check that the app's monotonic clock never goes back.
 pub trait Oracle {
     fn offered(&mut self, client: ClientId, input: Seq, payload: &Bytes);
 
@@ -32,13 +32,13 @@ pub trait Oracle {
 pub struct Comparison {
     /// Outputs and effects that were found equal.
     pub equal: u64,
-    /// Those that were seen, but follow a turn of which no client heard.
+    /// Outputs and effects that could not be compared, because no client received the output of an earlier turn.
     pub left_over: u64,
     /// The session showed the digest of its final state, and that was equal too.
     pub final_state: bool,
 }
 
-/// Holds the oracle until the first difference. After that everything differs.
+/// Drops the oracle at the first difference, because everything after it would differ too.
 pub(super) struct Divergence<O>(Option<O>);
 
 impl<O: Oracle> Divergence<O> {

@@ -6,7 +6,7 @@ use statite_protocol::{Ending, Removal, Seq};
 use super::standing::Standing;
 use crate::violation::{Check, require};
 
-/// Whether the reason says that inputs which were acknowledged may be gone.
+/// Whether the reason says that acknowledged inputs may have been lost.
 fn admits_loss(reason: &Reason) -> bool {
     matches!(reason, Reason::Ended(Ending::Lost) | Reason::Disputed { .. } | Reason::Removed(Removal::Barred))
 }
@@ -15,7 +15,7 @@ fn admits_loss(reason: &Reason) -> bool {
 pub(super) struct HonestRefusal {
     acknowledged: Seq,
     receipts: Seq,
-    /// The last refusal, until something new is served.
+    /// The refusal in force. It is cleared when a new input is served.
     standing: Option<Refusal>,
 }
 

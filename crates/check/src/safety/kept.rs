@@ -1,7 +1,7 @@
 //! Promise 4: an acknowledged input is in the session's history once, in order.
 //!
-//! Receipts are that history as a client sees it. That the input was on a second disk shows when
-//! the source and its disk are destroyed: its receipt must still come, and later ones agree with it.
+//! A client sees that history as receipts. Replication is tested by destroying the source and its disk: the receipt for
+//! every acknowledged input must still arrive, and later receipts must be consistent with it.
 
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal, Seq};
@@ -53,13 +53,13 @@ impl Kept {
             !lost || data_destroyed,
             "the session reports its data lost, though no fault destroyed every copy"
         );
-        // What a refusal calls saved is as good as acknowledged.
+        // Inputs that a refusal reports as saved count as acknowledged.
         self.acknowledged = self.acknowledged.max(refusal.saved_through.min(self.offered));
         Ok(())
     }
 
-    /// An acknowledgement can overtake its receipts, so a record that ends during a backlog fails here too.
-    /// The message gives what tells that from receipts that had stopped.
+    /// An acknowledgement can overtake its receipts, so a record that ends during a backlog fails here too. The message
+    /// includes the figures that distinguish a backlog from receipts that had stopped.
     pub fn finish(&self, end: SkyTime, standing: Standing, coverage: &mut Coverage) -> Check {
         let Self { acknowledged, receipts, .. } = *self;
         coverage.sampled(Promise::AcknowledgedMeansKept, acknowledged.min(receipts).0);

@@ -127,11 +127,11 @@ impl<O: Oracle> Safety<O> {
         &self.violations.kept
     }
 
-    /// Adds what only the end of the record can show.
+    /// Runs the checks that need the end of the record, and returns all results.
     pub fn finish(mut self) -> (Vec<Violation>, Coverage) {
         let mut note = |promise, check| self.violations.note(promise, self.latest, check);
         note(Promise::CompleteRecord, self.complete.finish());
-        // A cut record has already failed, and what it lacks says nothing about the session.
+        // A truncated record has already failed. Do not also blame the session for what is missing.
         let cut = !self.complete.ended();
         let standing = |client: &Client| if cut { Standing::Refused } else { client.refusal.standing() };
         let coverage = &mut self.coverage;
@@ -139,8 +139,8 @@ impl<O: Oracle> Safety<O> {
             coverage.sampled(Promise::Order, client.order.count());
             note(Promise::AcknowledgedMeansKept, client.kept.finish(self.latest, standing(client), coverage));
         }
-        // One client that is not refused shows that the session could send its effects. But the
-        // never-moved run needs the outputs of every client.
+        // If any client is not refused, the session was able to send all its effects. The comparison with the reference
+        // run, however, is complete only if no client is refused.
         let standings = || self.clients.values().map(standing);
         let [best, worst] = [standings().min(), standings().max()].map(|it| it.unwrap_or(Standing::Refused));
         note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected(), best, coverage));

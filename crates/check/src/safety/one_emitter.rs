@@ -1,9 +1,8 @@
 //! Promise 1: each term has one host, and no host sends once a later term has.
 //!
-//! Packets are judged by when they left their hosts, so the network can neither cause a breach nor hide
-//! one. Whatever is uncertain about those times counts against the older term. A fault that delays packets
-//! excuses more; what such a packet says is still held to the other promises, so it can only repeat what
-//! was committed.
+//! Packets are judged by when they left their hosts, so network delay can neither cause a violation nor hide one. Any
+//! uncertainty in those times counts against the older term. A late packet is excused during a fault that delays
+//! packets. Its contents are still checked against the other promises, so it can only repeat what was committed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +14,7 @@ use crate::Departure;
 use crate::faults::Faults;
 use crate::violation::{Check, require};
 
-/// Anything from a term that has been forgotten is far too late anyway.
+/// A packet from a term older than these would fail the check of its departure time anyway.
 const TERMS_KEPT: usize = 1024;
 
 pub(super) struct OneEmitter {
@@ -25,9 +24,9 @@ pub(super) struct OneEmitter {
 
 struct Emitter {
     host: HostId,
-    /// The earliest that its first packet can have left.
+    /// The earliest time at which the term's first packet can have left.
     began: SkyTime,
-    /// The latest that its last packet can have left, of those that no fault excuses.
+    /// The latest time at which the term's last packet can have left, ignoring packets that a fault excuses.
     ended: SkyTime,
 }
 
@@ -63,7 +62,8 @@ impl OneEmitter {
         if let Some((&later, new)) = self.terms.range(term.next()..).min_by_key(|(_, new)| new.began) {
             self.judge((host, term, latest), (later, new.began))?;
         }
-        // If the network held up a term's first packet, the older term's have been here for some time.
+        // The network may have delayed this term's first packet until after the older term's last, so check that order
+        // too.
         match self.terms.range(..term).take_while(|_| is_first).max_by_key(|(_, old)| old.ended) {
             Some((&older, old)) => self.judge((old.host, older, old.ended), (term, earliest)),
             None => Ok(()),

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::violation::{Check, require};
 
-/// How many numbers back a repeat is compared: half a minute at the reference load, in 2 MiB.
+/// How many of the latest numbers are remembered for comparison: half a minute at the reference load, in 2 MiB.
 const REMEMBERED: u64 = 1 << 17;
 
 /// The hashes of one numbered stream, in a ring.
@@ -36,7 +36,7 @@ impl OneValue {
         self.0.get((number.0 % REMEMBERED) as usize).map(|slot| slot.0)
     }
 
-    /// Without raw arrivals this promise and the first would pass for want of evidence.
+    /// Requires the raw arrival to be in the record. Otherwise promises 1 and 2 would pass for lack of evidence.
     pub fn has_arrived(&self, output: Seq) -> Check {
         let known = self.latest_in_slot_of(output).is_some_and(|latest| latest >= output);
         require!(known, "output {output} was delivered, but its arrival is not in the record");

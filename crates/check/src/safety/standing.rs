@@ -1,4 +1,4 @@
-//! What a session still owes when its record ends, and whether that breaks a promise.
+//! Whether outputs or effects that are missing at the end of a record break a promise.
 
 use statite_protocol::Ending;
 use statite_protocol::wire::{Reason, Refusal};
@@ -6,7 +6,7 @@ use statite_protocol::wire::{Reason, Refusal};
 use crate::violation::Check;
 use crate::{Coverage, Promise};
 
-/// How a client was left. Later variants let the record show less.
+/// A client's state at the end of the record. The later the variant, the less can be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
     Served,
@@ -25,8 +25,8 @@ impl Standing {
         }
     }
 
-    /// Judges `missing` things that should be in the record. A refusal does not excuse them: it leaves
-    /// them unchecked, so that the promise is not reported as kept.
+    /// Judges `missing` items that should be in the record. If the client is refused they count as unchecked, so the
+    /// promise is reported as neither broken nor kept.
     pub fn owes(
         self,
         promise: Promise,

@@ -1,8 +1,8 @@
 //! Promise 10: within 2 s of a fault, the session has served a new input or told its client of a refusal.
 //!
-//! A fault need not bite at the instant it is recorded, and packets in flight still arrive. So the
-//! time to resume is the longer of two: until an input that fell due after the fault is served, and
-//! the longest silence that began while the fault or its aftermath lasted.
+//! A fault need not take effect at the instant it is recorded, and packets in flight still arrive. So the time to
+//! resume is the longer of two times: the time until an input that fell due after the fault is served, and the longest
+//! silence that began while the fault or its aftermath lasted.
 
 use std::time::Duration;
 
@@ -12,25 +12,26 @@ use crate::faults::Hit;
 use crate::violation::{Check, require};
 use crate::{Fault, Limits, Severity};
 
-/// A silence that begins this soon after a fault counts from the fault. Shorter ones are not silences.
+/// A silence that begins this soon after a fault counts from the fault. A wait shorter than this does not count as a
+/// silence.
 const IN_FLIGHT: Duration = Duration::from_millis(100);
 /// If no input falls due for this long after a fault, the time to resume counts from the first that does.
 const QUIET: Duration = Duration::from_secs(2);
 
 struct Watch {
     hit: Hit,
-    /// From when the session owed an answer.
+    /// When the time to resume starts counting.
     owed: SkyTime,
     /// When an input that was due after the fault was served, or a refusal given.
     answered: Option<SkyTime>,
-    /// The session was already behind, so working through its backlog counts as resuming.
+    /// The session already had a backlog, so serving any input counts as resuming.
     behind: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct AbruptLoss {
     watches: Vec<Watch>,
-    /// The first of the `watches` that may be unanswered.
+    /// The index of the first watch that may be unanswered.
     open: usize,
     /// Times in which inputs waited and the clients were told nothing.
     silences: Vec<(SkyTime, SkyTime)>,
@@ -69,7 +70,7 @@ impl AbruptLoss {
         self.refused = true;
     }
 
-    /// `due` is that of the input which is answered, and that of the oldest one which was waiting.
+    /// `due` holds the due times of the input that is answered and of the oldest input that was waiting.
     fn answer(&mut self, at: SkyTime, due: Option<(SkyTime, SkyTime)>, answers: impl Fn(&Watch) -> bool) {
         let (waiting_since, oldest) = due.unzip();
         let since = waiting_since.map(|due| due.max(self.last_answer)).filter(|_| !self.refused);
@@ -88,7 +89,7 @@ impl AbruptLoss {
         self.answer(end, waiting_since.map(|due| (due, due)), |_| waiting_since.is_some());
     }
 
-    /// Each time in which inputs waited and the clients were told nothing, and how much of it counts.
+    /// Each span in which inputs waited and the clients got no answer, with its length excluding clients' absences.
     pub fn silences(&self) -> impl Iterator<Item = ((SkyTime, SkyTime), Duration)> {
         self.silences.iter().map(|&span| (span, self.present_during(span)))
     }
@@ -106,7 +107,7 @@ impl AbruptLoss {
         self.watches.into_iter().zip(times).filter_map(|(watch, time)| Some((watch.hit, time?))).collect()
     }
 
-    /// The clock starts again when an absent client comes back.
+    /// The length of a span, counted from the end of the last client absence in it.
     fn present_during(&self, (from, until): (SkyTime, SkyTime)) -> Duration {
         let hits = self.watches.iter().map(|watch| &watch.hit);
         let absences = hits.filter(|hit| hit.fault.severity == Severity::Absence && hit.began <= until);

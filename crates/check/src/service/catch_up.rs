@@ -1,4 +1,4 @@
-//! Promise 13: a successor is hot in good time.
+//! Promise 13: a successor catches up (becomes hot) in time.
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::HostId;
@@ -13,7 +13,7 @@ pub struct Seeding {
     pub host: HostId,
     /// When it had the whole base.
     pub based_s: f64,
-    /// When it was first hot; `None` if it never was, though it was needed.
+    /// When it first caught up. `None` if it was needed and never caught up.
     pub hot_s: Option<f64>,
     /// For a successor that was seeded early and slowly, when its source's window ended.
     /// `None` if it was seeded at full speed.

@@ -1,8 +1,7 @@
 //! Promise 14: nothing grows with the number of handovers.
 //!
-//! Hosts serve many sessions at once, so cost cannot be put down to one handover. The early period
-//! is the time in which the average session made its handovers 21 to 70, and the late period that
-//! of its last 50.
+//! Hosts serve many sessions at once, so cost cannot be attributed to one handover. The early period is the time in
+//! which the average session made its handovers 21 to 70, and the late period is the time of its last 50.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +11,10 @@ use crate::{Handover, Limits};
 
 const WARM_UP: usize = 20;
 const PERIOD: usize = 50;
-/// Growth is published once the periods no longer overlap, and judged from this many handovers.
+/// Growth is reported once the two periods do not overlap, and judged once every session has this many handovers.
 pub(crate) const JUDGED_FROM: usize = 300;
 
-/// What one machine's hosts had used at one instant, according to its kernel and its relay.
+/// What one machine's hosts had used at one instant, according to its kernel and its link emulator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub at_s: f64,
@@ -25,14 +24,14 @@ pub struct Usage {
     pub cpu_s: f64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
-    /// Besides that, in files that wait to be overwritten.
+    /// Disk space in the file pool, which `disk_bytes` does not include.
     #[serde(default)]
     #[serde(alias = "scrap_bytes")]
     pub file_pool_bytes: u64,
     pub open_files: u64,
 }
 
-/// Ratios of late to early.
+/// Each figure is the late period's divided by the early period's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Growth {
     pub link_bytes: Option<f64>,
@@ -40,11 +39,11 @@ pub struct Growth {
     pub memory: Option<f64>,
     pub disk: Option<f64>,
     pub open_files: Option<f64>,
-    /// Late less early.
+    /// A difference and not a ratio: the late period's minus the early period's.
     pub pause_p95_ms: Option<f64>,
 }
 
-/// One machine's amount of something between two times, if its series covers them.
+/// Measures one resource of one machine between two times. `None` if the series does not cover them.
 type Amount<'a> = dyn Fn(&[Usage], f64, f64) -> Option<f64> + 'a;
 
 /// `handovers` are in order of time, `least` is the fewest that any session made, and `usage` has
@@ -53,7 +52,7 @@ pub(crate) fn measure(handovers: &[Handover], sessions: usize, least: usize, usa
     if least < WARM_UP + 2 * PERIOD {
         return Growth::default();
     }
-    // Each period starts with the handover before its first, so that it holds whole stays.
+    // Each period starts with the handover before its first, so that it covers whole intervals between handovers.
     let early = &handovers[WARM_UP * sessions - 1..(WARM_UP + PERIOD) * sessions];
     let late = &handovers[handovers.len() - PERIOD * sessions - 1..];
     let ratio = |amount: &Amount| {
@@ -77,7 +76,8 @@ pub(crate) fn measure(handovers: &[Handover], sessions: usize, least: usize, usa
         link_bytes: spent(|usage| usage.link_bytes as f64),
         cpu: spent(|usage| usage.cpu_s),
         memory: held(|usage| usage.memory_bytes),
-        // The file pool could hide a growth of what is in use, and could grow by itself.
+        // Judge both with and without the file pool: a shrinking pool could hide growth, and the pool itself could
+        // grow.
         disk: held(|usage| usage.disk_bytes)
             .zip(held(|usage| usage.disk_bytes + usage.file_pool_bytes))
             .map(|(a, b)| a.max(b)),
@@ -86,7 +86,7 @@ pub(crate) fn measure(handovers: &[Handover], sessions: usize, least: usize, usa
     }
 }
 
-/// A counter's value between two samples, or at the last if `at` is within one interval of it.
+/// Interpolates a counter between two samples. Up to one interval after the last sample, returns that sample's value.
 fn reading(series: &[Usage], at: f64, counter: fn(&Usage) -> f64) -> Option<f64> {
     let after = series.partition_point(|usage| usage.at_s < at).min(series.len().checked_sub(1)?);
     let (before, after) = (series.get(after.checked_sub(1)?)?, &series[after]);

@@ -1,11 +1,13 @@
-//! The floor is light time: ground and back, plus the nearest other voter and back.
+//! The latency floor: the light time from the site to the source and back, plus that to the nearest other voter and
+//! back.
 
 use std::time::Duration;
 
 use statite_protocol::{HostId, SiteId, Term};
 use statite_sky::{Sky, SkyTime};
 
-/// Routes cost a search, and in this time they change by microseconds.
+/// The floor is cached for this long. Finding a route takes a search, and its delay changes only by microseconds
+/// meanwhile.
 const REFRESH: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -24,8 +26,8 @@ impl Floor {
         }
     }
 
-    /// It is the least that the crew allows: a learner that is nearer than any voter lowers it, and
-    /// while no other member is known it is the ground's share alone.
+    /// The lowest floor that the crew allows. A learner that is nearer than any voter lowers it. While no other member
+    /// is known, it is only the round trip to the ground.
     pub fn at(&mut self, at: SkyTime, source: Option<HostId>, site: SiteId, sky: &Sky) -> Duration {
         if at >= self.expires || source != self.source {
             (self.source, self.expires) = (source, at + REFRESH);

@@ -11,7 +11,7 @@ use crate::violation::{Check, require};
 /// The most unserved inputs of one client: a quarter of an hour at the reference load, in 64 MiB.
 const MAX_WAITING: usize = 4 << 20;
 
-/// One input's wait.
+/// The latency of one input.
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
     pub due: SkyTime,
@@ -54,7 +54,7 @@ impl Waiting {
         queue.receipts = queue.receipts.max(input);
     }
 
-    /// Takes the next input that has both, and returns when it was due.
+    /// Takes the next input that has both its acknowledgement and its receipt, and returns when it was due.
     pub fn take_served(&mut self, client: ClientId) -> Option<SkyTime> {
         let queue =
             self.0.get_mut(&client).filter(|queue| queue.served < queue.acknowledged.min(queue.receipts))?;
@@ -68,8 +68,8 @@ impl Waiting {
         self.0.values().filter_map(|queue| queue.dues.front().copied()).min()
     }
 
-    /// Every input due before this has been served. It does not follow the clock, because a client
-    /// that is held back offers inputs long after they were due.
+    /// Every input due before this has been served. This can lag far behind the clock, because a client that is held
+    /// back offers inputs long after they were due.
     pub fn settled(&self) -> SkyTime {
         self.oldest().or_else(|| self.0.values().map(|queue| queue.last_due).max()).unwrap_or_default()
     }

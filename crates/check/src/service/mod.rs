@@ -1,6 +1,6 @@
 //! Promises 8 to 14 and 16, which are about time and cost.
 //!
-//! Each has two halves: one watches a session as it runs, and one judges the whole run's findings.
+//! Each checker has two parts: one observes a session as it runs, and one judges the findings of the whole run.
 
 pub(crate) mod abrupt_loss;
 pub(crate) mod catch_up;

@@ -1,4 +1,5 @@
-//! Promise 9: a short pause is not bought with high latency, stalls elsewhere or a crowd of easy moves.
+//! Promise 9: the pause is not kept low by raising ordinary latency, by stalling at other times, or by making many
+//! needless easy moves.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ const SAME_STALL: Duration = Duration::from_millis(100);
 pub struct Latencies {
     pub all: Distribution,
     pub floor: Distribution,
-    /// Latency less floor, leaving out inputs that waited during a fault or the 5 s after it, and those that
+    /// Latency minus the floor, leaving out inputs that waited during a fault or the 5 s after it, and those that
     /// overload excuses.
     pub above_floor: Distribution,
 }
@@ -45,7 +46,8 @@ pub(crate) struct NoHiding {
 }
 
 impl NoHiding {
-    /// Samples come seconds after they were served, so that a fault reported late still counts.
+    /// The caller passes samples in seconds after they were served, so that a fault that is reported late still excuses
+    /// them.
     pub fn served(&mut self, sample: Sample, faults: &Faults, containment: &mut Containment) {
         let Sample { due, latency, floor } = sample;
         let above = latency.saturating_sub(floor);
@@ -88,7 +90,7 @@ pub(crate) fn judge_moves(
     Ok(())
 }
 
-/// The moves of a session that always takes the longest window and stays to its end.
+/// How many moves a session makes if it always takes the longest window and stays until that ends.
 fn forced_moves(site: SiteId, (from, until): (SkyTime, SkyTime), sky: &Sky) -> usize {
     let windows = sky.windows(site, from, until);
     let stay_from = |&now: &SkyTime| {

@@ -15,7 +15,7 @@ pub(crate) struct Overhead {
 }
 
 impl Overhead {
-    /// A packet sent as its host set arrives up to `flight` later.
+    /// A packet that is sent just as its host goes out of range arrives up to `flight` later.
     pub fn arrived(&mut self, at: SkyTime, host: HostId, site: SiteId, flight: Duration, sky: &Sky) -> Check {
         if self.window.as_ref().is_some_and(|(known, times)| *known == host && times.contains(&at)) {
             return Ok(());
@@ -28,7 +28,7 @@ impl Overhead {
     }
 }
 
-/// Inputs may stay unserved only behind a refusal, which promise 11 judges.
+/// Inputs may stay unserved only if the client was refused. Promise 11 judges the refusal.
 pub(crate) fn judge(due: u64, served: u64, refused: bool) -> Check {
     require!(served >= due || refused, "{} of {due} inputs were neither served nor refused", due - served);
     Ok(())

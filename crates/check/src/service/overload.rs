@@ -1,8 +1,9 @@
 //! Promise 16: overload is contained.
 //!
-//! The checker is told of each [`Overload`] beforehand, from the scenario. No reason that a host gives makes one. A session
-//! that is not refused during it is held to every promise. One that is refused must be told in time and must reopen in
-//! time, and is excused promises 8, 9 and 11 to 13 from the overload's start until it has caught up.
+//! The checker is told of each [`Overload`] beforehand, from the scenario. A host's claim to be overloaded excuses
+//! nothing. A session that is not refused during an overload is held to every promise. One that is refused must be told
+//! in time and must reopen in time, and is excused promises 8, 9 and 11 to 13 from the overload's start until it has
+//! caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -23,17 +24,17 @@ use crate::{Distribution, Limits, SessionFindings};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overload {
     pub of: Resource,
-    /// What is needed over what there is. `None` if nothing would be enough. At 1 or less it excuses nothing.
+    /// Demand divided by capacity. `None` if no capacity would be enough. At 1 or less the overload excuses nothing.
     pub load: Option<f64>,
     #[serde(rename = "from_us", with = "micros")]
     pub from: SkyTime,
     #[serde(rename = "until_us", with = "micros")]
     pub until: SkyTime,
-    /// From when there is room for all of its sessions, in seconds of the sky's schedule, if there ever is.
+    /// When there is capacity for all of its sessions again, if ever, in seconds of the sky's schedule.
     pub room_s: Option<f64>,
-    /// Those that compete for what is short.
+    /// The sessions that compete for the scarce resource.
     pub sessions: Vec<u32>,
-    /// Those of them that open while it lasts.
+    /// Those of `sessions` that open during the overload.
     pub new_sessions: Vec<u32>,
 }
 
@@ -49,7 +50,7 @@ impl Overload {
         self.load.is_none_or(|load| load > 1.0) && self.sessions.contains(&session)
     }
 
-    /// Whether this overlaps the time in which it can cause a refusal.
+    /// Whether `from..=until` overlaps the time in which this overload can cause a refusal.
     pub fn touches(&self, from: SkyTime, until: SkyTime) -> bool {
         self.from <= until && from <= self.until.saturating_add(DETECTION)
     }
@@ -74,11 +75,11 @@ impl fmt::Display for Overload {
 /// A time for which a refused session is excused. Times are seconds of the sky's schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Excuse {
-    /// Its place in [`Limits::overloads`].
+    /// The overload's index in [`Limits::overloads`].
     pub overload: usize,
     pub from_s: f64,
     pub refused_s: f64,
-    /// `None` if it never did.
+    /// `None` if the session never caught up.
     pub caught_up_s: Option<f64>,
 }
 
@@ -112,7 +113,7 @@ impl Containment {
         }
     }
 
-    /// The latest overload that overlaps this time.
+    /// The latest overload that overlaps `from..=until`.
     fn during(&self, from: SkyTime, until: SkyTime) -> Option<usize> {
         self.overloads.iter().rfind(|(_, it)| it.touches(from, until)).map(|(&number, _)| number)
     }
@@ -152,7 +153,8 @@ impl Containment {
         }
     }
 
-    /// Where an input's latency above the floor is counted, if it is. A refusal that excuses it may still be to come.
+    /// The distribution in which to count this input's latency above the floor, or `None` if it is excused. During an
+    /// overload it is held back, because a later refusal may still excuse it.
     pub fn tally<'a>(
         &'a mut self,
         sample: Sample,
@@ -170,7 +172,7 @@ impl Containment {
         std::mem::take(&mut self.held_back).values().for_each(|held| into.merge(held));
     }
 
-    /// Judges a time in which inputs waited and the clients were told nothing, `present` for so much of it.
+    /// Judges a span in which inputs waited and the clients got no answer. `present` is its length excluding absences.
     pub fn judge_silence(
         &self,
         (from, until): (SkyTime, SkyTime),
@@ -208,14 +210,15 @@ impl Containment {
         Some(judge())
     }
 
-    /// When there was room after this overload, and after any other that began before `until`.
+    /// When there was enough capacity again after this overload and any later one that began before `until`.
     fn room(&self, overload: usize, until: SkyTime) -> Option<f64> {
         let later = self.overloads.range(overload..).map(|(_, it)| it).filter(|it| it.from <= until);
         later.map(|it| it.room_s).try_fold(0.0, |latest: f64, room| Some(latest.max(room?)))
     }
 }
 
-/// A new session is refused before a running one suffers: none is refused once a new one has been let in.
+/// New sessions are refused first: no running session may be refused while a session that opened under overload is
+/// served.
 pub(crate) fn judge_admission(number: usize, overload: &Overload, sessions: &[SessionFindings]) -> Check {
     let (new, running): (Vec<_>, Vec<_>) =
         sessions.iter().partition(|it| overload.new_sessions.contains(&it.session));
@@ -224,7 +227,7 @@ pub(crate) fn judge_admission(number: usize, overload: &Overload, sessions: &[Se
     };
     for new in new {
         let Some(served_s) = new.first_served_s else { continue };
-        // One that gave way again in time took nothing from the others.
+        // Once the new session has itself been refused, it takes no capacity from the others.
         let gave_way_s = refusals(new).into_iter().find(|&at| at > served_s).unwrap_or(f64::INFINITY);
         let suffers =
             |it: &&&SessionFindings| refusals(it).iter().any(|at| (served_s..gave_way_s).contains(at));

@@ -1,8 +1,8 @@
 //! Promise 8: the pause.
 //!
-//! For each change of host, the span runs from 0.5 s before the old host's last output to 0.5 s
-//! after the new host's first. The pause is the worst latency among inputs due in the span, less
-//! the median of the 2 s before it. A control is the same figure at a seeded instant.
+//! For each change of host, the span runs from 0.5 s before the old host's last output to 0.5 s after the new host's
+//! first. The pause is the worst latency among inputs due in the span, minus the median of the 2 s before it. A control
+//! is the same figure at a random instant with no handover.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,10 +21,10 @@ use crate::violation::{Check, require};
 use crate::{Distribution, Limits, Spread, Subject};
 
 const MARGIN: Duration = Duration::from_millis(500);
-/// The switch is the same figure over a span so short that few of the machine's own stalls fall in it.
+/// The margin for [`Handover::switch_ms`]. Its span is so short that few of the machine's own stalls fall in it.
 const SWITCH_MARGIN: Duration = Duration::from_millis(50);
 const BASELINE: Duration = Duration::from_secs(2);
-/// Longer than any preparation for a fence that can raise the latency.
+/// How far back the early baseline looks. Preparing for a fence never raises the latency for this long.
 const LOOK_BACK: Duration = Duration::from_secs(10);
 /// A handover is far if the light time between its hosts is at least this.
 const FAR_MS: f64 = 20.0;
@@ -63,7 +63,7 @@ pub struct Handover {
 }
 
 impl Handover {
-    /// Whether promise 8 is about it.
+    /// Whether promise 8 applies to this handover.
     pub fn is_judged(&self) -> bool {
         self.planned && !self.excused
     }
@@ -88,7 +88,7 @@ struct Source {
 #[derive(Clone, Copy)]
 struct Change {
     old: Source,
-    /// Its `last_output` is its first.
+    /// Here `last_output` holds the time of the new source's first output.
     new: Source,
 }
 
@@ -113,7 +113,7 @@ pub(crate) struct Pauses {
     /// One for each of the first `changes`: those whose inputs have all been served.
     handovers: Vec<Handover>,
     next_control: Option<SkyTime>,
-    /// When, the pause and the baseline.
+    /// Each control's instant, pause and baseline.
     controls: Vec<(SkyTime, Duration, Duration)>,
 }
 
@@ -137,7 +137,8 @@ impl Pauses {
         &self.handovers
     }
 
-    /// Outputs arrived. Repeats do not count as the old host's last, which would shorten the span.
+    /// Notes that outputs arrived. Only `fresh` ones count as the old host's last output: a repeat would shorten the
+    /// span.
     pub fn outputs(&mut self, at: SkyTime, host: HostId, term: Term, fresh: bool) {
         let new = Source { host, term, last_output: at };
         match self.source {
@@ -188,13 +189,14 @@ impl Pauses {
         }
     }
 
-    /// The lowest median of the seconds before a span. The controls have them, so no more samples need be kept.
+    /// The lowest median latency in the [`LOOK_BACK`] before a span. It uses the controls' baselines, so old samples
+    /// need not be kept.
     fn lowest_baseline(&self, start: SkyTime) -> Option<Duration> {
         let recent = self.controls.iter().rev().take_while(|(instant, ..)| *instant + LOOK_BACK >= start);
         recent.filter(|(instant, ..)| *instant <= start).map(|&(.., baseline)| baseline).min()
     }
 
-    /// One to two seconds later, so that spans do not overlap and cannot lock on to a rhythm of the load.
+    /// One to two seconds later, so that spans do not overlap and do not fall into step with a periodic load.
     fn control_after(&self, instant: SkyTime) -> SkyTime {
         let key = [u64::from(self.subject.session), self.controls.len() as u64].map(u64::to_le_bytes);
         let draw = xxh3_64_with_seed(key.as_flattened(), self.subject.seed);
@@ -241,7 +243,7 @@ fn pause_in((start, end): (SkyTime, SkyTime), samples: &VecDeque<Sample>) -> Opt
     Some((worst.latency.saturating_sub(baseline), baseline))
 }
 
-/// The pauses of those among these that the promise is about.
+/// The quantiles of the pause, over those of `handovers` to which the promise applies.
 pub(crate) fn spread<'a>(handovers: impl IntoIterator<Item = &'a Handover>) -> Spread {
     Spread::of(handovers.into_iter().filter(|it| it.is_judged()).filter_map(|it| it.pause_ms))
 }

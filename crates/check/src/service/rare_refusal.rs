@@ -11,16 +11,16 @@ use crate::faults::{Faults, Hit};
 use crate::violation::{Check, require};
 use crate::{Limits, Severity};
 
-/// The sky is looked at in steps of this.
+/// Coverage is sampled at this interval.
 const STEP: Duration = Duration::from_millis(20);
 /// A client may take this long to report a gap in coverage.
 pub(crate) const DETECTION: Duration = Duration::from_secs(2);
 
-/// The time for which one client stood refused.
+/// A period in which one client was refused.
 pub(crate) struct Episode {
     pub began: SkyTime,
     pub reopened: Option<SkyTime>,
-    /// The last one given, since a refusal can harden.
+    /// The latest refusal of the episode. A temporary refusal can be followed by a final one.
     pub refusal: Refusal,
 }
 

@@ -5,7 +5,7 @@ use statite_protocol::{Ending, HostId};
 
 use crate::story::*;
 
-/// The links are short from 10 to 20 s, and have room again at 25 s.
+/// The links are overloaded from 10 to 20 s, and have enough capacity again at 25 s.
 fn overloaded() -> Story {
     let mut story = Story { length: 100_000, ..Story::new() };
     story.limits.overloads.push(statite_check::Overload {

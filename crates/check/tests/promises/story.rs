@@ -1,4 +1,4 @@
-//! Made-up records of one session, which are sound until a test tampers with them.
+//! Synthetic records of one session, which are correct until a test tampers with them.
 
 use std::ops::Range;
 use std::sync::Arc;

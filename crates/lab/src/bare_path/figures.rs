@@ -1,4 +1,4 @@
-//! The control figure of the bare path, taken just as that of a session is.
+//! The bare path's control figure, computed in the same way as a session's.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const AROUND_OUTAGE_S: [f64; 2] = [1.0, 5.0];
 pub struct PathRecord {
     pub path: Path,
     pub before_load_ms: Vec<f64>,
-    /// Each one's time in seconds, and its figure in milliseconds.
+    /// Each control's time in seconds, and its figure in milliseconds.
     pub under_load: Vec<(f64, f64)>,
 }
 
@@ -43,8 +43,8 @@ pub struct PathFigures {
     pub under_load_ms: Spread,
 }
 
-/// At seeded instants one to two seconds apart: the worst latency in a span, less the median before it. Returns each
-/// with the number of the probe in the middle of its span.
+/// Computes controls at random instants one to two seconds apart: the worst latency in a span, minus the median before
+/// it. Returns each with the number of the probe in the middle of its span.
 pub(super) fn controls(
     latencies: &[Duration],
     numbers: Range<usize>,
@@ -86,7 +86,7 @@ impl BarePath {
         })
     }
 
-    /// The figure with the lower p95, since the product's own load raises the other.
+    /// The figure with the lower p95, before or under load. The product's own load can raise the second.
     pub(crate) fn lower(&self) -> Option<Spread> {
         let measured = [self.before_load_ms, self.under_load_ms].into_iter().filter(|it| it.count > 0);
         measured.reduce(|a, b| if b.p95 < a.p95 { b } else { a })

@@ -1,7 +1,9 @@
-//! The bare path: what a fleet's machines do to an input's journey with none of the runtime or the emulator in it.
+//! The bare path measures the latency that a fleet's machines and network add by themselves, without the runtime or the
+//! emulator.
 //!
-//! A machine of the ground sends 1 kB every millisecond to a machine with hosts, which passes it on to two more. Each of
-//! those syncs it, and the first answer goes back. The [`probe`] does that, and [`figures`] takes the control of it.
+//! A ground machine sends 1 kB every millisecond to a host machine, which forwards it to two more. Each of those syncs
+//! it to disk, and the first answer goes back. [`probe`] sends the traffic, and [`figures`] computes controls from its
+//! latencies.
 
 mod figures;
 mod probe;
@@ -14,7 +16,7 @@ pub(crate) use self::probe::Probe;
 
 const PATHS: usize = 3;
 
-/// The machines of one path, by their places in the list.
+/// The machines of one path, by their indices in the list of machines.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Path {
     pub ground: usize,
@@ -23,7 +25,8 @@ pub struct Path {
 }
 
 impl Path {
-    /// `busiest` ranks the machines with hosts. The paths share as few of them as they can, and need three.
+    /// Chooses paths that share as few machines as possible. `busiest` lists the host machines, busiest first. With
+    /// fewer than three there is no path.
     fn choose(ground: usize, busiest: &[usize]) -> Vec<Self> {
         if busiest.len() < 3 {
             return Vec::new();

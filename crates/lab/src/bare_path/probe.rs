@@ -37,13 +37,13 @@ struct Shared {
     socket: UdpSocket,
     key: [u8; 32],
     began: Instant,
-    /// By path and number, on the path's ground.
+    /// By path and probe number. Only a path's ground machine fills them in.
     latencies: Mutex<[Vec<Duration>; PATHS]>,
     over: Latch,
 }
 
 impl Probe {
-    /// How long it runs before any host starts.
+    /// How long the probe runs alone, before any host starts.
     pub fn lead(layout: &Layout, scenario: &Scenario) -> Duration {
         let has_paths = !Path::choose(layout.ground, &layout.busiest).is_empty();
         if has_paths { scenario.fleet.bare_path_lead } else { Duration::ZERO }
@@ -86,7 +86,7 @@ impl Probe {
         thread::Builder::new().name(name.into()).spawn(move || work(&shared)).map(drop)
     }
 
-    /// Of the paths that begin here. The load ran from `start_s` for `duration_s`.
+    /// The records of the paths that begin on this machine. The load ran from `start_s` for `duration_s`.
     pub fn records(
         &self,
         scenario: &Scenario,
@@ -159,7 +159,7 @@ impl Shared {
         }
     }
 
-    /// Whatever is waiting shares one write and one sync. What could not be synced gets no answer.
+    /// Writes and syncs all waiting probes together. If that fails, they get no answer.
     fn sync(&self, file: &File, waiting: &Receiver<(Header, Vec<u8>)>) {
         let mut offset = 0;
         for first in waiting {

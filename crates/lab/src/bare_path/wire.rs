@@ -30,7 +30,7 @@ impl Header {
         datagram
     }
 
-    /// `None` if it is not of this run.
+    /// `None` if the datagram is malformed or belongs to another run.
     pub fn decode(datagram: &[u8], key: &[u8; 32]) -> Option<Self> {
         let (header, rest) = datagram.split_first_chunk::<HEADER_BYTES>()?;
         let [leg, path, number @ ..] = *header;

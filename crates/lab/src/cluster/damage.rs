@@ -1,4 +1,4 @@
-//! What happens to a dead host's disk. It knows nothing of the files' formats.
+//! Damages a killed host's disk, without knowing the files' formats.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
@@ -13,7 +13,7 @@ use statite_store::{FilePool, RealDisk, Settings};
 use super::scratch::HostDisk;
 use crate::scenario::DiskAfterKill;
 
-/// Close enough that every session's log and base is hit.
+/// One bit is flipped in each span of this size, which is enough to hit every session's log and base.
 const FLIP_EVERY: u64 = 1 << 20;
 
 impl HostDisk {
@@ -22,8 +22,8 @@ impl HostDisk {
         bytes_in([&self.log, &self.bases])
     }
 
-    /// Keeps a copy for [`DiskAfterKill::Older`], as a backup of a running host would. A host never
-    /// changes a base that has a second name, so links to them will do.
+    /// Keeps a copy for [`DiskAfterKill::Older`], as a backup of a running host would. Hard links are enough for bases,
+    /// because a host never overwrites a base that has a second link.
     pub fn remember(&self) -> io::Result<()> {
         let older = self.older();
         older.empty()?;
@@ -38,7 +38,7 @@ impl HostDisk {
     /// Returns whether there was anything to damage.
     pub fn suffer(&self, aftermath: DiskAfterKill, random: &mut impl Rng) -> io::Result<bool> {
         let (mut logs, bases) = (files(&self.log), files(&self.bases));
-        // The smallest file that can be a base. The app's module, which may be larger, suffers too.
+        // Files of up to 4,096 bytes cannot be bases. The app's module may be larger, and is then damaged too.
         let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();
         let is_draft = |path: &Path| path.extension().is_some_and(|extension| extension == "draft");
         logs.retain(|(path, file)| file.len() > 4096 && !is_blank(path) && !is_draft(path));
@@ -73,15 +73,15 @@ impl HostDisk {
         Self { log: self.log.with_extension("older"), bases: self.bases.with_extension("older") }
     }
 
-    /// The host finds nothing from this instant on. Its files go to the file pool, because freeing gigabytes
-    /// would stall the disk under every other host, as no satellite's loss could.
+    /// Empties the disk at once. The files go to the file pool, because deleting gigabytes would stall the real disk
+    /// that all hosts share, which the loss of a real satellite would not do.
     fn empty(&self) -> io::Result<()> {
         for directory in [&self.log, &self.bases].into_iter().filter(|d| d.exists()) {
             let discarded = directory.with_extension(format!("discarded-{:08x}", rand::random::<u32>()));
             fs::rename(directory, &discarded)?;
-            // Whatever this leaves goes with the run's directory.
+            // Any file that is left over is deleted with the run's directory.
             let clear_away = move || {
-                // Hosts see to the pool's size.
+                // No limit here: the hosts trim the pool.
                 let settings =
                     Settings { shares_file_pool: true, file_pool_bytes: u64::MAX, ..Settings::default() };
                 let (files, file_pool) =
@@ -94,7 +94,7 @@ impl HostDisk {
         Ok(())
     }
 
-    /// The space that is taken by the pooled files of all hosts on this one's machine.
+    /// The space taken by the file pools that all hosts on this machine share.
     pub fn file_pool_bytes(&self) -> u64 {
         let pools: BTreeSet<_> = [&self.log, &self.bases].map(|home| FilePool::shared_by(home)).into();
         bytes_in(&pools)
@@ -131,7 +131,7 @@ fn mirror(from: &Path, to: &Path, copy: fn(&Path, &Path) -> io::Result<()>) -> i
     Ok(())
 }
 
-/// A file that starts with zeros has been made ready and not yet used, so damage to it would test nothing.
+/// A file that starts with zeros is preallocated and not yet used, so damage to it would test nothing.
 fn is_blank(path: &Path) -> bool {
     let mut start = [0; 64];
     File::open(path).and_then(|file| file.read_exact_at(&mut start, 0)).is_ok() && start == [0; 64]

@@ -29,12 +29,13 @@ pub(crate) struct Forwarder {
 struct Process {
     command: Command,
     child: Option<Child>,
-    /// The processor time of earlier lives.
+    /// The processor time of earlier processes, which have been killed.
     spent: Duration,
 }
 
 impl Forwarder {
-    /// Adds their terminals after all others. A site's are on the machine of its first client.
+    /// Creates the forwarders and appends their terminals to `terminals`. A site's forwarders run on the machine of its
+    /// first client.
     pub(super) fn place(scenario: &Scenario, terminals: &mut Vec<Terminal>) -> Vec<Self> {
         let mut forwarders = Vec::<Self>::new();
         if scenario.sky.far_handovers != FarHandovers::Forwarded {
@@ -99,7 +100,7 @@ impl Forwarder {
         }
     }
 
-    /// Says so if it has ended, and no fault had asked it to.
+    /// Describes the process's exit, if it has ended and no fault killed it.
     pub fn crash(&self) -> Option<String> {
         let mut process = self.process.as_ref()?.lock();
         let status = process.child.as_mut()?.try_wait().ok()??;

@@ -59,7 +59,7 @@ pub(crate) struct ClusterSpec<'a> {
     pub sky: Arc<Sky>,
     pub clock: Clock,
     pub fleet: Arc<Fleet>,
-    /// Those of every machine.
+    /// The terminals of all machines.
     pub terminals: Vec<Terminal>,
     pub gateways: Vec<Option<SiteId>>,
     /// The `statite` binary.
@@ -72,7 +72,7 @@ impl Testbed {
     /// Returns once every host is listening.
     pub fn start(cluster_spec: &ClusterSpec) -> Result<Self, Error> {
         let ClusterSpec { scenario, sky, clock, .. } = cluster_spec;
-        // Each host takes two descriptors here, and many systems allow a process only 1,024 unasked.
+        // Each host takes two descriptors here, and many systems have a soft limit of 1,024.
         let _ = getrlimit(Resource::RLIMIT_NOFILE)
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
 
@@ -81,7 +81,7 @@ impl Testbed {
         let mut forwarders = Forwarder::place(scenario, &mut settings.terminals);
         settings.forwarders = forwarders.iter().map(|forwarder| forwarder.terminal).collect();
         let machines: Vec<_> = settings.terminals.iter().map(|terminal| terminal.machine).collect();
-        // Its threads begin on the cores of the thread that starts them.
+        // The emulator's threads inherit the core affinity of the thread that starts them.
         let start = || {
             statite_host::keep_off_live_cores();
             Emulator::start(sky.clone(), settings)

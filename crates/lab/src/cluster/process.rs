@@ -1,4 +1,4 @@
-//! One host's process, through all its deaths and restarts.
+//! One host's process, across kills and restarts.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -24,10 +24,10 @@ use super::usage::{self, Usage};
 use crate::fault_injector::wire::{self, Conditions, Order, Report, Setup, Trap};
 use crate::fleet::Secret;
 
-/// Hears from every host's process, on that process's watching thread.
+/// Receives the reports of every host process, on the thread that watches that process.
 pub(crate) trait Watcher: Send + Sync {
     fn report(&self, host: ProcessId, report: Report);
-    /// The process ended, and no fault had asked it to.
+    /// The process ended, and no fault killed it.
     fn crashed(&self, host: ProcessId, how: String);
     /// The traps that a new process starts with.
     fn traps(&self) -> Vec<Trap>;
@@ -52,10 +52,10 @@ pub(crate) struct HostProcess {
 }
 
 struct State {
-    /// Cleared before the process is reaped, so that a signal never reaches a reused number.
+    /// Cleared before the process is reaped, so that a signal never reaches a reused pid.
     life: Option<Life>,
     conditions: Conditions,
-    /// The processor time of earlier lives.
+    /// The processor time of earlier processes, which have been killed.
     spent: Duration,
     disk_felt: u64,
 }
@@ -65,7 +65,7 @@ struct Life {
     orders: UnixStream,
     listening: bool,
     doomed: bool,
-    /// The sessions of which it says that it has a copy.
+    /// The sessions of which the host reports that it has a copy.
     copies: BTreeSet<SessionId>,
 }
 
@@ -95,7 +95,7 @@ impl HostProcess {
             return Ok(());
         }
         let (orders, theirs) = UnixStream::pair()?;
-        // A frozen host reads nothing, and must not hold the lab up.
+        // A frozen host reads nothing, and must not block the lab.
         orders.set_write_timeout(Some(Duration::from_millis(100)))?;
         wire::send(
             &orders,
@@ -155,11 +155,11 @@ impl HostProcess {
         self.changed.notify_all();
     }
 
-    /// The end of what it printed.
+    /// The last lines of the host's log, for an error message.
     pub fn last_words(&self) -> String {
         let output = std::fs::read_to_string(&self.launch.output).unwrap_or_default();
         let lines: Vec<_> = output.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
-        // A panic's message is worth more than the end of its backtrace.
+        // Show a panic's message rather than the end of its backtrace.
         let panic = lines.iter().rposition(|line| line.contains("panicked at"));
         let from = panic.unwrap_or(lines.len().saturating_sub(3));
         let words = lines[from..lines.len().min(from + 3)].join(" / ");
@@ -211,7 +211,7 @@ impl HostProcess {
         }
     }
 
-    /// How many full or slow disks it has felt.
+    /// How many full-disk or slow-disk faults have affected one of its disk operations.
     pub fn disk_felt(&self) -> u64 {
         self.state.lock().disk_felt
     }

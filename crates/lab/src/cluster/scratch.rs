@@ -1,9 +1,9 @@
-//! The directories and the process group of one run, and the cleaner that clears both away.
+//! The directories and the process group of one run, and a cleaner process that removes them.
 //!
-//! A lab can be killed without a chance to tidy up. So the cleaner is a process of its own, which
-//! starts work when its input closes: the kernel sees to that however the lab ends.
+//! A lab can be killed before it cleans up. So the cleaner is a separate process, which starts work when its standard
+//! input closes. The kernel closes that however the lab ends.
 //!
-//! A power cut takes the cleaner too. The directories then stay, and a lab that rejoins the run finds them by their name.
+//! A power cut kills the cleaner too. The directories then remain, and a lab that rejoins the run finds them by name.
 
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -38,7 +38,7 @@ pub(crate) struct HostDisk {
 }
 
 impl LabSettings {
-    /// The directories in which a run makes its own for logs and for bases.
+    /// The parents of the run's directories for logs and for bases.
     pub(crate) fn data_parents(&self) -> [PathBuf; 2] {
         // Unlike /tmp, this is seldom kept in memory, where a sync would cost nothing.
         let usual = Some(PathBuf::from("/var/tmp")).filter(|directory| directory.is_dir());
@@ -90,7 +90,7 @@ impl Scratch {
 }
 
 impl Drop for Scratch {
-    /// Waiting closes a child's input first.
+    /// `Child::wait` closes the child's standard input first, which starts the cleaner.
     fn drop(&mut self) {
         let _ = self.cleaner.wait();
         let _ = self.anchor.wait();

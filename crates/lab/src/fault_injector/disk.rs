@@ -64,9 +64,9 @@ impl FaultyDisk {
         self.0.felt.store(false, Relaxed);
     }
 
-    /// Leaves on the real disk what a power cut might, and calls `die` before anything else can change it.
+    /// Leaves the real disk as a power cut might, and calls `die` before anything else can change it.
     pub fn lose_power(&self, die: impl FnOnce()) {
-        // A drive writes its cache in any order, so a few sectors of the latest writes do arrive.
+        // A drive writes its cache in any order, so a few sectors of the latest writes may survive.
         const STRAYS: usize = 8;
         let _off = self.0.power.write();
         for cache in self.0.caches.lock().iter().filter_map(Weak::upgrade) {
@@ -92,7 +92,8 @@ impl FaultyDisk {
         Box::new(FaultyFile { disk: self.0.clone(), cache })
     }
 
-    /// Makes a change that gives a file the name `to`. One that replaces a file is never undone.
+    /// Runs `change`, which gives a file the name `to`, and remembers how to undo it. A change that replaces a file is
+    /// never undone.
     fn name<T>(
         &self,
         from: Option<&Path>,

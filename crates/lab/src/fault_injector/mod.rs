@@ -1,7 +1,7 @@
-//! The fault injector inside a host's process: the machine as the host sees it, with its faults.
+//! The fault injector, which runs inside a host's process as its [`Environment`]: disk, clock and processor.
 //!
-//! The host is the production one, and cannot tell a fault injector from a real machine. What a fault injector reports
-//! aims faults and explains results; no promise is judged by it.
+//! The host is the production one, and cannot tell a fault injector from a real machine. The injector's reports are
+//! used to aim faults and to explain results. No promise is judged by them.
 
 mod disk;
 mod processor;
@@ -27,7 +27,8 @@ use self::processor::SharedProcessor;
 use self::wire::{Conditions, Order, Report, Setup, Trap};
 use crate::scenario::Phase;
 
-/// The lab answers a sprung trap within a millisecond. This only guards against a lab that is stuck.
+/// The longest that a trap blocks a host. The lab normally releases it within a millisecond; this guards against a
+/// stuck lab.
 const LONGEST_HOLD: Duration = Duration::from_millis(250);
 
 pub struct FaultInjector {
@@ -39,7 +40,7 @@ pub struct FaultInjector {
     disarmed: Condvar,
 }
 
-/// The way back to the lab.
+/// The socket on which the injector reports to the lab.
 struct Line(Mutex<UnixStream>);
 
 impl Line {
@@ -50,8 +51,8 @@ impl Line {
 }
 
 impl FaultInjector {
-    /// Joins the lab that started this process, whose socket is standard input. From now on the
-    /// process dies when the lab does.
+    /// Connects to the lab that started this process, over the socket that is standard input. From now on the process
+    /// exits when the lab does.
     pub fn attach() -> io::Result<Arc<Self>> {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let mut orders = BufReader::new(socket.try_clone()?);

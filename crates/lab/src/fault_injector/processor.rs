@@ -1,4 +1,4 @@
-//! The few cores that all copies of a capped process share.
+//! Emulates a small number of cores that all copies in a process share.
 
 use std::num::NonZeroU32;
 use std::thread;
@@ -13,7 +13,7 @@ const SLICE: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, Debug)]
 pub struct Processor {
     cores: NonZeroU32,
-    /// When all the work that it has been given is done.
+    /// When all queued work will be done.
     free_at: Duration,
 }
 
@@ -22,14 +22,14 @@ impl Processor {
         Self { cores, free_at: Duration::ZERO }
     }
 
-    /// Returns when `work` that is `ready` then is done.
+    /// Queues `work` that can start at `ready`, and returns when it will be done.
     pub fn queue(&mut self, ready: Duration, work: Duration) -> Duration {
         self.free_at = self.free_at.max(ready) + work / self.cores.get();
         self.free_at.max(ready + work)
     }
 }
 
-/// The same in real time, for any number of threads.
+/// A [`Processor`] in real time, which any number of threads can wait on.
 pub(super) struct SharedProcessor {
     processor: Mutex<Processor>,
     origin: Instant,

@@ -1,4 +1,4 @@
-//! What the lab and a fault injector say to each other: one line of JSON each, over a socket pair.
+//! Messages between the lab and a fault injector: one line of JSON each, over a socket pair.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::num::NonZeroU32;
@@ -12,7 +12,7 @@ use statite_protocol::{Notice, SessionId};
 
 use crate::scenario::Phase;
 
-/// The first thing that a fault injector is told.
+/// The lab's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Setup {
     /// Keep writes in memory until they are synced, so that a power loss can drop them.
@@ -21,11 +21,11 @@ pub(crate) struct Setup {
     pub traps: Vec<Trap>,
 }
 
-/// The state of the machine under a host. It outlasts the host's restarts.
+/// The emulated machine's condition. It persists across the host's restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Conditions {
     pub speed: f64,
-    /// What the speed is multiplied by, if it is relative to another processor than this machine's.
+    /// A factor for `speed`, if speeds are relative to the reference processor rather than this machine's.
     pub calibration: Option<f64>,
     pub least_turn_time: Duration,
     pub cores: Option<NonZeroU32>,
@@ -34,7 +34,7 @@ pub(crate) struct Conditions {
     pub sync_delay: Duration,
 }
 
-/// Holds a host still as a session enters a phase, so that a fault lands exactly there.
+/// A breakpoint: blocks a host when a session enters a phase, so that a fault can be injected exactly there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Trap {
     pub id: TrapId,
@@ -50,7 +50,7 @@ pub(crate) struct TrapId(pub u64);
 pub(crate) enum Order {
     Conditions(Conditions),
     Arm(Trap),
-    /// Also lets a host that the trap holds go on.
+    /// Also releases a host that the trap is blocking.
     Disarm(TrapId),
     LosePower,
 }
@@ -61,7 +61,7 @@ pub(crate) enum Report {
     Listening,
     Notice(SessionId, Notice),
     Sprung(TrapId, SessionId, Notice),
-    /// A full or slow disk has been felt for the first time since the conditions changed.
+    /// A full or slow disk has affected an operation, for the first time since the conditions changed.
     DiskFelt,
     Explained(SessionId, FeedEvent),
     AppLog(SessionId, String),

@@ -1,4 +1,4 @@
-//! Finds out whom a fault hits, at the instant that it fires.
+//! Resolves a fault's target to processes, at the instant that it fires.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,14 +36,14 @@ pub(super) enum Victim {
 }
 
 impl Victim {
-    /// The hosts that it is all or part of.
+    /// The hosts that these processes belong to.
     pub fn hosts(&self) -> Vec<HostId> {
         let Self::Hosts(processes) = self else { return Vec::new() };
         processes.iter().map(|process| process.host).collect::<BTreeSet<_>>().into_iter().collect()
     }
 }
 
-/// While this lives, the host that entered the phase stands still.
+/// Keeps the host that entered the phase blocked until this is dropped.
 pub(super) struct Hold<'a> {
     director: &'a Director<'a>,
     trap: TrapId,
@@ -162,7 +162,7 @@ impl Director<'_> {
             Cells::One(cell) => vec![CellId(cell)],
         };
         let processes = hosts.into_iter().flat_map(|host| cells.iter().map(move |&cell| host.in_cell(cell)));
-        // Whether a host on another machine is up is for that machine to find.
+        // A host on another machine counts as up. That machine checks for itself.
         let up = |host: &ProcessId| world.testbed.hosts.get(host).is_none_or(|process| process.is_up());
         let hosts: BTreeSet<_> = processes.filter(up).collect();
         if hosts.is_empty() { None } else { aim(Victim::Hosts(hosts)) }

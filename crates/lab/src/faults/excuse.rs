@@ -1,4 +1,4 @@
-//! Which sessions a fault hits, and what it is allowed to do to them. The checkers excuse no more.
+//! Which sessions a fault hits, and what it is allowed to do to them. The checkers excuse nothing else.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::aim::Victim;
 use crate::roles::Roles;
 use crate::scenario::{DiskAfterKill, Kind, Peers};
 
-/// One session, as it stands when a fault reaches it.
+/// One session's crew and hosts in range, at the time that a fault hits it.
 pub(super) struct Exposure {
     pub session: usize,
     pub site: SiteId,
@@ -51,7 +51,7 @@ impl Exposure {
     }
 }
 
-/// Whether a victim can be of no use at all while the fault lasts.
+/// Whether the fault can make its victim completely unavailable.
 fn disables(kind: Kind) -> bool {
     match kind {
         Kind::Partition { from, .. } => from != Peers::Sink,
@@ -61,7 +61,7 @@ fn disables(kind: Kind) -> bool {
     }
 }
 
-/// For how long a fault goes on acting, if it is healed after `left`.
+/// How long a fault affects a session, if it is healed after `left`.
 pub(super) fn acts_for(kind: Kind, severity: Severity, left: Duration) -> Duration {
     match kind {
         Kind::Kill { .. } | Kind::PowerLoss {} if severity == Severity::Single => Duration::ZERO,
@@ -71,7 +71,7 @@ pub(super) fn acts_for(kind: Kind, severity: Severity, left: Duration) -> Durati
     }
 }
 
-/// Whether a session that takes a victim into its crew while the fault lasts is hit as well.
+/// Whether the fault also hits a session that adds the victim to its crew while the fault lasts.
 pub(super) fn is_catching(kind: Kind) -> bool {
     !matches!(kind, Kind::Kill { .. } | Kind::PowerLoss {})
 }

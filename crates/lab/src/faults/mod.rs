@@ -1,5 +1,5 @@
-//! Faults on real processes. Each runs on a thread of its own: wait, aim, strike, tell the checkers,
-//! wait, heal.
+//! Injects faults into real processes. Each fault has its own thread, which waits for its time, resolves its target,
+//! applies it, records it for the checkers, and later heals it.
 
 mod aim;
 mod excuse;
@@ -29,11 +29,11 @@ use crate::feed::Event;
 use crate::scenario::{DiskAfterKill, Fault, Kind};
 use crate::world::{Session, World};
 
-/// How much older an older disk is.
+/// How old the copy is that [`DiskAfterKill::Older`] restores.
 const DISK_AGE: Duration = Duration::from_secs(3);
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 
-/// What became of one firing.
+/// The outcome of one firing of a fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
     pub number: usize,
@@ -73,7 +73,7 @@ impl FaultRecord {
     }
 }
 
-/// A fault that has been aimed. Every machine of a fleet carries out its own part of it.
+/// A fault whose target has been resolved. Each machine of a fleet applies the part that concerns its own processes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Strike {
     number: usize,
@@ -83,13 +83,13 @@ pub(crate) struct Strike {
 }
 
 impl Strike {
-    /// What is left of it for a machine that learns of it this late.
+    /// The remainder of the fault, for a machine that learns of it `elapsed` late. `None` if it is over.
     pub fn rest_after(&self, elapsed: Duration) -> Option<Self> {
         let mut rest = self.clone();
         if let Some(lasts) = &mut rest.fault.lasts {
             *lasts = lasts.checked_sub(elapsed)?;
         }
-        // Making a disk older takes a host that runs meanwhile.
+        // An older disk has to be copied while the host runs, and this machine's hosts were down.
         if let Kind::Kill { disk: disk @ DiskAfterKill::Older } = &mut rest.fault.kind {
             *disk = DiskAfterKill::Kept;
         }
@@ -101,7 +101,7 @@ pub(crate) struct Director<'a> {
     world: &'a World,
     /// When the load starts and ends.
     load: (SkyTime, SkyTime),
-    /// Raised when the load ends. Whatever is in force is then healed.
+    /// Raised when the load ends. All active faults are then healed.
     over: &'a Latch,
     next_number: AtomicUsize,
     records: Mutex<Vec<FaultRecord>>,
@@ -150,12 +150,13 @@ impl<'a> Director<'a> {
         records
     }
 
-    /// The outage of a machine that rejoins ends here: its hosts are listening, and the faults in force are upon them.
+    /// Ends the outage of a machine that rejoins. Its hosts are already listening; this applies the active faults to
+    /// them and then lets their packets out.
     fn rejoin<'scope>(&'scope self, in_force: &'scope [Strike], scope: &'scope Scope<'scope, '_>) {
         for strike in in_force {
             scope.spawn(|| self.deal(strike, None));
         }
-        // Striking never waits.
+        // Applying a fault never blocks, so this is long enough.
         self.over.sleep(WATCH_EVERY);
         self.world.testbed.emulator.unmute();
     }
@@ -188,7 +189,7 @@ impl<'a> Director<'a> {
         match aimed {
             Ok((aim, hold)) => {
                 let strike = Strike { number, fault: fault.clone(), aim, seed: random.random() };
-                // An operator reaches every host from here.
+                // Operator requests need not go to other machines, since this one's operator can reach every host.
                 if !fault.kind.is_planned() {
                     self.world.fleet.strike(strike.clone());
                 }
@@ -227,7 +228,7 @@ impl<'a> Director<'a> {
         let began = clock.now();
         let ends = fault.lasts.map_or(self.load.1, |lasts| self.load.1.min(began + lasts));
         let mut hit = BTreeSet::new();
-        // Crews are read before the strike, since they change because of it.
+        // Read the crews before applying the fault, because it will change them.
         self.expose(fault, aim, (began, ends), &mut hit);
         let active = self.strike(number, fault.kind, aim);
         drop(hold);
@@ -267,7 +268,7 @@ impl<'a> Director<'a> {
         self.over.sleep(DISK_AGE).then_some(()).ok_or_else(|| "the load ended first".into())
     }
 
-    /// How each of this machine's sessions stands now.
+    /// The current crew and hosts in range of each of this machine's sessions.
     fn exposures(&self, now: SkyTime) -> Vec<Exposure> {
         let exposure = |session: &Session| {
             let windows = self.world.testbed.cluster.sky.in_range(session.plan.site, now);
@@ -284,7 +285,7 @@ impl<'a> Director<'a> {
         self.world.sessions.iter().map(exposure).collect()
     }
 
-    /// Puts the fault into the record of each session that it hits now, unless that is in `hit` already.
+    /// Puts the fault into the record of each session that it hits now, unless the session is in `hit` already.
     fn expose(&self, fault: &Fault, aim: &Aim, (now, ends): (SkyTime, SkyTime), hit: &mut BTreeSet<u32>) {
         let kind = fault.kind;
         for (session, exposure) in self.world.sessions.iter().zip(self.exposures(now)) {

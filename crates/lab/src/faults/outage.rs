@@ -1,5 +1,5 @@
-//! Faults on whole machines. The lab does not cause them: each machine of the ground notices for
-//! itself that another has fallen silent, and dates the fault from the last thing that it heard.
+//! Outages of whole machines. The lab does not cause them. Each ground machine detects that another machine has gone
+//! silent, and dates the outage from the last packet that it received.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,11 +13,12 @@ use super::{Director, FaultRecord, WATCH_EVERY};
 use crate::feed::Event;
 use crate::scenario::{DiskAfterKill, Kind};
 
-/// After this much silence, crews are noted down before they can change because of it.
+/// After this much silence, the crews are recorded, before the outage can change them.
 const SUSPICIOUS: Duration = Duration::from_millis(200);
-/// This much is an outage. Anything shorter excuses nothing.
+/// This much silence is an outage. Anything shorter excuses nothing.
 const CERTAIN: Duration = Duration::from_secs(1);
-/// How long an outage will last is not known, so a session that must wait for it is excused for this much at a time.
+/// An outage's length is not known in advance, so a session that depends on the machine is excused for this long at a
+/// time.
 const INSTALMENT: Duration = Duration::from_secs(2);
 
 enum Watch {
@@ -117,7 +118,8 @@ impl Director<'_> {
         Watch::Down(down)
     }
 
-    /// Its hosts wake into a world that has moved on, and the network may deliver what it had held.
+    /// Counts as a fault that delays packets: the machine's hosts resume with stale state, and the network may deliver
+    /// old packets.
     fn came_back(&self, mut down: Down, now: SkyTime) {
         self.excuse(&mut down, now, &self.exposures(now), Severity::Single, true);
         self.world.feed.publish(Event::Healed { number: down.number });

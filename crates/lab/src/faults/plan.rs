@@ -1,4 +1,5 @@
-//! Turns a scenario's faults into single firings: those with a time, and those drawn from the seed.
+//! Expands a scenario's faults into single firings: those with a fixed time, and those whose time is drawn from the
+//! seed.
 
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use crate::scenario::{Fault, Scenario};
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Firing {
     pub fault: Fault,
-    /// For a timed one, from the start of the load. For a drawn one, from the healing of the last.
+    /// For a timed fault, from the start of the load. For a drawn fault, from the healing of the previous one.
     pub after: Duration,
-    /// Makes its own choices, such as the session, whatever the other faults have done.
+    /// Seeds this firing's choices, such as the session, so that they do not depend on other faults.
     pub seed: u64,
 }
 

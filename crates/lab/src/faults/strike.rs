@@ -1,4 +1,4 @@
-//! Does a fault, and undoes it. Striking never waits, since a host may be held still meanwhile.
+//! Applies a fault, and heals it. Applying never blocks, since a trap may be holding a host meanwhile.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use crate::load::Presence;
 use crate::scenario::{Direction, DiskAfterKill, Kind, Peers, millis};
 use crate::sink::Cut;
 
-/// A fault injector needs a moment to leave its disk as a power cut would. A frozen one never will.
+/// How long a fault injector gets to simulate a power cut before its process is killed. A frozen process never
+/// responds.
 const POWER_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -33,7 +34,7 @@ pub(super) struct ActiveFault {
     disks_felt: u64,
 }
 
-/// Why a fault had no effect after all.
+/// An error says why the fault had no effect.
 pub(super) type Outcome = Result<(), String>;
 
 fn effective(holds: bool, otherwise: &str) -> Outcome {
@@ -50,7 +51,7 @@ impl Director<'_> {
         self.world.testbed.forwarders.iter().find(|it| *victim == Victim::Forwarder(it.site, it.cell))
     }
 
-    /// Whether this machine has anything to strike. Packets and the sink's requests pass through any.
+    /// Whether the victim is on this machine. A packet fault or an operator's request applies on any machine.
     pub(super) fn has_victim(&self, kind: Kind, victim: &Victim) -> bool {
         match victim {
             _ if kind.is_for_packets() || kind.is_planned() => true,
@@ -98,7 +99,7 @@ impl Director<'_> {
         ActiveFault { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disks_felt }
     }
 
-    /// The part of striking that takes time.
+    /// The part of applying a fault that can block.
     pub(super) fn follow_through(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
         match active.kind {
             _ if matches!(active.aim.victim, Victim::Forwarder(..)) => Ok(()),
@@ -164,7 +165,7 @@ impl Director<'_> {
                 Ok(())
             }
             (Kind::Kill { .. } | Kind::PowerLoss {}, _) => {
-                // One that fails to start is reported as a crash.
+                // A host that fails to start is reported as a crash.
                 let deadline = Instant::now() + TIMEOUT;
                 active.hosts.iter().for_each(|host| _ = host.await_listening(deadline));
                 Ok(())
@@ -184,14 +185,15 @@ impl Director<'_> {
         operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
     }
 
-    /// Any other partition that separates hosts has the forwarders on its other side already.
+    /// The extra rule that cuts partitioned hosts off from the forwarders. The other kinds of partition between hosts
+    /// already do.
     fn forwarders_cut(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
         let (Kind::Partition { from: peers @ (Peers::Hosts | Peers::Source), .. }, Victim::Hosts(hosts)) =
             (kind, &aim.victim)
         else {
             return None;
         };
-        // A copy from the source may be passed on by a third host.
+        // Cut off the source too, because a third host could relay its packets from a forwarder.
         let hosts = hosts.iter().copied().chain(aim.source.filter(|_| peers == Peers::Source));
         let forwarders: BTreeSet<_> =
             self.world.testbed.forwarders.iter().map(|it| Party::Terminal(it.terminal)).collect();
@@ -235,7 +237,7 @@ impl Director<'_> {
         let (from, to) = match (harm, direction) {
             (Harm::Cut, Direction::In) => (others, Parties::Only(victims)),
             (Harm::Cut, _) => (Parties::Only(victims), others),
-            // Noise is also between the victims, or with every host a victim they would be spared.
+            // Other harm also applies between victims. Otherwise a fault on all hosts would not affect their traffic.
             _ => (Parties::Only(victims), Parties::All),
         };
         Some(Rule { from, to, both_ways: direction == Direction::Both, harm })

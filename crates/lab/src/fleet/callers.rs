@@ -1,4 +1,4 @@
-//! Where the first machine takes calls from the others: to begin the run, and to rejoin it.
+//! The first machine's listener, to which the others connect in order to join or rejoin the run.
 //!
 //! A connection without the fleet's secret is closed, and affects nothing.
 
@@ -28,7 +28,7 @@ pub(super) struct Callers {
     listener: TcpListener,
     secret: Secret,
     fingerprint: u64,
-    /// Shared with a thread for each connection that has yet to say who it is, so that a silent one delays no other.
+    /// Cloned for each handshake thread. Each connection has its own thread, so that a silent one delays no other.
     sender: Arc<Sender<Caller>>,
     greeted: Receiver<Caller>,
 }
@@ -40,7 +40,7 @@ impl Callers {
         Ok(Self { listener, secret, fingerprint, sender: Arc::new(sender), greeted })
     }
 
-    /// Waits only briefly.
+    /// The next authenticated connection. Waits at most [`LOOK_EVERY`].
     pub fn next(&self) -> Option<Caller> {
         while Arc::strong_count(&self.sender) <= MOST_GREETINGS
             && let Ok((stream, _)) = self.listener.accept()

@@ -1,7 +1,7 @@
 //! Which machine each host process and each session's clients live on.
 //!
-//! The first few machines are the ground: clients, checkers and sinks. The rest hold the processes,
-//! each placed by itself, so one host's may be on as many machines as it has cells.
+//! The first few machines are the ground machines, which run clients, checkers and sinks. The rest run the host
+//! processes. Each process is placed separately, so a host's cells may all be on different machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,20 +15,20 @@ use statite_sky::{CellId, ProcessId, Sky};
 use crate::scenario::{Scenario, SessionPlan};
 use crate::sizing;
 
-/// The sky is looked at in steps of this much orbit time, and at most this often.
+/// The sky is sampled in steps of this much orbit time, or in longer steps if that would take more than [`MOST_STEPS`].
 const STEP_S: f64 = 20.0;
 const MOST_STEPS: f64 = 500.0;
 /// Seeding starts before a host rises, so look a little past the end.
 const STEPS_PAST_THE_END: u32 = 4;
 /// How many sessions' crews are tried at each site and step.
 const CREWS_TRIED: u64 = 4;
-/// A fault, or a choice between equals, can take a session to any host near its site. This much of
-/// its weight is spread over those, besides what the forecast puts on its crew.
+/// A fault or a tie can move a session to any host near its site. This multiple of its weight is spread over those
+/// hosts, in addition to what the forecast puts on its crew.
 const UNFORESEEN: f64 = 1.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    /// How many machines are the ground.
+    /// The number of ground machines.
     pub ground: usize,
     /// How many processes each cell has.
     hosts: u32,
@@ -36,13 +36,13 @@ pub(crate) struct Layout {
     pub processes: Vec<usize>,
     /// By session.
     pub sessions: Vec<usize>,
-    /// By session, the cell that the layout counts on. Empty on one machine, where the operator chooses.
+    /// By session, the cell that the layout assumes. Empty on one machine, where the operator chooses.
     pub cells: Vec<CellId>,
     /// The machines with hosts, in falling order of their busiest process. Empty on one machine.
     pub busiest: Vec<usize>,
 }
 
-/// What a scenario's processes are expected to do, however many machines they get.
+/// The expected load of each of a scenario's processes. It does not depend on the number of machines.
 pub(crate) struct Outlook {
     hosts: u32,
     plans: Vec<SessionPlan>,
@@ -57,7 +57,7 @@ pub(crate) struct Outlook {
 struct Expected {
     /// The weight of its sessions, by step.
     load: BTreeMap<usize, f64>,
-    /// The processes that it may share a crew with, and how much weight that concerns.
+    /// The processes that it may share a crew with, with the weight of the sessions that they would share.
     mates: BTreeMap<usize, f64>,
 }
 
@@ -70,7 +70,7 @@ impl Layout {
         }
     }
 
-    /// A machine by itself is the ground, and has all the hosts too.
+    /// The layout for one machine, which runs both the clients and all the hosts.
     pub fn alone(scenario: &Scenario, sky: &Sky) -> Self {
         let (hosts, sessions) = (sky.host_count(), scenario.session_plans(sky).len());
         let processes = vec![0; hosts as usize * usize::from(scenario.hosts.cells)];
@@ -84,7 +84,7 @@ impl Layout {
         }
     }
 
-    /// Those of the plans whose clients live on a machine, each with its session's number.
+    /// The plans of the sessions whose clients run on `machine`, each with its session's number.
     pub fn sessions_on<'a>(
         &self,
         machine: usize,
@@ -108,7 +108,8 @@ impl Outlook {
         let step = (STEP_S / sky.speedup()).max(scenario.duration.as_secs_f64() / MOST_STEPS);
         let step = Duration::from_secs_f64(step);
         let steps = scenario.duration.div_duration_f64(step) as u32 + STEPS_PAST_THE_END;
-        // Not the draw by which a run is sized, so that sizing cannot flatter the layout.
+        // Use a different random draw from the one that sizes the run, so that sizing does not test the layout on its
+        // own input.
         let mut demand = sizing::demand(scenario, sky, 1);
         demand.duration = step * steps;
         let mut outlook = Self {
@@ -159,7 +160,8 @@ impl Outlook {
                     let share = weight / near.len() as f64;
                     for &host in &near {
                         self.add_load(host.in_cell(cell), step, share);
-                        // A crew changes one member at a time, so those of the step before are mates too.
+                        // A crew changes one member at a time, so the previous step's hosts may share a crew with these
+                        // too.
                         near.union(&before).for_each(|&mate| self.add_mates(cell, [host, mate], share));
                     }
                 }
@@ -202,8 +204,9 @@ impl Outlook {
         machines
     }
 
-    /// The sessions of one site and cell talk to the same processes, so on one machine their packets share
-    /// datagrams. All are put in that order, and each machine takes an equal part of the work.
+    /// Assigns sessions to ground machines. Sessions of one site and cell talk to the same processes, so on one machine
+    /// their packets share datagrams. Sessions are therefore sorted by site and cell, and split into runs of equal
+    /// work.
     pub fn spread_sessions(&self, machines: usize) -> Vec<usize> {
         let mut order: Vec<usize> = (0..self.plans.len()).collect();
         order.sort_by_key(|&session| (self.plans[session].site, self.cells[session]));
@@ -217,8 +220,8 @@ impl Outlook {
         homes
     }
 
-    /// The busiest process first. Each goes where it has the fewest mates; among those, where the
-    /// least is going on while it is busy; and among those, where there are the fewest processes.
+    /// Assigns processes to machines, the busiest first. Each goes to the machine with the fewest likely crew mates.
+    /// Ties go to the least load while it is busy, and then to the fewest processes.
     fn spread_processes(&self, machines: usize) -> Vec<usize> {
         let peak = |expected: &Expected| expected.load.values().copied().fold(0.0, f64::max);
         let mut order: Vec<_> = self.processes.iter().map(peak).enumerate().collect();

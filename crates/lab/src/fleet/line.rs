@@ -17,7 +17,8 @@ use crate::clock::Clock;
 use crate::faults::Strike;
 
 const LONGEST_LINE: u64 = 4 << 20;
-/// Only a machine that is cut off falls this far behind, and it then misses messages.
+/// The most messages queued for one machine. Only a machine that is cut off falls this far behind; it then misses
+/// messages.
 const BACKLOG: usize = 1 << 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub(super) enum Message {
     Welcome {
         key: ClusterKey,
         layout: Layout,
-        /// One of these two is zero.
+        /// At least one of `epoch_in` and `epoch_ago` is zero.
         epoch_in: Duration,
         epoch_ago: Duration,
         /// Only for a lab that rejoins.
@@ -80,7 +81,7 @@ pub(super) struct Line {
 
 pub(super) struct Inbox(BufReader<Reader>);
 
-/// Sends without ever waiting. Dropping it closes the line once everything is sent.
+/// Sends without blocking. Dropping it closes the connection once everything is sent.
 pub(super) struct Outbox(Sender<Message>);
 
 impl Line {

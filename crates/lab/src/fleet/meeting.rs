@@ -64,7 +64,7 @@ impl Place {
         self.machines.len() == 1
     }
 
-    /// How many machines are the ground, if the scenario can be run on these at all.
+    /// The number of ground machines. Fails if the scenario cannot run on these machines.
     pub(crate) fn ground(&self, scenario: &Scenario) -> Result<usize, Error> {
         let machines = self.machines.len();
         let ground = scenario.fleet.ground_among(machines);
@@ -86,7 +86,7 @@ impl Place {
         Err(Error::failed("run this scenario here", problem))
     }
 
-    /// Where hosts reach this machine's sink. Alone, any free port will do.
+    /// Where hosts reach this machine's sink. A single machine uses any free port.
     pub(crate) fn sink(&self) -> SocketAddr {
         let own = self.machines[self.this];
         SocketAddr::new(own.ip(), if self.is_alone() { 0 } else { own.port() + 1 })
@@ -97,25 +97,25 @@ impl Place {
         self.machines.iter().map(|machine| SocketAddr::new(machine.ip(), machine.port() + 2)).collect()
     }
 
-    /// Every interface, unless all the machines are this one.
+    /// The address to bind: every interface, unless all the machines are on loopback.
     pub(crate) fn listen_at(&self, address: SocketAddr) -> SocketAddr {
         let all_here = self.machines.iter().all(|machine| machine.ip().is_loopback());
         if all_here { address } else { (Ipv4Addr::UNSPECIFIED, address.port()).into() }
     }
 
     fn fingerprint(&self, scenario: &Scenario) -> u64 {
-        // How each machine uses its own disks and cores is its own affair.
+        // Machines may differ in how they use their own disks and cores.
         let scenario = Scenario { lab: <_>::default(), ..scenario.clone() };
         xxh3_64(&serde_json::to_vec(&(scenario, self.machines.len())).unwrap_or_default())
     }
 }
 
-/// What has been agreed.
+/// What the machines have agreed on, and the connections between them.
 pub(crate) struct Meeting {
     pub place: Place,
     pub key: ClusterKey,
     pub layout: Layout,
-    /// Each machine's is off from the first's by the time that one message took.
+    /// Differs from the first machine's clock by the delay of one message.
     pub clock: Clock,
     /// By the machine at the other end.
     pub(super) lines: BTreeMap<usize, Line>,
@@ -126,7 +126,7 @@ pub(crate) struct Meeting {
 }
 
 impl Meeting {
-    /// On the first machine: waits for all the others.
+    /// Run by the first machine: waits for all the others to connect.
     pub fn call(
         place: Place,
         scenario: &Scenario,
@@ -162,7 +162,7 @@ impl Meeting {
         Ok(lines)
     }
 
-    /// On any other machine.
+    /// Run by every other machine: connects to the first.
     pub fn attend(place: Place, scenario: &Scenario) -> Result<Self, Error> {
         let doing = format!("join the first machine, at {}", place.machines[0]);
         let mut line = call(place.machines[0], &place.secret, &doing)?;
@@ -179,8 +179,8 @@ impl Meeting {
     }
 }
 
-/// Keeps calling while nobody listens. The lab of an earlier run may still hold the port, and resets the calls that
-/// are waiting when it ends.
+/// Connects, and retries while nobody listens. Also retries after a reset: an earlier run's lab may still hold the
+/// port, and resets pending connections when it exits.
 fn call(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Line, Error> {
     let deadline = Instant::now() + TIMEOUT;
     loop {

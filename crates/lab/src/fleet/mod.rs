@@ -1,9 +1,9 @@
 //! One run on many machines.
 //!
-//! Each machine has a lab of its own, with its share of the hosts or of the clients ([`Layout`]).
-//! Packets go between their link emulators. All else goes through the first machine: milestones,
-//! what hosts say of themselves, and the faults, which it aims and the others carry out. None of
-//! that is on a session's data path, so a machine that dies takes only its hosts with it, and can [`rejoin`].
+//! Each machine has a lab of its own, with its share of the hosts or of the clients ([`Layout`]). Packets go between
+//! their link emulators. All else goes through the first machine: milestones, host reports, and faults, whose targets
+//! it resolves for the others to apply. None of that is on a session's data path, so a machine that dies takes only its
+//! hosts with it, and can [`rejoin`].
 //!
 //! A run on one machine is a fleet of one, which opens no connection and passes every milestone at once.
 
@@ -45,13 +45,13 @@ const MOST_STRIKES_WAITING: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(150);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// A point that no machine passes until all have reached it.
+/// A barrier: no machine passes it until all have reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Milestone {
     HostsListening,
     SessionsCreated,
     SessionsAnswering,
-    /// Only the ground has to reach this one, since other machines may have died.
+    /// Only the ground machines have to reach this one, since other machines may have died.
     Drained,
 }
 
@@ -59,7 +59,7 @@ pub(crate) struct Fleet {
     pub place: Place,
     pub layout: Layout,
     pub key: ClusterKey,
-    /// The faults that the first machine has aimed.
+    /// The faults whose targets the first machine has resolved.
     pub strikes: Receiver<Strike>,
     /// If this lab has rejoined a run that is under way.
     pub missed: Option<Missed>,
@@ -67,7 +67,7 @@ pub(crate) struct Fleet {
     clock: Clock,
     host_reports: Arc<HostReports>,
     period: Arc<Period>,
-    /// Locked before `state`, where both are.
+    /// Lock order: this before `state`.
     outboxes: Mutex<BTreeMap<usize, Outbox>>,
     state: Mutex<State>,
     changed: Condvar,
@@ -81,10 +81,10 @@ struct State {
     stopped: Option<String>,
     session_ids: BTreeMap<u32, SessionId>,
     cpu_s: BTreeMap<usize, f64>,
-    /// When each machine last reported that.
+    /// When each machine last reported its processor time.
     heard: BTreeMap<usize, SkyTime>,
     fired: BTreeSet<usize>,
-    /// Every fault that has been aimed, and when.
+    /// Every fault that has been sent out, and when.
     strikes: Vec<(SkyTime, Strike)>,
 }
 
@@ -113,7 +113,7 @@ impl Fleet {
             state,
             changed,
         });
-        // No message is passed on until every line is in place.
+        // No message is passed on until every connection is registered.
         let mut outboxes = fleet.outboxes.lock();
         for (machine, line) in lines {
             outboxes.insert(machine, fleet.attach(machine, line).doing(doing)?);
@@ -145,7 +145,7 @@ impl Fleet {
         self.layout.processes_on(self.place.this)
     }
 
-    /// Tells this run's results from any other's.
+    /// An identifier that is unique to this run.
     pub fn run(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(self.key.authority().to_string().as_bytes())
     }
@@ -156,14 +156,15 @@ impl Fleet {
         blake3::derive_key(&format!("statite fleet: {purpose}"), &secret)
     }
 
-    /// Lets time pass, unless the run is stopped.
+    /// Sleeps, and fails early if the run is stopped.
     pub fn wait(&self, time: Duration) -> Result<(), Error> {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| state.stopped.is_none(), time);
         state.stopped.as_ref().map_or(Ok(()), |why| Err(Error::failed("go on", why)))
     }
 
-    /// Returns the same time on every machine: `then` after the last one reached the milestone.
+    /// Waits for all machines to reach the milestone. Returns the same time on each: `then` after the last one reached
+    /// it.
     pub fn pass(&self, milestone: Milestone, then: Duration) -> Result<SkyTime, Error> {
         self.tell(Message::Reached(milestone, then));
         let (began, mut state) = (Instant::now(), self.state.lock());
@@ -185,7 +186,7 @@ impl Fleet {
         self.tell(Message::Created { number, id, cell, founders });
     }
 
-    /// Every session of the run, by number, once it has been created. Only the ground is told.
+    /// Every session of the run, by number, once it has been created. Only ground machines are told.
     pub fn session_ids(&self) -> BTreeMap<u32, SessionId> {
         self.state.lock().session_ids.clone()
     }
@@ -198,17 +199,17 @@ impl Fleet {
         self.tell(Message::Strike(strike));
     }
 
-    /// Keeps it known that a fault took effect here, even if this machine dies.
+    /// Tells the first machine that a fault took effect here, so that this is known even if this machine dies.
     pub fn fired(&self, fault: usize) {
         self.tell(Message::Fired(fault));
     }
 
-    /// On the first machine, whether any machine has said so.
+    /// Whether any machine has reported that the fault took effect. Only the first machine knows.
     pub fn has_fired(&self, fault: usize) -> bool {
         self.state.lock().fired.contains(&fault)
     }
 
-    /// Keeps the cost of a machine's hosts known even if that machine dies.
+    /// Tells the first machine this machine's processor time, so that it is counted even if this machine dies.
     pub fn used(&self, cpu_s: f64) {
         self.tell(Message::Used { cpu_s: cpu_s + self.earlier_cpu_s() });
     }
@@ -235,7 +236,7 @@ impl Fleet {
         if self.is_first() { self.route(0, message) } else { self.outboxes.lock()[&0].send(&message) }
     }
 
-    /// On the first machine: passes a message on to those whom it concerns, itself included.
+    /// On the first machine: forwards a message to the machines that need it, which may include this one.
     fn route(&self, from: usize, message: Message) {
         let everyone = self.place.machines.len();
         let (recipients, sender_too) = match message {
@@ -303,7 +304,8 @@ impl Fleet {
         self.changed.notify_all();
     }
 
-    /// A line has closed. Once load is offered, a machine with hosts may die; the ground never may.
+    /// Handles a closed connection. Once the load has started a host machine may die. Losing a ground machine stops the
+    /// run.
     fn lost(&self, machine: usize, error: &std::io::Error) {
         let state = self.state.lock();
         let done = state.reached.get(&Milestone::Drained).is_some_and(|done| done.contains(&machine));
@@ -331,7 +333,7 @@ fn listen(fleet: &Weak<Fleet>, machine: usize, mut inbox: Inbox) {
     }
 }
 
-/// What this machine's hosts say is heard here as usual, and on the ground too.
+/// Reports from this machine's hosts are handled here, and their notices are also sent to the ground machines.
 impl Watcher for Fleet {
     fn report(&self, host: ProcessId, report: Report) {
         if let Report::Notice(id, notice) = &report {

@@ -1,4 +1,4 @@
-//! A machine with hosts whose lab has died comes back by being given the same command again.
+//! Rejoining: after a host machine's lab has died, running the same command again brings it back into the run.
 //!
 //! The first machine tells it what it missed. Its hosts restart from whatever its disk has kept.
 
@@ -16,21 +16,21 @@ use super::meeting::DISAGREES;
 use super::{Fleet, LOOK_EVERY, Milestone};
 use crate::faults::Strike;
 
-/// A lab that is alive reports every second. After this long without one, the ground has also seen the outage, and the
-/// link emulators have forgotten the old lab's clock.
+/// A lab that is alive reports every second. After this long without a report, the ground machines have also detected
+/// the outage, and the link emulators have forgotten the old lab's clock.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
 /// What a lab that rejoins has missed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Missed {
     pub(super) passed: BTreeMap<Milestone, SkyTime>,
-    /// What is left of the faults that are in force.
+    /// The remainder of each active fault.
     pub strikes: Vec<Strike>,
     /// What the machine's hosts had used when it was last heard.
     pub cpu_s: f64,
 }
 
-/// On the first machine, until its fleet is dropped.
+/// On the first machine: accepts labs that rejoin, until the fleet is dropped.
 pub(super) fn take_calls(fleet: &Weak<Fleet>, callers: &Callers) {
     while fleet.strong_count() > 0 {
         let Some((caller, fleet)) = callers.next().zip(fleet.upgrade()) else { continue };
@@ -45,7 +45,7 @@ impl Fleet {
             let _ = line.send(&Message::Refused { why: why.into() });
             return;
         }
-        // Held until the line is in place, so that each fault is either among those missed or sent afterwards.
+        // Held until the connection is registered, so that each fault is either among those missed or sent afterwards.
         let mut outboxes = self.outboxes.lock();
         let Ok(outbox) = self.attach(machine, line) else { return };
         outbox.send(&Message::welcome(&self.key, &self.layout, self.clock, Some(self.missed_by(machine))));

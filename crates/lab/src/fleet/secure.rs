@@ -1,7 +1,8 @@
 //! An authenticated and encrypted stream between two labs that know the same [`Secret`].
 //!
-//! The handshake is Noise's `NNpsk0`, so each connection has keys of its own, and a secret that leaks later opens no
-//! recorded one. Its first message can be replayed: a caller is proved only by the first thing that it then sends.
+//! The handshake is Noise's `NNpsk0`, so each connection has keys of its own, and a secret that leaks later cannot
+//! decrypt a recorded connection. Its first message can be replayed: a caller is authenticated only by the first frame
+//! that it sends after the handshake.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -19,14 +20,14 @@ const PATTERN: &str = "Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s";
 const LONGEST_FRAME: usize = u16::MAX as usize;
 const TAG_BYTES: usize = 16;
 
-/// What the machines of a fleet know each other by.
+/// The shared secret by which a fleet's machines authenticate each other.
 #[derive(Clone)]
 pub struct Secret([u8; 32]);
 
 impl Secret {
     /// The environment variable that may hold it.
     pub const VARIABLE: &str = "STATITE_FLEET_SECRET";
-    /// Whoever records a handshake can try guesses at leisure.
+    /// The secret must be long, because a recorded handshake allows offline guessing.
     const SHORTEST: usize = 32;
 
     pub(super) fn random() -> Self {

@@ -22,7 +22,7 @@ use crate::world::{Session, World};
 use crate::{cores, feed};
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
-/// Checking can wait, and hosts and inputs cannot.
+/// Checker threads run at low priority, because hosts and load threads are sensitive to delay and checking is not.
 const NICENESS: i32 = 15;
 
 /// How a session is doing, for other threads to read.
@@ -34,7 +34,7 @@ pub(crate) struct Gauges {
     pub checking: AtomicBool,
     /// The final state has been compared, or a difference found.
     pub settled: AtomicBool,
-    /// The same, and the clients have nothing more to ask.
+    /// `settled` is true, and the clients' last input has been served.
     pub audited: AtomicBool,
     /// Every client has been told that the session is closed.
     pub closed: AtomicBool,
@@ -58,12 +58,13 @@ pub(crate) struct Progress {
     pub compute_us: BTreeMap<u32, f64>,
 }
 
-/// Holds a session's checker while it is at work. Whichever thread has the lock takes the next events.
+/// A session's checker, shared between its own thread and the thread on the disk's core. `None` before it starts and
+/// after it ends.
 #[derive(Default)]
 pub(crate) struct SharedChecker<'a>(Mutex<Option<Checker<'a>>>);
 
 impl<'a> SharedChecker<'a> {
-    /// False if the checker is in use, or not at work.
+    /// Runs `work` if the checker exists and is not locked. Otherwise returns false.
     fn attempt(&self, work: impl FnOnce(&mut Checker<'a>) -> bool) -> bool {
         self.0.try_lock().is_some_and(|mut slot| slot.as_mut().is_some_and(work))
     }
@@ -79,7 +80,7 @@ pub(crate) fn check<'a>(
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
     statite_sys::prefer(statite_sys::Slices::Long);
     statite_host::keep_off_live_cores();
-    // A reference run holds as much memory as its session.
+    // Start the reference run only once the session exists, because it takes as much memory as the session.
     while session.home().is_none() && !session.gauges.ended.load(Relaxed) {
         thread::sleep(CHECK_EVERY);
     }
@@ -103,8 +104,8 @@ pub(crate) fn check<'a>(
     }
 }
 
-/// Keeps the core that takes the disk's interrupts awake until `stop` is closed. An idle core is slow to
-/// wake, and attracts the kernel's own chores, some of which take milliseconds.
+/// Keeps the core that takes the disk's interrupts awake until `stop` is closed. An idle core is slow to wake, and
+/// attracts the kernel's background work, some of which takes milliseconds.
 ///
 /// Since this thread must run anyway, it checks whatever it can before the sessions' own threads get
 /// to it. It yields after every turn of a reference run, so that the disk's work never waits longer.
@@ -138,17 +139,17 @@ struct Checker<'a> {
     /// Taken from the journal, and not yet checked.
     pending: VecDeque<(SkyTime, Event)>,
     taken_at: Instant,
-    /// Empty. The journal gets it in exchange for its events.
+    /// An empty buffer, which is swapped with the journal's full one.
     spare: Vec<(SkyTime, Event)>,
-    /// Nothing follows what is pending.
+    /// No events will follow those in `pending`.
     ended: bool,
     latencies: Vec<Duration>,
     /// The minute in which the reference run is being timed.
     minute: u32,
-    /// How many handovers and violations the feed has had.
+    /// How many handovers and violations have been published to the feed.
     handovers_told: usize,
     violations_told: usize,
-    /// The times that are put down to faults.
+    /// The time spans that are attributed to faults.
     faults: Vec<(SkyTime, SkyTime)>,
 }
 
@@ -188,7 +189,7 @@ impl<'a> Checker<'a> {
             return false;
         }
         self.taken_at = Instant::now();
-        // Read first, so that what was written before the cut is still checked.
+        // Read first, so that events from before the journal overflowed are still checked.
         self.ended = self.session.journal.is_cut();
         self.session.journal.swap(&mut self.spare);
         self.pending.extend(self.spare.drain(..));

@@ -1,4 +1,4 @@
-//! One client as an application would use the library, writing down all that it does and sees.
+//! One client, which uses the library as an application would and records all that it does and sees.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,7 +29,7 @@ pub(super) struct Client<'a> {
     /// `None` while the client is gone.
     pub driver: Option<Driver>,
     schedule: Schedule,
-    /// Taken from the schedule, and pushed back by the library.
+    /// An input that is due, and that the library rejected because its buffer was full or the session was refused.
     held: Option<(SkyTime, Bytes)>,
     pub inputs_due: u64,
 
@@ -189,7 +189,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// Lets inputs go by without their falling due.
+    /// Skips the scheduled inputs before `until`. They do not count as due.
     pub fn skip(&mut self, start: SkyTime, until: SkyTime) {
         while start.saturating_add(self.schedule.next_due()) < until {
             self.schedule.take();

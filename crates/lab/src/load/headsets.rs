@@ -17,9 +17,10 @@ use crate::error::Error;
 use crate::scenario::millis;
 use crate::world::{Session, World};
 
-/// How soon a change of period or of presence is noticed.
+/// How often to check whether the load has started or ended, or a client fault has begun.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-/// Hashing a whole state keeps every copy busy. By this long after the load, other sessions are done too.
+/// The final digest is requested this long after the load ends. Hashing a whole state keeps every copy busy, so it must
+/// not overlap other sessions' last inputs.
 const AUDIT_AFTER: Duration = Duration::from_millis(600);
 
 pub(super) struct Headsets<'a> {
@@ -27,7 +28,7 @@ pub(super) struct Headsets<'a> {
     session: &'a Session,
     clients: Vec<Client<'a>>,
     notes: Notes,
-    /// The library sends nothing new before this, so there is no point in a turn for an input.
+    /// The library sends no new inputs before this time, so there is no need to wake for one earlier.
     batch_ends: Instant,
     /// When an input or one of the library's timers is next due.
     due: Option<Instant>,

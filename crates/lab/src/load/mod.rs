@@ -1,5 +1,5 @@
-//! The ground's side of a session: a load thread offers its inputs on time, and another checks all
-//! that comes back. A [`Journal`] joins the two, so that checking never delays an input.
+//! The client side of a session: a load thread offers its inputs on time, and another thread checks all that comes
+//! back. A [`Journal`] queues events between the two, so that checking never delays an input.
 
 mod checker;
 mod client;
@@ -23,7 +23,7 @@ pub(crate) use self::shift::{offer, share_out};
 /// About a minute of the reference load.
 const JOURNAL_LIMIT: usize = 1 << 20;
 
-/// A session's record, between those who see events and the thread that checks them.
+/// A bounded queue of a session's events, from the threads that observe them to the thread that checks them.
 #[derive(Default)]
 pub(crate) struct Journal {
     unchecked: Mutex<Vec<(SkyTime, Event)>>,
@@ -45,7 +45,7 @@ impl Journal {
         unchecked.append(events);
     }
 
-    /// `empty` takes the place of the events, so that its memory is used again.
+    /// Takes all queued events by swapping in `empty`, which reuses its allocation.
     fn swap(&self, empty: &mut Vec<(SkyTime, Event)>) {
         std::mem::swap(&mut *self.unchecked.lock(), empty);
     }
@@ -104,7 +104,7 @@ impl Period {
         self.hurried.load(Relaxed)
     }
 
-    /// Whether to stop waiting for answers.
+    /// Whether it is time to stop waiting for answers.
     fn is_past_hope(&self, now: SkyTime) -> bool {
         let timeout = if self.was_stopped() { Self::HURRIED_TIMEOUT } else { Self::TIMEOUT };
         (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout

@@ -1,4 +1,4 @@
-//! When each input is due and what it holds. It follows from the seed, and never from the system.
+//! When each input is due and what it holds. The schedule depends only on the seed, never on how the system responds.
 
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ impl Schedule {
         Self::technician(&Load { video_rate: 0.0, telemetry_rate: load.guest_rate, ..load.clone() }, seed)
     }
 
-    /// A quiet time puts off all that follows it.
+    /// A quiet period delays every later input by its length.
     pub fn next_due(&self) -> Duration {
         let due =
             Duration::try_from_secs_f64(self.telemetry.next_s.min(self.video_s())).unwrap_or(Duration::MAX);
@@ -90,7 +90,7 @@ impl Telemetry {
         }
     }
 
-    /// Each packet falls anywhere in its own slot, so that the load has no beat to lock on to.
+    /// Each packet is due at a random time in its slot, so that nothing can fall into step with the load.
     fn advance(&mut self, random: &mut SmallRng) -> usize {
         self.sent += 1;
         self.next_s = (self.sent as f64 + random.random::<f64>()) * self.interval;

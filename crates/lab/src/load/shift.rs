@@ -11,7 +11,7 @@ use crate::cores;
 use crate::error::Error;
 use crate::world::{Session, World};
 
-/// Shares the sessions out so that each thread has about as many inputs to offer.
+/// Divides the sessions among the load threads, so that each has about the same input rate.
 pub(crate) fn share_out(world: &World) -> Vec<Vec<&Session>> {
     let rate = |sessions: &[&Session]| sessions.iter().map(|it| it.plan.load.input_rate()).sum::<f64>();
     let mut sessions: Vec<_> = world.sessions.iter().collect();
@@ -25,8 +25,8 @@ pub(crate) fn share_out(world: &World) -> Vec<Vec<&Session>> {
     shares
 }
 
-/// Returns how late the thread was for its clients' timers, which is the lab's own share of latency.
-/// Given a core of its own, it polls instead of sleeping.
+/// Runs a load thread. Returns how late it was for its clients' timers, which is the latency that the lab itself adds.
+/// Given its own core, it polls instead of sleeping.
 pub(crate) fn offer(
     world: &World,
     sessions: &[&Session],
@@ -41,7 +41,7 @@ pub(crate) fn offer(
     outcome
 }
 
-/// Leaves in `all` those that an error cut short.
+/// Closes and removes each session as it finishes. After an error the unfinished ones remain in `all`.
 fn serve(all: &mut Vec<Headsets>, mut polling: Option<IdleMeter>) -> Result<Distribution, Error> {
     let mut lateness = Distribution::default();
     all.iter_mut().try_for_each(Headsets::open)?;

@@ -1,4 +1,4 @@
-//! What the app's fixed work took on this machine, by the clock of the runs that never move.
+//! How long the app's fixed work took on this machine, as timed in the reference runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! What fails a run besides a broken promise: it did too little, or not what its scenario says.
+//! The scenario's own expectations. Missing one fails the run even if no promise was broken.
 
 use statite_check::{Handover, Promise, Violation};
 

@@ -1,4 +1,4 @@
-//! Sessions that opened or closed during the run, and whether their memory and disk came back.
+//! Sessions that opened or closed during the run, and whether their memory and disk were released.
 //!
 //! The operating system cannot say whose memory is whose. So some time after each close, all that hosts hold is compared
 //! with the most that the remaining sessions could need. The fewer those are, the smaller a leak that shows.
@@ -14,11 +14,11 @@ use crate::scenario::{Lifetime, Scenario, SessionPlan};
 use crate::sizing::longest_log_mib;
 
 const MIB: f64 = (1 << 20) as f64;
-/// Three voters, one that is joining, one that is leaving, and a base being cut.
+/// Three voters, one that is joining, one that is leaving, and a base being written.
 const MOST_COPIES: f64 = 6.0;
 /// What a process that has served may keep beyond an idle one: the program's pages, compiled code, and buffers.
 const PROCESS_MEMORY_MIB: f64 = 48.0;
-/// Its log's reserve and newest file, and bundles.
+/// The same allowance for disk: the log's reserve and newest file, and bundles.
 const PROCESS_DISK_MIB: f64 = 48.0;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Lifetimes {
     pub reclaimed: Vec<Reclaimed>,
 }
 
-/// What all hosts held beyond what they did when idle, some time after a close. Files kept for reuse are left out.
+/// The memory and disk that all hosts used above their idle level, some time after a close. The file pool is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reclaimed {
     pub session: u32,
@@ -147,7 +147,7 @@ mod tests {
     use crate::meter::ProcessPeak;
     use crate::scenario::Source;
 
-    /// A session of 256 MiB on three hosts closes, and one of 1 MiB stays. Hosts end up holding so much.
+    /// A session of 256 MiB on three hosts closes, and one of 1 MiB stays. Hosts then hold `memory_mib` and `disk_mib`.
     fn unmet(closed_s: Option<f64>, memory_mib: u64, disk_mib: u64) -> Vec<String> {
         let text = "sky = { sites = ['a'], train = { hosts = 6 } }
             profiles.small.state_mib = 1

@@ -59,16 +59,16 @@ pub struct Evidence {
     /// How many sessions had to wait for room to be created before the load.
     #[serde(default)]
     pub declined_at_first: u64,
-    /// Of all hosts' and forwarders' processes, from their start to their end.
+    /// The processor time of all host and forwarder processes, from start to end.
     pub cpu_s: f64,
     #[serde(default)]
     pub forwarder_cpu_s: f64,
-    /// Of the lab, its link emulator and its checkers, while load was offered.
+    /// The processor time of the lab, its link emulator and its checkers, while load was offered.
     pub lab_cpu_s: f64,
-    /// The same from its start to its end, as `cpu_s` is.
+    /// The lab's processor time from start to end, comparable with `cpu_s`.
     #[serde(default)]
     pub whole_lab_cpu_s: f64,
-    /// Of each process that held a copy.
+    /// The peaks of each process that held a copy.
     #[serde(default)]
     pub peaks: Vec<(ProcessId, ProcessPeak)>,
     /// By session.
@@ -77,7 +77,7 @@ pub struct Evidence {
     /// By session and minute.
     #[serde(default)]
     pub compute_us: BTreeMap<u32, BTreeMap<u32, f64>>,
-    /// Of the sessions that open or close during the run.
+    /// One for each session that opens or closes during the run.
     #[serde(default)]
     pub lifetimes: Vec<LifetimeRecord>,
     /// What hosts held before there was any session.
@@ -241,7 +241,7 @@ impl Report {
         fs::write(report, serde_json::to_string_pretty(self)? + "\n")
     }
 
-    /// An earlier run's report must not be mistaken for that of one that could not finish.
+    /// Removes an earlier run's report, so that it is not mistaken for this run's if this run fails to finish.
     pub(crate) fn remove_from(directory: &Path) {
         FILES
             .iter()

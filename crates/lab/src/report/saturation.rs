@@ -1,4 +1,4 @@
-//! When a machine or a pair of machines had more than it could do, and which sessions that touched.
+//! When a machine or a pair of machines was saturated, and which sessions that affected.
 //!
 //! This explains a result and excuses nothing: no promise is judged by it.
 
@@ -37,7 +37,7 @@ pub struct Saturated {
     pub spans_s: Vec<(u32, u32)>,
     /// In percent of cores, datagrams a second, Mbit/s or milliseconds.
     pub worst: u32,
-    /// Those that had their clients or a member on each of the machines at such a time.
+    /// The sessions that had their clients or a member on each of these machines during a span.
     pub sessions: BTreeSet<u32>,
 }
 
@@ -49,7 +49,7 @@ pub struct Saturation {
     pub datagrams_per_s: Spread,
     pub mbit_sent: Spread,
     pub worst_delay_ms: Spread,
-    /// The planned handovers, by whether their session was touched within a second.
+    /// Pauses of planned handovers, split by whether saturation affected the session within a second.
     pub pause_ms_touched: Spread,
     pub pause_ms_untouched: Spread,
     /// The longest first.
@@ -70,7 +70,7 @@ impl Saturation {
                 let on = |machine: &usize| dependants.get(&(*machine, second.at_s)).unwrap_or(&none);
                 let sessions = on(&machines[0]) & on(&machines[machines.len() - 1]);
                 touched.extend(sessions.iter().map(|&session| (session, second.at_s)));
-                // Beacons pass between machines that have no session in common.
+                // Ignore a slow pair that shares no session: only clock beacons pass between them.
                 if cause != Cause::PairSlow || !sessions.is_empty() {
                     let entry = found.entry((cause, machines.clone()));
                     entry.or_insert_with(|| Saturated::new(cause, machines)).add(

@@ -21,14 +21,14 @@ pub struct Faults {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
     pub peak_use: f64,
-    /// Bases, pages and bundles. The log, which flows whether or not anything moves, is not counted.
+    /// Bytes of bases, pages and bundles. Log replication is not counted, since it goes on with or without handovers.
     pub bytes_per_handover: Option<f64>,
     pub live_bytes: u64,
     pub bulk_bytes: u64,
     /// Up from and down to the sites, forwarders' bytes included.
     #[serde(default)]
     pub ground_bytes: u64,
-    /// Forwarders' bytes over clients'.
+    /// Forwarders' bytes divided by clients' bytes.
     #[serde(default)]
     pub ground_growth: Option<f64>,
     pub mtu: usize,
@@ -43,14 +43,14 @@ pub struct HostUsage {
     pub cost_under_load_us: Option<f64>,
     pub mean_memory_mib: f64,
     pub peak_memory_mib: f64,
-    /// Mean memory over the sum of the sessions' states.
+    /// Mean memory divided by the sum of the sessions' states.
     pub memory_per_state: Option<f64>,
     pub peak_disk_mib: f64,
-    /// The most that one process held at once, by its own word.
+    /// The most copies that one process held at once, according to its own reports.
     pub most_copies: usize,
 }
 
-/// The lab's own delays count as the runtime's. These figures show when they were the cause.
+/// The lab's own delays are included in measured latency. These figures show when the lab caused a delay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LabHealth {
     pub cores: Option<f64>,
@@ -65,7 +65,7 @@ pub struct LabHealth {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Network {
-    /// Over machines, each one's median to the others.
+    /// Quantiles over machines of each machine's median round trip to the others.
     pub round_trip_ms: Spread,
     pub datagrams: u64,
     pub datagrams_lost: u64,
@@ -82,7 +82,7 @@ pub(super) fn ratio(over: f64, under: f64) -> Option<f64> {
     (under > 0.0).then(|| over / under)
 }
 
-/// Of the process that took the most disk.
+/// Disk per copy, in the process that used the most disk.
 pub(super) fn disk_mib_per_copy(peaks: &[(ProcessId, ProcessPeak)]) -> Option<f64> {
     let (_, largest) = peaks.iter().max_by_key(|(_, peak)| peak.disk_bytes)?;
     ratio(largest.disk_bytes as f64 / MIB, largest.copies as f64)

@@ -21,7 +21,7 @@ pub struct Share {
     pub machine: usize,
     pub machines: usize,
     pub evidence: Evidence,
-    /// The first machine's note of what each machine's hosts had used when it last heard.
+    /// On the first machine: the processor time that each machine last reported for its hosts.
     pub last_heard_cpu_s: BTreeMap<usize, f64>,
 }
 
@@ -61,7 +61,7 @@ impl Share {
     }
 }
 
-/// A machine's share may be missing only if the ground saw it die.
+/// A machine's share may be missing only if a ground machine saw it die.
 fn merge(mut shares: Vec<Share>) -> Result<Evidence, Error> {
     shares.sort_by_key(|share| share.machine);
     for (a, b) in shares.iter().zip(&shares[1..]) {
@@ -115,7 +115,8 @@ impl Evidence {
         }
         for fault in other.faults {
             match self.faults.iter_mut().find(|known| known.number == fault.number) {
-                // Each machine of the ground gives the declared outages to the silences that it sees.
+                // Each ground machine matches declared outages to silent machines by itself, so two of them can
+                // disagree.
                 Some(known)
                     if known.machine.zip(fault.machine).is_some_and(|(ours, theirs)| ours != theirs) =>
                 {

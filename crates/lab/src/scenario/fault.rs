@@ -6,7 +6,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// One fault, or a series of like ones.
+/// One fault, or a series of identical faults.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Fault {
     #[serde(flatten)]
@@ -24,7 +24,7 @@ pub struct Fault {
     #[serde(default, with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub at: Option<Duration>,
-    /// Once its time has come, the fault waits for the session to enter this phase.
+    /// When the fault is due, it waits for the session to enter this phase.
     #[serde(default)]
     pub phase: Option<Phase>,
     /// How long until it is healed: the host is restarted or woken, the link or disk is mended.
@@ -86,7 +86,7 @@ pub enum Kind {
     ClientSilence {},
     /// The client's address changes under it.
     ClientMove {},
-    /// An operator withdraws the hosts at notice. The moves that follow count as planned.
+    /// An operator drains the hosts. The moves that follow count as planned.
     Drain {},
     /// An operator moves the session now, with nothing prepared. The move counts as planned.
     Move {

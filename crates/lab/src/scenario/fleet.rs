@@ -16,7 +16,8 @@ pub struct FleetSettings {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards the packet's delay.
     pub linger_ms: f64,
-    /// What one machine can send to one other before a queue forms. Bases get what live packets leave of it.
+    /// What one machine can send to one other before a queue forms. Base transfers get the capacity that live packets
+    /// do not use.
     pub pair_mbit: f64,
     /// How many datagrams a machine can send and receive in a second. The report says when one had more.
     pub datagrams_per_s: u32,
@@ -24,7 +25,7 @@ pub struct FleetSettings {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub bare_path_lead: Duration,
-    /// Faults on whole machines, which someone else causes. Each must happen, and no other may.
+    /// Outages of whole machines, which are caused from outside the lab. Each must happen, and any other fails the run.
     pub outages: Vec<Outage>,
 }
 
@@ -54,7 +55,7 @@ impl FleetSettings {
 pub struct Outage {
     /// What will be done to it, such as "power cut", for the report.
     pub what: String,
-    /// Its place in the list of machines. The default is whichever falls silent next.
+    /// Its index in the list of machines. The default is whichever falls silent next.
     #[serde(default)]
     pub machine: Option<usize>,
 }

@@ -1,4 +1,4 @@
-//! Links in ordinary life. None of this is a fault, and none of it excuses anything.
+//! The normal behaviour of links. None of it counts as a fault, so none of it excuses a broken promise.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -93,7 +93,7 @@ impl Default for LinkQuality {
 #[serde(deny_unknown_fields)]
 pub struct Bursts {
     pub every_s: f64,
-    /// On average. A burst lasts from none of this to twice as long.
+    /// The mean length of a burst. Lengths range from zero to twice this.
     pub lasts_ms: f64,
     /// The chance that a packet is lost meanwhile.
     pub loss: f64,
@@ -108,13 +108,13 @@ pub struct Sometimes {
     pub within_ms: f64,
 }
 
-/// Delays over time. What each has over the least is added to light time. The trace repeats, and each link begins
-/// at a place of its own.
+/// A trace of delays over time. Each delay's excess over the smallest is added to light time. The trace repeats, and
+/// each link starts at a different point in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Trace {
-    /// Relative to the scenario. Each line has a time in seconds and a one-way delay in milliseconds, apart by a comma
-    /// or by spaces. Lines that start with `#` are comments.
+    /// A path relative to the scenario. Each line has a time in seconds and a one-way delay in milliseconds, separated
+    /// by a comma or by spaces. Lines that start with `#` are comments.
     pub file: Option<PathBuf>,
     /// The same, in place of a file.
     pub samples: Vec<[f64; 2]>,

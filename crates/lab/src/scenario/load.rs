@@ -110,7 +110,7 @@ impl Load {
         u64::from(self.state_mib) << 20
     }
 
-    /// The most that the state can have grown to, after inputs for so long.
+    /// The largest that the state can be after receiving inputs for `time`.
     pub fn state_bytes_after(&self, time: Duration) -> u64 {
         self.state_bytes() + (self.growth_mib_per_s * time.as_secs_f64() * f64::from(1 << 20)) as u64
     }
@@ -185,7 +185,7 @@ pub struct Lifetime {
 impl Lifetime {
     /// A new session must answer this soon, unless there is overload.
     pub const OPENS_WITHIN: Duration = Duration::from_secs(10);
-    /// Its memory and disk must be back this soon after it has closed. Hosts keep it for up to 20 s on purpose.
+    /// A closed session's memory and disk must be released within this time. Hosts keep them for up to 20 s on purpose.
     pub const RECLAIMED_WITHIN: Duration = Duration::from_secs(25);
 
     pub fn is_open(self, time: Duration) -> bool {
@@ -237,7 +237,7 @@ impl Scenario {
     }
 }
 
-/// Deals profiles evenly instead of at random, so that a small scenario gets its share of each.
+/// Assigns profiles evenly instead of at random, so that a small scenario gets its share of each.
 fn next_of_mix<'a>(
     mix: &'a BTreeMap<String, f64>,
     owed: &mut BTreeMap<&'a String, f64>,

@@ -109,7 +109,7 @@ pub struct Hosts {
     /// Of each process.
     pub limits: Limits,
     pub protocol: Tuning,
-    /// Hosts that are slow by the same amount on any machine, which a `speed` cannot promise.
+    /// Limits on hosts' turns per second. Unlike a `speed`, a cap is the same on any machine.
     pub capped: Vec<Cap>,
     /// Speeds are relative to the reference processor, on which `compute_us` is true, and not to this machine's. Hosts on
     /// a faster machine are slowed to match.

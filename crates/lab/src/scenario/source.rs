@@ -86,7 +86,7 @@ impl Source {
         self.error(format!("`{key}`: {problem}"), span)
     }
 
-    /// The place of `key`, or else of the nearest table around it that the text has.
+    /// The position of `key` in the text, or else that of the nearest enclosing table.
     fn locate(&self, key: &str, problem: &str) -> Option<Range<usize>> {
         let root = DeValue::Table(DeTable::parse(&self.text).ok()?.into_inner());
         let (mut value, mut span) = (&root, None);
@@ -96,7 +96,7 @@ impl Source {
             };
             (value, span) = (inner.get_ref(), Some(inner.span()));
         }
-        // Serde loses the path inside a fault, but its message quotes the key or value at fault.
+        // Serde loses the path inside a fault, but its message quotes the offending key or value.
         let quoted = problem.split(['`', '"']).nth(1);
         let mut entries = value.as_table().into_iter().flatten();
         let named = entries.find(|(key, value)| {

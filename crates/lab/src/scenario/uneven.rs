@@ -12,8 +12,8 @@ use crate::sizing::app_cores;
 
 /// Draws each session's compute, and replaces the `classes` of a `train` of hosts.
 ///
-/// Of any three hosts in a row one is hopeless for the heaviest session. The others are fast and marginal in a drawn
-/// order, so with three in range every session has a capable host and a capable standby.
+/// Of any three hosts in a row one is too slow (`hopeless`) for the heaviest session. The other two are `fast` and
+/// `marginal`, in random order, so with three in range every session has a capable host and a capable standby.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Uneven {
@@ -72,7 +72,7 @@ impl Uneven {
 }
 
 impl Scenario {
-    /// Doing it again changes nothing.
+    /// Replaces the sky's classes with drawn ones. It is idempotent.
     pub(super) fn draw_speeds(&mut self) {
         let (Some(uneven), Some(train)) = (&self.uneven, &self.sky.train) else { return };
         let heaviest = app_cores(&uneven.load_of(self.seed, 0, &self.load));

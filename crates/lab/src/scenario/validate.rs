@@ -1,4 +1,4 @@
-//! What the types cannot say: ranges, and names that must exist.
+//! Checks what the types cannot express: ranges, and names that must exist.
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -16,7 +16,7 @@ use super::{
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e6;
 const MILLIS: RangeInclusive<f64> = 0.0..=60_000.0;
-/// For a session's last inputs, the digest of its state and the close itself.
+/// Time allowed for a session's last inputs, its final digest and the close itself.
 const CLOSING: Duration = Duration::from_secs(5);
 
 /// A wrong value, and the path of its key.
