@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_protocol::wire::{HostMessage, Refusal};
 use statite_protocol::{ClientId, HostId, Seq, Term};
+use statite_sky::SiteId;
 use statite_sky::SkyTime;
 
-use crate::record::{base64, micros};
+use crate::encoding::{base64, micros};
 
 /// Each client's events must come in the order in which they happened. Sink and fault events may lag behind them a
 /// little.
@@ -131,4 +132,14 @@ pub enum Severity {
     Absence,
     /// Every copy of some data is destroyed, or the app is made to fail. The session may end.
     Fatal,
+}
+
+/// Which session a record is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subject {
+    /// Its number in the run, from zero.
+    pub session: u32,
+    pub site: SiteId,
+    /// The run's seed, from which the controls' instants are drawn.
+    pub seed: u64,
 }

@@ -8,10 +8,12 @@
 //! ([`Seeding`]), which nothing outside a host can see.
 
 mod coverage;
+mod encoding;
 mod event;
 mod faults;
 mod findings;
 mod limits;
+mod overload;
 pub mod record;
 mod safety;
 mod service;
@@ -21,12 +23,13 @@ mod verdict;
 mod violation;
 
 pub use coverage::Coverage;
-pub use event::{Departure, Event, Fault, Severity};
+pub use event::{Departure, Event, Fault, Severity, Subject};
 pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
+pub use overload::{Overload, Resource};
 pub use safety::{Comparison, Oracle};
-pub use service::{Excuse, Growth, Handover, Latencies, Overload, Resource, Seeding, Usage};
-pub use session::{SessionCheck, Subject};
+pub use service::{Excuse, Growth, Handover, Latencies, Seeding, Usage};
+pub use session::SessionCheck;
 pub use statistics::{Distribution, Spread};
 pub use verdict::{Figures, Handovers, Inputs, Latency, Verdict};
 pub use violation::{Promise, Violation};

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use statite_protocol::{ClientId, HostId, Seq, SiteId, Term};
+use statite_protocol::{ClientId, HostId, Seq, Term};
 use statite_sky::{Sky, SkyTime};
 
+use crate::Subject;
 use crate::safety::Safety;
 use crate::service::abrupt_loss::{self, AbruptLoss};
 use crate::service::floor::Floor;
@@ -22,16 +22,6 @@ use crate::{Event, Findings, Handover, Limits, Oracle, Promise, SessionFindings,
 
 /// How often finished spans are measured and old samples dropped.
 const SWEEP: Duration = Duration::from_millis(100);
-
-/// Which session a record is of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subject {
-    /// Its number in the run, from zero.
-    pub session: u32,
-    pub site: SiteId,
-    /// The run's seed, from which the controls' instants are drawn.
-    pub seed: u64,
-}
 
 pub struct SessionCheck<O> {
     subject: Subject,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::service::{flat_cost, no_hiding, overload, pause};
+use crate::service::{admission, flat_cost, no_hiding, pause};
 use crate::violation::{Check, require};
 use crate::{Coverage, Findings, Growth, Limits, Promise, Seeding, SessionFindings, Spread, Violation};
 
@@ -88,7 +88,7 @@ impl Findings {
         note(Promise::Pause, pause::judge(figures.pause_ms, figures.control_ms, limits));
         note(Promise::NoHiding, no_hiding::judge(figures.above_floor_ms, limits));
         for (number, it) in limits.overloads.iter().enumerate() {
-            note(Promise::Overload, overload::judge_admission(number, it, &self.sessions));
+            note(Promise::Overload, admission::judge(number, it, &self.sessions));
         }
         if long_haul {
             flat_cost::judge(&figures.growth, limits)

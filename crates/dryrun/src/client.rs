@@ -3,19 +3,18 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
-use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time,
-};
+use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time};
 use statite_sim::Alarm;
 
 use crate::costs::zeros;
-use crate::host::HostEvent;
-use crate::world::{Event, Outside, World};
+use crate::event::Event;
+use crate::event::HostEvent;
+use crate::outside::Outside;
 
 pub(crate) struct Terminal {
     number: usize,
     pub session: SessionId,
-    client: Client,
+    pub client: Client,
     /// When its first input is due.
     start: Duration,
     pub alarm: Alarm,
@@ -80,7 +79,7 @@ impl Terminal {
         self.client.handle(outside.time(), from, message);
     }
 
-    fn poll(&mut self, outside: &mut Outside) {
+    pub fn poll(&mut self, outside: &mut Outside) {
         let session = &outside.setup.sessions[self.number];
         self.client.poll(outside.time(), &mut self.outgoing);
         for (host, message) in self.outgoing.drain(..) {
@@ -96,19 +95,6 @@ impl Terminal {
         let at = self.client.deadline().since(Time::ZERO).max(outside.now() + Duration::from_micros(1));
         if self.client.deadline() != Time::NEVER && self.alarm.set(at) {
             outside.agenda.at(at, Event::WakeClient(self.number));
-        }
-    }
-}
-
-impl World<'_> {
-    pub(crate) fn poll_client(&mut self, session: usize) {
-        self.terminals[session].poll(&mut self.outside);
-        while let Some(event) = self.terminals[session].client.next_event() {
-            match event {
-                ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
-                ClientEvent::Reopened => self.outside.watch.on_reopened(self.outside.now(), session),
-                _ => {}
-            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use statite_lab::report::OverloadReport;
 
-use crate::report::SessionReport;
+use crate::session_report::SessionReport;
 use crate::setup::Setup;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -10,23 +10,15 @@ use std::time::Duration;
 use statite_sim::Agenda;
 use statite_sky::{HostId, ProcessId};
 
+use crate::event::Event;
+use crate::event::StreamId;
 use crate::report::LinkBytes;
 use crate::setup::Setup;
-use crate::world::Event;
 
 /// How long a route is believed.
 const ROUTE_LIFE: Duration = Duration::from_millis(500);
 /// A stream takes no more messages while this many bytes wait in it.
 const MOST_HELD: u64 = 16 << 20;
-
-/// Messages on one stream arrive in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct StreamId {
-    pub from: ProcessId,
-    pub to: HostId,
-    /// `None` for the transfer manager's.
-    pub lane: Option<u8>,
-}
 
 #[derive(Default)]
 struct Stream {

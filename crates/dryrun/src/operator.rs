@@ -10,8 +10,9 @@ use statite_sky::{BusyShares, HostId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::client::Terminal;
+use crate::event::Event;
 use crate::setup::{Error, Session};
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// How many crews are weighed for a session.
 const SALTS: u64 = 8;

@@ -8,6 +8,7 @@ use statite_sky::HostId;
 
 use crate::containment::Containment;
 use crate::load::Load;
+use crate::session_report::{Cause, SessionReport};
 
 /// At a load of L above 1, sessions with this much over L of the state's bytes must never be refused.
 const LEAST_SHARE: f64 = 0.7;
@@ -26,42 +27,6 @@ pub struct Report {
     pub bulk_bytes: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct SessionReport {
-    pub name: String,
-    pub state_bytes: u64,
-    pub handovers: u32,
-    /// Each with its second in the sky's schedule.
-    pub refusals: Vec<(f64, Cause)>,
-    pub reopenings: Vec<f64>,
-    /// When its client had worked off the backlog from each spell of refusals.
-    pub catch_ups: Vec<f64>,
-    pub longest_refusal_s: f64,
-    /// Of an input for its acknowledgement, until the last was offered. A slow source refuses nobody, and shows here.
-    pub longest_wait_s: f64,
-    /// It was still refused a minute after the last input.
-    pub never_reopened: bool,
-    /// By then no host within reach had a copy of it.
-    pub out_of_reach: bool,
-    /// How often it could not be created, if it opens during the run.
-    pub declined: u32,
-    /// If it closes, the hosts that still have a copy or a base of it at the end.
-    pub left_behind: Option<u32>,
-    pub late_successors: u32,
-    /// By reason.
-    pub passed_over: BTreeMap<String, u32>,
-    /// How often a host that cannot keep up with it became its source.
-    pub handed_to_hopeless: u32,
-    pub bases: u32,
-    /// Those whose receiver cannot keep up with it, or was then passed over as too slow.
-    pub bases_to_slow_hosts: u32,
-    /// Of bases that were given up part of the way.
-    pub abandoned_bytes: u64,
-    /// Reports keep the key that they have always had.
-    #[serde(rename = "leaps")]
-    pub delta_syncs: u32,
-}
-
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct LinkBytes {
@@ -70,37 +35,6 @@ pub struct LinkBytes {
     pub bytes_per_second: u64,
     pub live: u64,
     pub bulk: u64,
-}
-
-/// What stood in a session's way when it was refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Cause {
-    LateBase,
-    CopyNotReady,
-    SlowSuccessor,
-    NoSuccessor,
-    NoCapableHost,
-    SlowSource,
-    FullLink,
-    VotersOutOfReach,
-    Other,
-}
-
-impl fmt::Display for Cause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::LateBase => "a capable host in range was still waiting for its base",
-            Self::CopyNotReady => "a capable host in range had a copy, and had not taken over",
-            Self::SlowSuccessor => "only hosts that are too slow were seeded",
-            Self::NoSuccessor => "no host in range was being seeded",
-            Self::NoCapableHost => "no capable host was in range",
-            Self::SlowSource => "its source was too slow",
-            Self::FullLink => "its log was waiting for a full link",
-            Self::VotersOutOfReach => "most of its voters were out of reach or down",
-            Self::Other => "a capable source was in range, and did not serve",
-        })
-    }
 }
 
 impl Report {

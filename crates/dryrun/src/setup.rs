@@ -12,7 +12,6 @@ use statite_protocol::Speed;
 use statite_sky::{CellId, ConfigError, HostId, Route, SiteId, Sky, SkyTime};
 
 use crate::costs::{Costs, trial_slowness};
-use crate::{load, processors};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -152,16 +151,6 @@ impl Setup {
             new_sessions: sessions.iter().copied().filter(is_new).collect(),
             sessions: sessions.into_iter().collect(),
         }
-    }
-
-    /// The times in which promise 16 applies, in order. A scenario has none unless it says that it expects them.
-    pub fn overloads(&self) -> Vec<Overload> {
-        if self.scenario.expect.kept_under_overload.is_none() {
-            return Vec::new();
-        }
-        let mut overloads = [load::overloads(self), processors::overloads(self)].concat();
-        overloads.sort_by_key(|overload| overload.from);
-        overloads
     }
 
     fn changes_of(&self, fault: &Fault) -> Option<Vec<(SkyTime, Change)>> {

@@ -5,7 +5,8 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::report::{Cause, Report, SessionReport};
+use crate::report::Report;
+use crate::session_report::{Cause, SessionReport};
 use crate::setup::Error;
 
 /// Each band of load ends at one of these, which it includes.

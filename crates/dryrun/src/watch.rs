@@ -1,16 +1,14 @@
 //! Keeps the figures of a run, and finds out why a session was refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
 use statite_protocol::{Crew, Exclusion, Notice};
 use statite_sky::{HostId, Window};
 
-use crate::host::Process;
-use crate::report::{Cause, SessionReport};
+use crate::session_report::SessionReport;
 use crate::setup::{Change, Setup};
-use crate::world::World;
 
 /// More than a real run allows, so a dry run excuses a refused session for no longer than a real one does.
 const CAUGHT_UP: Duration = Duration::from_millis(60);
@@ -18,25 +16,25 @@ const CAUGHT_UP: Duration = Duration::from_millis(60);
 pub(crate) struct Watch<'a> {
     setup: &'a Setup,
     trace: Option<&'a dyn Fn(&str)>,
-    sessions: Vec<Watched>,
+    pub sessions: Vec<Watched>,
     /// A successor must be hot this long before its source sets.
     margin: Duration,
 }
 
 #[derive(Default)]
-struct Watched {
-    report: SessionReport,
+pub(crate) struct Watched {
+    pub report: SessionReport,
     source: Option<HostId>,
     /// The newest that any member has applied.
-    crew: Option<Crew>,
+    pub crew: Option<Crew>,
     hot: BTreeSet<HostId>,
     /// The setting of the last source whose successor was looked for.
     judged: Duration,
     /// Hosts that have had a base, and have not been found too slow since.
     seeded: BTreeSet<HostId>,
-    refused_at: Option<Duration>,
+    pub refused_at: Option<Duration>,
     /// It has been refused, and its client still has a backlog.
-    is_behind: bool,
+    pub is_behind: bool,
 }
 
 impl<'a> Watch<'a> {
@@ -53,7 +51,7 @@ impl<'a> Watch<'a> {
         self.sessions[session].source
     }
 
-    fn tell(&self, now: Duration, session: usize, what: fmt::Arguments) {
+    pub fn tell(&self, now: Duration, session: usize, what: fmt::Arguments) {
         if let Some(trace) = self.trace {
             trace(&format!("{:8.3} {} {what}", now.as_secs_f64(), self.setup.sessions[session].name));
         }
@@ -156,78 +154,8 @@ impl<'a> Watch<'a> {
 }
 
 impl Watched {
-    fn end_refusal(&mut self, now: Duration) {
+    pub fn end_refusal(&mut self, now: Duration) {
         let lasted = self.refused_at.take().map_or(0.0, |since| (now - since).as_secs_f64());
         self.report.longest_refusal_s = self.report.longest_refusal_s.max(lasted);
-    }
-}
-
-impl World<'_> {
-    pub(crate) fn note_refusal(&mut self, session: usize) {
-        let (cause, now) = (self.cause(session), self.outside.now());
-        self.outside.watch.tell(now, session, format_args!("refused: {cause}"));
-        let watched = &mut self.outside.watch.sessions[session];
-        watched.refused_at.get_or_insert(now);
-        watched.is_behind = true;
-        watched.report.refusals.push((now.as_secs_f64(), cause));
-    }
-
-    pub(crate) fn note_ending(&mut self, number: usize) {
-        let (setup, now) = (self.outside.setup, self.outside.now());
-        let terminal = &self.terminals[number];
-        let has_copy = |host: HostId| {
-            let process = self.process(host.in_cell(setup.sessions[number].cell));
-            setup.sky.reachable(host, now)
-                && process.is_some_and(|process| process.has_copy(terminal.session))
-        };
-        let is_out_of_reach = terminal.is_refused() && !setup.sky.hosts().any(has_copy);
-        let processes =
-            setup.sky.hosts().filter_map(|host| self.process(host.in_cell(setup.sessions[number].cell)));
-        let holders =
-            processes.filter(|it| it.has_copy(terminal.session) || it.has_base(terminal.session)).count();
-        let watched = &mut self.outside.watch.sessions[number];
-        watched.report.left_behind = setup.sessions[number].lifetime.closes.map(|_| holders as u32);
-        (watched.report.never_reopened, watched.report.out_of_reach) =
-            (terminal.is_refused(), is_out_of_reach);
-        watched.end_refusal(now);
-    }
-
-    fn lacks_majority(&self, session: usize) -> bool {
-        let (sky, now) = (&self.outside.setup.sky, self.outside.now());
-        let is_gone = |host: HostId| self.is_down[host.0 as usize] || !sky.reachable(host, now);
-        let halves =
-            self.outside.watch.sessions[session].crew.iter().flat_map(|crew| [&crew.voters, &crew.outgoing]);
-        halves
-            .into_iter()
-            .any(|voters| 2 * voters.iter().filter(|voter| is_gone(voter.host())).count() > voters.len())
-    }
-
-    /// What stands between a session and its service at this instant.
-    fn cause(&self, number: usize) -> Cause {
-        let (setup, now, id) = (self.outside.setup, self.outside.now(), self.terminals[number].session);
-        let session = &setup.sessions[number];
-        let overhead = self.outside.overhead[session.site.0 as usize].iter().map(|&(host, _)| host);
-        let is_capable: BTreeMap<_, _> = overhead
-            .filter(|host| !self.is_down[host.0 as usize])
-            .map(|host| (host, setup.can_run(session, host, now)))
-            .collect();
-        let any = |capable: bool, holds: fn(&Process, _) -> bool| {
-            let hosts = is_capable.iter().filter(|&(_, &is)| is == capable);
-            hosts.filter_map(|(host, _)| self.process(host.in_cell(session.cell))).any(|it| holds(it, id))
-        };
-        let source = self.outside.watch.source(number);
-        let log_is_held =
-            source.is_some_and(|source| self.outside.network.holds_log_from(source.in_cell(session.cell)));
-        match source.and_then(|source| is_capable.get(&source)) {
-            Some(false) => Cause::SlowSource,
-            _ if self.lacks_majority(number) => Cause::VotersOutOfReach,
-            Some(true) if log_is_held => Cause::FullLink,
-            Some(true) => Cause::Other,
-            None if !is_capable.values().any(|&is| is) => Cause::NoCapableHost,
-            None if any(true, |it, id| it.has_copy(id)) => Cause::CopyNotReady,
-            None if any(true, |it, id| it.is_fetching(id)) => Cause::LateBase,
-            None if any(false, |it, id| it.has_copy(id) || it.is_fetching(id)) => Cause::SlowSuccessor,
-            None => Cause::NoSuccessor,
-        }
     }
 }

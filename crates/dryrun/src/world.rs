@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use statite_protocol::wire::{HostMessage, Request};
-use statite_protocol::{Position, SessionId, Time};
+use statite_protocol::ClientEvent;
+use statite_protocol::wire::Request;
 use statite_sim::Agenda;
-use statite_sky::{HostId, ProcessId, SiteId};
-use statite_transfer::donating::TransferId;
+use statite_sky::ProcessId;
 
 use crate::client::Terminal;
 use crate::containment::Containment;
-use crate::host::{HostEvent, Payload, Process};
+use crate::event::Event;
+use crate::host::Process;
 use crate::load::Load;
-use crate::network::{Network, StreamId};
+use crate::network::Network;
+use crate::outside::Outside;
 use crate::report::Report;
 use crate::setup::{Change, Error, Setup};
 use crate::watch::Watch;
@@ -23,63 +23,6 @@ use crate::watch::Watch;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// After the last input, a refused session has this long to reopen.
 const REOPEN_WITHIN: Duration = Duration::from_secs(60);
-
-pub(crate) enum Event {
-    /// With a `life`, it is only for the process that was started as that one.
-    Host {
-        to: ProcessId,
-        life: Option<u64>,
-        event: HostEvent,
-    },
-    Reply {
-        session: usize,
-        from: HostId,
-        message: HostMessage,
-    },
-    Open(usize),
-    Close(usize),
-    Offer(usize),
-    WakeClient(usize),
-    Retry(StreamId),
-    Change(Change),
-    Look,
-}
-
-/// All that is outside any one process or client.
-pub(crate) struct Outside<'a> {
-    pub setup: &'a Setup,
-    pub agenda: Agenda<Event>,
-    pub network: Network<'a>,
-    pub watch: Watch<'a>,
-    pub random: fastrand::Rng,
-    /// Each session's place in the setup's list.
-    pub numbers: BTreeMap<SessionId, usize>,
-    /// By session, what its entries hold. Those that the protocol sees are zeros, as long as real ones would be.
-    pub recordings: Vec<BTreeMap<Position, Bytes>>,
-    pub payloads: BTreeMap<TransferId, Payload>,
-    /// By site, the hosts in range and the light time to each.
-    pub overhead: Vec<Vec<(HostId, Duration)>>,
-    /// The transfer manager counts in instants. Only their differences matter.
-    origin: Instant,
-}
-
-impl Outside<'_> {
-    pub fn now(&self) -> Duration {
-        self.agenda.now()
-    }
-
-    pub fn time(&self) -> Time {
-        Time::at(self.now())
-    }
-
-    pub fn instant(&self) -> Instant {
-        self.origin + self.now()
-    }
-
-    pub fn ground_delay(&self, site: SiteId, host: HostId) -> Option<Duration> {
-        self.overhead[site.0 as usize].iter().find(|&&(other, _)| other == host).map(|&(_, delay)| delay)
-    }
-}
 
 pub(crate) struct World<'a> {
     pub outside: Outside<'a>,
@@ -218,6 +161,17 @@ impl<'a> World<'a> {
                         |lasts| self.outside.agenda.after(lasts, Event::Change(Change::Drain(host, false)));
                     lasts.into_iter().for_each(heal);
                 }
+            }
+        }
+    }
+
+    fn poll_client(&mut self, session: usize) {
+        self.terminals[session].poll(&mut self.outside);
+        while let Some(event) = self.terminals[session].client.next_event() {
+            match event {
+                ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
+                ClientEvent::Reopened => self.outside.watch.on_reopened(self.outside.now(), session),
+                _ => {}
             }
         }
     }

@@ -15,6 +15,7 @@ pub(crate) fn nanos(span: Duration) -> Nanos {
     span.as_nanos() as Nanos
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Clock {
     start: Instant,
     epoch: Instant,

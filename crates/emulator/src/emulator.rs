@@ -2,29 +2,26 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use quinn_udp::RecvMeta;
 use statite_sky::{ProcessId, Sky, SkyTime};
 
-use crate::address::{ALIASES, Claim, Endpoint};
-use crate::clock::{Clock, Nanos};
-use crate::departures::{Departure, Departures};
+use crate::address::{Claim, Endpoint};
+use crate::clock::Clock;
+use crate::departures::Departure;
 use crate::gateway::Gateways;
 use crate::link::Links;
 use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
-use crate::sampler::{self, Watches};
-use crate::train::Train;
+use crate::sampler::{self};
+use crate::shared::{Shared, Whereabouts};
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
-use crate::{
-    Addresses, Error, IdleTimes, Lane, Party, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId,
-};
+use crate::{Addresses, Error, IdleTimes, Lane, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId};
 
 /// This machine's relay. Dropping it stops its threads and frees its addresses.
 pub struct Emulator {
@@ -32,34 +29,6 @@ pub struct Emulator {
     threads: Vec<JoinHandle<()>>,
     ports: Vec<u16>,
     _claim: Claim,
-}
-
-/// What the relay's threads have in common.
-pub(crate) struct Shared {
-    pub sky: Arc<Sky>,
-    hosts: u32,
-    pub settings: Settings,
-    pub addresses: Addresses,
-    pub clock: Clock,
-    pub links: Links,
-    pub routes: Routes,
-    pub rules: Rules,
-    pub trunks: Option<Trunks>,
-    pub record: Mutex<Record>,
-    pub watches: Mutex<Watches>,
-    pub idle_times: IdleTimes,
-    pub stopping: AtomicBool,
-    terminals: Vec<Whereabouts>,
-    gateways: Gateways,
-}
-
-/// The relay stands before each terminal as an address translator would.
-#[derive(Default)]
-struct Whereabouts {
-    /// The port it last sent from, or zero.
-    port: AtomicU16,
-    moves: AtomicU32,
-    departures: Departures,
 }
 
 impl Emulator {
@@ -70,13 +39,15 @@ impl Emulator {
         let claim = Claim::any()?;
         let local = [Port::on_loopback(settings.live_threads)?, Port::on_loopback(settings.bulk_threads)?];
         let relay_ports = [local[0][0].number()?, local[1][0].number()?];
+        let clock = Clock::new(settings.epoch);
+        let routes = Routes::new(sky.clone(), clock, settings.impairments.clone());
         let shared = Arc::new(Shared {
             sky,
             hosts,
             addresses: Addresses::new(&claim, relay_ports, hosts),
-            clock: Clock::new(settings.epoch),
+            clock,
             links: Links::default(),
-            routes: Routes::default(),
+            routes,
             rules: Rules::default(),
             trunks: settings
                 .fleet
@@ -96,7 +67,7 @@ impl Emulator {
             emulator.start_lane(lane, local)?;
         }
         emulator.spawn("relay-links".into(), sampler::run)?;
-        emulator.spawn("relay-routes".into(), |shared| shared.routes.keep_fresh(shared))?;
+        emulator.spawn("relay-routes".into(), |shared| shared.routes.keep_fresh(&shared.stopping))?;
         Ok(emulator)
     }
 
@@ -220,64 +191,5 @@ impl Emulator {
 impl Drop for Emulator {
     fn drop(&mut self) {
         self.stop();
-    }
-}
-
-impl Shared {
-    pub fn second(&self, at: Nanos) -> u32 {
-        self.clock.sky_time(at).as_secs() as u32
-    }
-
-    pub fn machine_of(&self, party: Party) -> Option<usize> {
-        self.settings.machine_of(party, self.hosts)
-    }
-
-    pub fn party(&self, endpoint: Endpoint) -> Party {
-        endpoint.party(self.hosts)
-    }
-
-    /// Returns a local datagram's sender, as others see it, and its destination.
-    pub fn identify(&self, meta: &RecvMeta) -> Option<(Endpoint, Endpoint)> {
-        let from = self.addresses.endpoint(meta.addr.ip())?;
-        let to = self.addresses.endpoint(meta.dst_ip?)?;
-        self.machine_of(self.party(to))?;
-        self.machine_of(self.party(from)).filter(|&machine| machine == self.settings.this_machine())?;
-        match self.party(from) {
-            Party::Host(_) => Some((from, to)),
-            Party::Terminal(terminal) => {
-                let terminal = self.gateways.admit(terminal, meta.addr.port());
-                let whereabouts = &self.terminals[terminal.0 as usize];
-                whereabouts.port.store(meta.addr.port(), Relaxed);
-                Some((whereabouts.endpoint(terminal), to))
-            }
-        }
-    }
-
-    pub fn note_departure(&self, train: &Train) {
-        if let Party::Terminal(terminal) = self.party(train.to)
-            && let Some(whereabouts) = self.terminals.get(terminal.0 as usize)
-        {
-            whereabouts.departures.note(train.from, train.departure);
-        }
-    }
-
-    /// The real socket behind an endpoint, or `None` if nothing is there any more.
-    pub fn socket_of(&self, endpoint: Endpoint, lane: Lane) -> Option<SocketAddr> {
-        match self.party(endpoint) {
-            Party::Host(host) => Some(self.addresses.bind_host(host, lane)),
-            Party::Terminal(terminal) => {
-                let whereabouts = self.terminals.get(terminal.0 as usize)?;
-                let port = whereabouts.port.load(Relaxed);
-                let bound = self.addresses.bind_terminal(self.gateways.bound_by(terminal));
-                let socket = SocketAddr::new(bound.ip(), port);
-                (port != 0 && endpoint == whereabouts.endpoint(terminal)).then_some(socket)
-            }
-        }
-    }
-}
-
-impl Whereabouts {
-    fn endpoint(&self, terminal: TerminalId) -> Endpoint {
-        Endpoint::terminal(terminal, (self.moves.load(Relaxed) % u32::from(ALIASES)) as u8)
     }
 }

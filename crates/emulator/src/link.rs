@@ -14,7 +14,7 @@ use statite_sky::{HostId, SiteId};
 
 use crate::Lane;
 use crate::clock::{Nanos, SECOND};
-use crate::record::Bytes;
+use crate::lane_bytes::Bytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

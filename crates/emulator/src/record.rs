@@ -1,20 +1,13 @@
 //! What the emulator saw, and how well it kept up. Records of several machines merge into one.
 
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Sub};
+use std::ops::AddAssign;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::LinkId;
-
-/// Bytes on the wire, headers included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "[u64; 2]", into = "[u64; 2]")]
-pub struct Bytes {
-    pub live: u64,
-    pub bulk: u64,
-}
+use crate::lane_bytes::Bytes;
 
 /// Packets that were not delivered, by cause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,39 +155,6 @@ impl Lateness {
         for (&micros, &count) in &other.0 {
             *self.0.entry(micros).or_default() += count;
         }
-    }
-}
-
-impl Bytes {
-    pub fn total(&self) -> u64 {
-        self.live + self.bulk
-    }
-}
-
-impl From<[u64; 2]> for Bytes {
-    fn from([live, bulk]: [u64; 2]) -> Self {
-        Self { live, bulk }
-    }
-}
-
-impl From<Bytes> for [u64; 2] {
-    fn from(bytes: Bytes) -> Self {
-        [bytes.live, bytes.bulk]
-    }
-}
-
-impl AddAssign for Bytes {
-    fn add_assign(&mut self, other: Self) {
-        self.live += other.live;
-        self.bulk += other.bulk;
-    }
-}
-
-impl Sub for Bytes {
-    type Output = Self;
-
-    fn sub(self, earlier: Self) -> Self {
-        Self { live: self.live - earlier.live, bulk: self.bulk - earlier.bulk }
     }
 }
 

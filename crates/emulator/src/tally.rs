@@ -5,8 +5,9 @@ use std::mem::take;
 use hdrhistogram::Histogram;
 
 use crate::clock::{MICROSECOND, Nanos};
+use crate::lane_bytes::Bytes;
 use crate::path::{Medium, Path};
-use crate::{Bytes, Drops, Lane, Lateness, Record};
+use crate::{Drops, Lane, Lateness, Record};
 
 const LATEST_MICROS: u64 = 60_000_000;
 

@@ -9,7 +9,6 @@ use statite_protocol::{HostId, Notice, SessionId, Term};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
 use crate::clock::Clock;
-use crate::cluster::Watcher;
 use crate::fault_injector::wire::{Report, Trap};
 use crate::feed::{Event, Feed};
 use crate::roles::Roles;
@@ -120,4 +119,13 @@ impl Watcher for HostReports {
     fn traps(&self) -> Vec<Trap> {
         self.traps.lock().iter().map(|(trap, _)| *trap).collect()
     }
+}
+
+/// Receives the reports of every host process, on the thread that watches that process.
+pub(crate) trait Watcher: Send + Sync {
+    fn report(&self, host: ProcessId, report: Report);
+    /// The process ended, and no fault killed it.
+    fn crashed(&self, host: ProcessId, how: String);
+    /// The traps that a new process starts with.
+    fn traps(&self) -> Vec<Trap>;
 }

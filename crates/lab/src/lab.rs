@@ -21,7 +21,7 @@ use crate::error::{Doing, Error};
 use crate::feed::{EVENTS_FILE, Event, Feed, Stage, Stamped};
 use crate::fleet::{Fleet, Layout, Meeting, Milestone, Place};
 use crate::host_reports::HostReports;
-use crate::load::Period;
+use crate::period::Period;
 use crate::report::{Evidence, Report, Share};
 use crate::scenario::{Fault, Kind, Scenario, SessionPlan};
 use crate::sink::Sink;

@@ -17,7 +17,7 @@ use statite_sky::ProcessId;
 
 use crate::clock::Clock;
 use crate::host_reports::HostReports;
-use crate::load::Journal;
+use crate::journal::Journal;
 
 const MAX_CONNECTIONS: usize = 8192;
 

@@ -20,8 +20,11 @@ use crate::cluster::Testbed;
 use crate::error::{Doing, Error};
 use crate::feed::{Event, Feed};
 use crate::fleet::Fleet;
+use crate::gauges::Gauges;
 use crate::host_reports::HostReports;
-use crate::load::{Gauges, Journal, Period, Presence, app_settings};
+use crate::journal::Journal;
+use crate::period::Period;
+use crate::scenario::app_settings;
 use crate::scenario::{Scenario, SessionPlan};
 use crate::sink::Sink;
 
@@ -128,4 +131,14 @@ impl World {
     pub fn record_path(&self, session: &Session) -> Option<PathBuf> {
         Some(self.records.as_ref()?.join(format!("session-{}.jsonl", session.number)))
     }
+}
+
+/// Whether a session's first client is there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Here,
+    /// Its process has ended. Inputs still fall due.
+    Gone,
+    /// No input falls due.
+    Silent,
 }

@@ -3,6 +3,7 @@
 //! Each checker has two parts: one observes a session as it runs, and one judges the findings of the whole run.
 
 pub(crate) mod abrupt_loss;
+pub(crate) mod admission;
 pub(crate) mod catch_up;
 pub(crate) mod flat_cost;
 pub(crate) mod floor;
@@ -16,5 +17,5 @@ pub(crate) mod rare_refusal;
 pub use catch_up::Seeding;
 pub use flat_cost::{Growth, Usage};
 pub use no_hiding::Latencies;
-pub use overload::{Excuse, Overload, Resource};
+pub use overload::Excuse;
 pub use pause::Handover;

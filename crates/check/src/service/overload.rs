@@ -6,7 +6,6 @@
 //! caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,63 +13,11 @@ use statite_protocol::ClientId;
 use statite_sky::SkyTime;
 
 use super::latency::Sample;
-use super::rare_refusal::{DETECTION, Episode};
-use crate::record::micros;
+use super::rare_refusal::Episode;
+use crate::overload::Overload;
 use crate::statistics::millis;
 use crate::violation::{Check, require};
-use crate::{Distribution, Limits, SessionFindings};
-
-/// A time in which links or hosts cannot carry all that is due, however well they are used.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Overload {
-    pub of: Resource,
-    /// Demand divided by capacity. `None` if no capacity would be enough. At 1 or less the overload excuses nothing.
-    pub load: Option<f64>,
-    #[serde(rename = "from_us", with = "micros")]
-    pub from: SkyTime,
-    #[serde(rename = "until_us", with = "micros")]
-    pub until: SkyTime,
-    /// When there is capacity for all of its sessions again, if ever, in seconds of the sky's schedule.
-    pub room_s: Option<f64>,
-    /// The sessions that compete for the scarce resource.
-    pub sessions: Vec<u32>,
-    /// Those of `sessions` that open during the overload.
-    pub new_sessions: Vec<u32>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Resource {
-    Links,
-    Processors,
-}
-
-impl Overload {
-    pub fn applies_to(&self, session: u32) -> bool {
-        self.load.is_none_or(|load| load > 1.0) && self.sessions.contains(&session)
-    }
-
-    /// Whether `from..=until` overlaps the time in which this overload can cause a refusal.
-    pub fn touches(&self, from: SkyTime, until: SkyTime) -> bool {
-        self.from <= until && from <= self.until.saturating_add(DETECTION)
-    }
-}
-
-impl fmt::Display for Overload {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let of = match self.of {
-            Resource::Links => "links",
-            Resource::Processors => "processors",
-        };
-        let (load, from, until) = (self.load.unwrap_or(f64::INFINITY), self.from, self.until);
-        write!(
-            f,
-            "{of} at a load of {load:.2} from {:.0} to {:.0} s",
-            from.as_secs_f64(),
-            until.as_secs_f64()
-        )
-    }
-}
+use crate::{Distribution, Limits};
 
 /// A time for which a refused session is excused. Times are seconds of the sky's schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -215,28 +162,4 @@ impl Containment {
         let later = self.overloads.range(overload..).map(|(_, it)| it).filter(|it| it.from <= until);
         later.map(|it| it.room_s).try_fold(0.0, |latest: f64, room| Some(latest.max(room?)))
     }
-}
-
-/// New sessions are refused first: no running session may be refused while a session that opened under overload is
-/// served.
-pub(crate) fn judge_admission(number: usize, overload: &Overload, sessions: &[SessionFindings]) -> Check {
-    let (new, running): (Vec<_>, Vec<_>) =
-        sessions.iter().partition(|it| overload.new_sessions.contains(&it.session));
-    let refusals = |session: &SessionFindings| {
-        session.excuses.iter().filter(|it| it.overload == number).map(|it| it.refused_s).collect::<Vec<_>>()
-    };
-    for new in new {
-        let Some(served_s) = new.first_served_s else { continue };
-        // Once the new session has itself been refused, it takes no capacity from the others.
-        let gave_way_s = refusals(new).into_iter().find(|&at| at > served_s).unwrap_or(f64::INFINITY);
-        let suffers =
-            |it: &&&SessionFindings| refusals(it).iter().any(|at| (served_s..gave_way_s).contains(at));
-        if let Some(running) = running.iter().find(suffers) {
-            return Err(format!(
-                "session {} opened under overload and was being served when session {} was refused",
-                new.session, running.session
-            ));
-        }
-    }
-    Ok(())
 }

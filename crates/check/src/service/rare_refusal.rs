@@ -8,13 +8,12 @@ use statite_protocol::{ClientId, SiteId};
 use statite_sky::{Sky, SkyTime};
 
 use crate::faults::{Faults, Hit};
+use crate::overload::DETECTION;
 use crate::violation::{Check, require};
 use crate::{Limits, Severity};
 
 /// Coverage is sampled at this interval.
 const STEP: Duration = Duration::from_millis(20);
-/// A client may take this long to report a gap in coverage.
-pub(crate) const DETECTION: Duration = Duration::from_secs(2);
 
 /// A period in which one client was refused.
 pub(crate) struct Episode {

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, BaseMetadata, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Input, Job, JobReport, Machine,
-    Order, Origin, Runner, SessionId, Trap, Usage,
+    App, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Input, Job, JobReport, Machine, Order, Origin,
+    Runner, SessionId, Trap, Usage,
 };
 
-use super::{HostEvent, Process};
+use super::Process;
 use crate::costs::zeros;
-use crate::world::Outside;
+use crate::event::HostEvent;
+use crate::event::Snapshot;
+use crate::outside::Outside;
 
 /// What any job takes, however few turns it has.
 const LEAST_JOB: Duration = Duration::from_micros(5);
@@ -36,13 +38,6 @@ impl App for Counter {
     fn digest_slice(&self, _: u64) -> u64 {
         self.0
     }
-}
-
-/// All that is in a base.
-#[derive(Clone, Default)]
-pub(crate) struct Snapshot {
-    pub base_metadata: BaseMetadata,
-    pub turns: u64,
 }
 
 pub(super) struct LiveCopy {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use statite_protocol::{Entry, Index, Position, SessionId, Write};
 
-use super::copy::Snapshot;
+use crate::event::Snapshot;
 
 #[derive(Default)]
 pub(super) struct Disk {

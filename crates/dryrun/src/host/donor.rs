@@ -16,20 +16,12 @@ use statite_transfer::donating::{
     Message, PIECE, Packed, Shipments, Stripe, ToDonor, TransferId, Transport, Want, Worker,
 };
 
-use super::copy::{LiveCopy, Snapshot};
-use super::{HostEvent, Process};
+use super::Process;
+use super::copy::LiveCopy;
 use crate::costs::{BULK_OVERHEAD, HEADERS, zeros};
-use crate::network::StreamId;
-use crate::world::{Event, Outside};
-
-/// What a transfer's bytes would have said. It exists while the receiver waits.
-#[derive(Default)]
-pub(crate) struct Payload {
-    /// For a delta sync, the turns that the receiver has run.
-    pub receiver_turns: Option<u64>,
-    /// What the donor cut, and how many bytes that takes.
-    pub cut: Option<(Snapshot, u64)>,
-}
+use crate::event::Event;
+use crate::event::{HostEvent, StreamId};
+use crate::outside::Outside;
 
 pub(super) struct Donor {
     shipments: Shipments<Packer>,

@@ -7,10 +7,10 @@ use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
 use statite_transfer::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
 
 use super::Process;
-use super::copy::{LiveCopy, Snapshot};
-use super::donor::{Payload, send};
-use crate::host::HostEvent;
-use crate::world::Outside;
+use super::copy::LiveCopy;
+use super::donor::send;
+use crate::event::{HostEvent, Payload, Snapshot};
+use crate::outside::Outside;
 
 /// Besides its pulses, the donor is told each time that this much more has arrived.
 const CREDIT_STEP: u64 = 2 << 20;

@@ -5,28 +5,26 @@ mod disk;
 mod donor;
 mod fetch;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
-use statite_protocol::{Action, Call, CopyId, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
+use statite_protocol::{Action, Call, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
 use statite_sim::Alarm;
 use statite_sky::{HostId, ProcessId, Situation};
-use statite_transfer::donating::{Message, Stripe, TransferId};
+use statite_transfer::donating::TransferId;
 
-use self::copy::{LiveCopy, Snapshot};
+use self::copy::LiveCopy;
 use self::disk::Disk;
 use self::donor::Donor;
-pub(crate) use self::donor::Payload;
 use self::fetch::Incoming;
 use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
-use crate::network::StreamId;
-use crate::world::{Event, Outside};
+use crate::event::Event;
+use crate::event::HostEvent;
+use crate::event::StreamId;
+use crate::outside::Outside;
 
 /// As on a real host, sessions share this many streams to each peer.
 const LANES: u8 = 16;
@@ -34,32 +32,6 @@ const LANES: u8 = 16;
 const ROUND: Duration = Duration::from_millis(1);
 /// A message with more entries than this is catching up, and leaves in one burst.
 const STEADY_ENTRIES: usize = 2;
-
-pub(crate) enum HostEvent {
-    Wake,
-    Input(Input),
-
-    Built {
-        session: SessionId,
-        copy: CopyId,
-        from: Option<Box<Snapshot>>,
-    },
-    Saved {
-        session: SessionId,
-        transfer: statite_protocol::TransferId,
-        base: Option<Box<Snapshot>>,
-    },
-    /// The rest are the transfer manager's.
-    Transfer(HostId, Message),
-    Piece {
-        id: TransferId,
-        bytes: u64,
-    },
-    Stripe(Stripe, Bytes),
-    Pulse(TransferId),
-    Cut(Rc<Cell<bool>>),
-    Tend,
-}
 
 pub(crate) struct Process {
     id: ProcessId,

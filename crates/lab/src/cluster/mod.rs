@@ -26,8 +26,8 @@ use statite_protocol::{HostId, SiteId};
 use statite_sky::{ProcessId, Sky};
 
 pub(crate) use self::forwarder::Forwarder;
+pub(crate) use self::process::HostProcess;
 use self::process::Launch;
-pub(crate) use self::process::{HostProcess, Watcher};
 use self::scratch::Scratch;
 pub use self::usage::Usage;
 use crate::clock::Clock;

@@ -21,17 +21,9 @@ use statite_sky::ProcessId;
 
 use super::scratch::HostDisk;
 use super::usage::{self, Usage};
-use crate::fault_injector::wire::{self, Conditions, Order, Report, Setup, Trap};
+use crate::fault_injector::wire::{self, Conditions, Order, Report, Setup};
 use crate::fleet::Secret;
-
-/// Receives the reports of every host process, on the thread that watches that process.
-pub(crate) trait Watcher: Send + Sync {
-    fn report(&self, host: ProcessId, report: Report);
-    /// The process ended, and no fault killed it.
-    fn crashed(&self, host: ProcessId, how: String);
-    /// The traps that a new process starts with.
-    fn traps(&self) -> Vec<Trap>;
-}
+use crate::host_reports::Watcher;
 
 pub(crate) struct Launch {
     pub program: PathBuf,

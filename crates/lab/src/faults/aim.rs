@@ -6,42 +6,17 @@ use std::time::Duration;
 use crossbeam_channel::bounded;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, Notice, SessionId};
-use statite_sky::{CellId, ProcessId, SiteId};
+use statite_sky::{CellId, ProcessId};
 
 use super::Director;
 use crate::fault_injector::wire::{Order, Trap, TrapId};
 use crate::host_reports::Sprung;
+use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{Cells, Fault, Phase, Role, Target};
 
 /// How often a target that does not exist yet is looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Aim {
-    /// The session whose roles were meant.
-    pub session: Option<SessionId>,
-    pub source: Option<ProcessId>,
-    pub victim: Victim,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Victim {
-    Hosts(BTreeSet<ProcessId>),
-    /// The first client of the session with this number.
-    Client(usize),
-    Forwarder(SiteId, CellId),
-    Sink,
-}
-
-impl Victim {
-    /// The hosts that these processes belong to.
-    pub fn hosts(&self) -> Vec<HostId> {
-        let Self::Hosts(processes) = self else { return Vec::new() };
-        processes.iter().map(|process| process.host).collect::<BTreeSet<_>>().into_iter().collect()
-    }
-}
 
 /// Keeps the host that entered the phase blocked until this is dropped.
 pub(super) struct Hold<'a> {

@@ -7,7 +7,7 @@ use statite_check::Severity;
 use statite_protocol::HostId;
 use statite_sky::{CellId, SiteId};
 
-use super::aim::Victim;
+use crate::resolved_fault::Victim;
 use crate::roles::Roles;
 use crate::scenario::{DiskAfterKill, Kind, Peers};
 

@@ -20,12 +20,14 @@ use serde::{Deserialize, Serialize};
 use statite_protocol::HostId;
 use statite_sky::{CellId, SkyTime};
 
-use self::aim::{Aim, Hold, Victim};
+use self::aim::Hold;
 use self::excuse::Exposure;
 use self::plan::{Firing, Plan};
 use self::strike::Outcome;
 use crate::clock::Latch;
 use crate::feed::Event;
+use crate::resolved_fault::Strike;
+use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{DiskAfterKill, Fault, Kind};
 use crate::world::{Session, World};
 
@@ -70,30 +72,6 @@ impl FaultRecord {
             moved: None,
             failure: None,
         }
-    }
-}
-
-/// A fault whose target has been resolved. Each machine of a fleet applies the part that concerns its own processes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Strike {
-    number: usize,
-    fault: Fault,
-    aim: Aim,
-    seed: u64,
-}
-
-impl Strike {
-    /// The remainder of the fault, for a machine that learns of it `elapsed` late. `None` if it is over.
-    pub fn rest_after(&self, elapsed: Duration) -> Option<Self> {
-        let mut rest = self.clone();
-        if let Some(lasts) = &mut rest.fault.lasts {
-            *lasts = lasts.checked_sub(elapsed)?;
-        }
-        // An older disk has to be copied while the host runs, and this machine's hosts were down.
-        if let Kind::Kill { disk: disk @ DiskAfterKill::Older } = &mut rest.fault.kind {
-            *disk = DiskAfterKill::Kept;
-        }
-        Some(rest)
     }
 }
 

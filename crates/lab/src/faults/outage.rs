@@ -7,10 +7,10 @@ use std::time::Duration;
 use statite_check::Severity;
 use statite_sky::SkyTime;
 
-use super::aim::Victim;
 use super::excuse::Exposure;
 use super::{Director, FaultRecord, WATCH_EVERY};
 use crate::feed::Event;
+use crate::resolved_fault::Victim;
 use crate::scenario::{DiskAfterKill, Kind};
 
 /// After this much silence, the crews are recorded, before the outage can change them.

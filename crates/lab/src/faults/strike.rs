@@ -10,12 +10,12 @@ use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
 use statite_protocol::HostId;
 
 use super::Director;
-use super::aim::{Aim, Victim};
 use crate::cluster::{Forwarder, HostProcess};
 use crate::fault_injector::wire::Order;
-use crate::load::Presence;
+use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{Direction, DiskAfterKill, Kind, Peers, millis};
 use crate::sink::Cut;
+use crate::world::Presence;
 
 /// How long a fault injector gets to simulate a power cut before its process is killed. A frozen process never
 /// responds.

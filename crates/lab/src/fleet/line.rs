@@ -1,5 +1,6 @@
 //! A [secure](super::secure) connection between the first machine's lab and another's: one line of JSON for each message.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::net::TcpStream;
 use std::thread;
@@ -12,9 +13,9 @@ use statite_protocol::{MemberId, Notice, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
 use super::secure::{self, Reader, Secret, Side, Writer};
-use super::{Layout, Milestone, Missed};
+use super::{Layout, Milestone};
 use crate::clock::Clock;
-use crate::faults::Strike;
+use crate::resolved_fault::Strike;
 
 const LONGEST_LINE: u64 = 4 << 20;
 /// The most messages queued for one machine. Only a machine that is cut off falls this far behind; it then misses
@@ -129,4 +130,14 @@ fn write(writer: &mut Writer, message: &Message) -> io::Result<()> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');
     writer.send(&line)
+}
+
+/// What a lab that rejoins has missed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Missed {
+    pub(super) passed: BTreeMap<Milestone, SkyTime>,
+    /// The remainder of each active fault.
+    pub strikes: Vec<Strike>,
+    /// What the machine's hosts had used when it was last heard.
+    pub cpu_s: f64,
 }

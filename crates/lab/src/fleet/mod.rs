@@ -27,18 +27,18 @@ use statite_protocol::{MemberId, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
 pub(crate) use self::layout::{Layout, Outlook};
+pub(crate) use self::line::Missed;
 use self::line::{Inbox, Line, Message, Outbox};
 pub(crate) use self::meeting::Meeting;
 pub use self::meeting::Place;
-pub(crate) use self::rejoin::Missed;
 pub use self::secure::Secret;
 use crate::clock::Clock;
-use crate::cluster::Watcher;
 use crate::error::{Doing, Error};
 use crate::fault_injector::wire::{Report, Trap};
-use crate::faults::Strike;
 use crate::host_reports::HostReports;
-use crate::load::Period;
+use crate::host_reports::Watcher;
+use crate::period::Period;
+use crate::resolved_fault::Strike;
 
 const MOST_STRIKES_WAITING: usize = 1024;
 /// Longer than any machine allows itself for reaching a milestone.

@@ -2,33 +2,22 @@
 //!
 //! The first machine tells it what it missed. Its hosts restart from whatever its disk has kept.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use statite_sky::SkyTime;
 
 use super::callers::{Caller, Callers};
 use super::line::Message;
+use super::line::Missed;
 use super::meeting::DISAGREES;
 use super::{Fleet, LOOK_EVERY, Milestone};
-use crate::faults::Strike;
+use crate::resolved_fault::Strike;
 
 /// A lab that is alive reports every second. After this long without a report, the ground machines have also detected
 /// the outage, and the link emulators have forgotten the old lab's clock.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
-
-/// What a lab that rejoins has missed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Missed {
-    pub(super) passed: BTreeMap<Milestone, SkyTime>,
-    /// The remainder of each active fault.
-    pub strikes: Vec<Strike>,
-    /// What the machine's hosts had used when it was last heard.
-    pub cpu_s: f64,
-}
 
 /// On the first machine: accepts labs that rejoin, until the fleet is dropped.
 pub(super) fn take_calls(fleet: &Weak<Fleet>, callers: &Callers) {

@@ -1,62 +1,29 @@
 //! Checking each session's record as it grows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, BufWriter};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use statite_check::record::Writer;
-use statite_check::{Distribution, Event, Findings, Promise, SessionCheck, Subject, Violation};
-use statite_protocol::HostId;
+use statite_check::{Event, Findings, Promise, SessionCheck, Subject, Violation};
 use statite_reference::Reference;
 use statite_sky::SkyTime;
 
-use super::oracle::{NeverMoved, app_settings};
+use super::oracle::NeverMoved;
 use crate::error::{Doing, Error};
+use crate::scenario::app_settings;
 use crate::world::{Session, World};
 use crate::{cores, feed};
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 /// Checker threads run at low priority, because hosts and load threads are sensitive to delay and checking is not.
 const NICENESS: i32 = 15;
-
-/// How a session is doing, for other threads to read.
-#[derive(Default)]
-pub(crate) struct Gauges {
-    /// Every client has had its first output.
-    pub welcomed: AtomicBool,
-    /// The reference run has started.
-    pub checking: AtomicBool,
-    /// The final state has been compared, or a difference found.
-    pub settled: AtomicBool,
-    /// `settled` is true, and the clients' last input has been served.
-    pub audited: AtomicBool,
-    /// Every client has been told that the session is closed.
-    pub closed: AtomicBool,
-    /// The clients have gone.
-    pub ended: AtomicBool,
-    /// The library has told a client that its buffer is full.
-    pub pushed_back: AtomicBool,
-    /// Hosts declined it as overloaded before the load began, and it was created again.
-    pub declined_at_first: AtomicBool,
-    pub progress: Mutex<Progress>,
-}
-
-#[derive(Default)]
-pub(crate) struct Progress {
-    pub offered: u64,
-    pub served: u64,
-    pub source: Option<HostId>,
-    /// Since they were last taken.
-    pub latencies: Distribution,
-    /// By minute of the sky's schedule, the microseconds that the reference run took for an input.
-    pub compute_us: BTreeMap<u32, f64>,
-}
 
 /// A session's checker, shared between its own thread and the thread on the disk's core. `None` before it starts and
 /// after it ends.

@@ -11,10 +11,10 @@ use statite_protocol::ClientId;
 use statite_reference::FINAL_INPUT;
 use statite_sky::SkyTime;
 
-use super::Presence;
 use super::client::{Client, Notes};
 use crate::error::Error;
 use crate::scenario::millis;
+use crate::world::Presence;
 use crate::world::{Session, World};
 
 /// How often to check whether the load has started or ended, or a client fault has begun.

@@ -6,31 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use statite_check::{Comparison, Oracle};
 use statite_protocol::{ClientId, Seq};
-use statite_reference::{Reference, Settings, Verified};
+use statite_reference::{Reference, Verified};
 
-use crate::scenario::Load;
 use crate::sink;
-
-pub(crate) fn app_settings(load: &Load, seed: u64) -> Settings {
-    Settings {
-        seed,
-        input_rate: load.input_rate(),
-        state_mib: load.state_mib,
-        growth_rate: load.growth_mib_per_s,
-        incompressible: load.incompressible,
-        ring_mib: load.ring_mib,
-        writes: load.writes,
-        hot_mib: load.hot_mib,
-        hot_share: load.hot_share,
-        compute_us: load.compute_us,
-        clock_rate: load.clock_rate,
-        random_rate: load.random_rate,
-        probe_rate: load.probe_rate,
-        effect_rate: load.effect_rate,
-        overlay_rate: load.overlay_rate,
-        overlay_bytes: load.overlay_bytes,
-    }
-}
 
 pub(super) struct NeverMoved<'a> {
     pub reference: Reference,

@@ -9,7 +9,7 @@ use statite_emulator as emulator;
 use statite_sky::{HostId, SkyTime};
 
 use super::millis;
-use super::validate::Mistake;
+use super::mistake::Mistake;
 
 /// What links do to packets, beyond the delay and capacity that the sky gives them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use statite_reference::Settings;
 use statite_sky::{SiteId, Sky};
 
 use super::Scenario;
@@ -65,7 +66,7 @@ pub struct Load {
 
 impl Default for Load {
     fn default() -> Self {
-        let app = statite_reference::Settings::default();
+        let app = Settings::default();
         Self {
             video_rate: 500.0,
             video_bytes: 1200,
@@ -248,4 +249,25 @@ fn next_of_mix<'a>(
     let name = mix.keys().filter(|name| owed[name] >= 0.5).max_by(|a, b| owed[a].total_cmp(&owed[b]))?;
     *owed.entry(name).or_default() -= 1.0;
     Some(name)
+}
+
+pub(crate) fn app_settings(load: &Load, seed: u64) -> Settings {
+    Settings {
+        seed,
+        input_rate: load.input_rate(),
+        state_mib: load.state_mib,
+        growth_rate: load.growth_mib_per_s,
+        incompressible: load.incompressible,
+        ring_mib: load.ring_mib,
+        writes: load.writes,
+        hot_mib: load.hot_mib,
+        hot_share: load.hot_share,
+        compute_us: load.compute_us,
+        clock_rate: load.clock_rate,
+        random_rate: load.random_rate,
+        probe_rate: load.probe_rate,
+        effect_rate: load.effect_rate,
+        overlay_rate: load.overlay_rate,
+        overlay_bytes: load.overlay_bytes,
+    }
 }

@@ -10,7 +10,7 @@ use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
 use super::Scenario;
-use super::validate::Mistake;
+use super::mistake::Mistake;
 
 /// A scenario's text, and the name by which errors and reports call it.
 #[derive(Clone, Debug)]

@@ -8,6 +8,7 @@ use statite_emulator::MAX_PROCESSES;
 use statite_protocol::MAX_PAYLOAD;
 use statite_sky::{HostId, Sky};
 
+use super::mistake::Mistake;
 use super::{
     Cells, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario,
     SessionPlan, Target, Uneven,
@@ -19,25 +20,7 @@ const MILLIS: RangeInclusive<f64> = 0.0..=60_000.0;
 /// Time allowed for a session's last inputs, its final digest and the close itself.
 const CLOSING: Duration = Duration::from_secs(5);
 
-/// A wrong value, and the path of its key.
-#[derive(Debug, thiserror::Error)]
-#[error("`{key}`: {problem}")]
-pub(crate) struct Mistake {
-    pub key: String,
-    pub problem: String,
-}
-
 type Checked = Result<(), Mistake>;
-
-impl Mistake {
-    pub fn new(key: impl Into<String>, problem: impl Into<String>) -> Self {
-        Self { key: key.into(), problem: problem.into() }
-    }
-
-    fn under(self, table: impl Display) -> Self {
-        Self { key: format!("{table}.{}", self.key), ..self }
-    }
-}
 
 fn require(holds: bool, key: &str, problem: impl Into<String>) -> Checked {
     if holds { Ok(()) } else { Err(Mistake::new(key, problem)) }

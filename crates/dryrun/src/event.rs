@@ -1,0 +1,84 @@
+//! Everything that can be put on the agenda.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use statite_protocol::wire::HostMessage;
+use statite_protocol::{BaseMetadata, CopyId, Input, SessionId};
+use statite_sky::{HostId, ProcessId};
+use statite_transfer::donating::{Message, Stripe, TransferId};
+
+use crate::setup::Change;
+
+pub(crate) enum Event {
+    /// With a `life`, it is only for the process that was started as that one.
+    Host {
+        to: ProcessId,
+        life: Option<u64>,
+        event: HostEvent,
+    },
+    Reply {
+        session: usize,
+        from: HostId,
+        message: HostMessage,
+    },
+    Open(usize),
+    Close(usize),
+    Offer(usize),
+    WakeClient(usize),
+    Retry(StreamId),
+    Change(Change),
+    Look,
+}
+
+pub(crate) enum HostEvent {
+    Wake,
+    Input(Input),
+
+    Built {
+        session: SessionId,
+        copy: CopyId,
+        from: Option<Box<Snapshot>>,
+    },
+    Saved {
+        session: SessionId,
+        transfer: statite_protocol::TransferId,
+        base: Option<Box<Snapshot>>,
+    },
+    /// The rest are the transfer manager's.
+    Transfer(HostId, Message),
+    Piece {
+        id: TransferId,
+        bytes: u64,
+    },
+    Stripe(Stripe, Bytes),
+    Pulse(TransferId),
+    Cut(Rc<Cell<bool>>),
+    Tend,
+}
+
+/// All that is in a base.
+#[derive(Clone, Default)]
+pub(crate) struct Snapshot {
+    pub base_metadata: BaseMetadata,
+    pub turns: u64,
+}
+
+/// What a transfer's bytes would have said. It exists while the receiver waits.
+#[derive(Default)]
+pub(crate) struct Payload {
+    /// For a delta sync, the turns that the receiver has run.
+    pub receiver_turns: Option<u64>,
+    /// What the donor cut, and how many bytes that takes.
+    pub cut: Option<(Snapshot, u64)>,
+}
+
+/// Messages on one stream arrive in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct StreamId {
+    pub from: ProcessId,
+    pub to: HostId,
+    /// `None` for the transfer manager's.
+    pub lane: Option<u8>,
+}

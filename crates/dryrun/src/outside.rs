@@ -1,0 +1,52 @@
+//! The environment that processes and clients act on.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use statite_protocol::{Position, SessionId, Time};
+use statite_sim::Agenda;
+use statite_sky::{HostId, SiteId};
+use statite_transfer::donating::TransferId;
+
+use crate::event::Event;
+use crate::event::Payload;
+use crate::network::Network;
+use crate::setup::Setup;
+use crate::watch::Watch;
+
+/// All that is outside any one process or client.
+pub(crate) struct Outside<'a> {
+    pub setup: &'a Setup,
+    pub agenda: Agenda<Event>,
+    pub network: Network<'a>,
+    pub watch: Watch<'a>,
+    pub random: fastrand::Rng,
+    /// Each session's place in the setup's list.
+    pub numbers: BTreeMap<SessionId, usize>,
+    /// By session, what its entries hold. Those that the protocol sees are zeros, as long as real ones would be.
+    pub recordings: Vec<BTreeMap<Position, Bytes>>,
+    pub payloads: BTreeMap<TransferId, Payload>,
+    /// By site, the hosts in range and the light time to each.
+    pub overhead: Vec<Vec<(HostId, Duration)>>,
+    /// The transfer manager counts in instants. Only their differences matter.
+    pub origin: Instant,
+}
+
+impl Outside<'_> {
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn time(&self) -> Time {
+        Time::at(self.now())
+    }
+
+    pub fn instant(&self) -> Instant {
+        self.origin + self.now()
+    }
+
+    pub fn ground_delay(&self, site: SiteId, host: HostId) -> Option<Duration> {
+        self.overhead[site.0 as usize].iter().find(|&&(other, _)| other == host).map(|&(_, delay)| delay)
+    }
+}

@@ -1,0 +1,49 @@
+//! Each link's use, second by second.
+
+use std::collections::BTreeMap;
+
+use crate::lane_bytes::Bytes;
+use crate::link::Link;
+use crate::{LinkId, LinkRecord};
+
+/// A second is recorded if it used one part in this many of the link.
+const BUSY: u64 = 20;
+
+/// One link's use over time.
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub at_last_period: u64,
+    at_last_second: Bytes,
+    busiest: (u32, Bytes),
+    busy_seconds: BTreeMap<u32, Bytes>,
+}
+
+pub(crate) type Watches = BTreeMap<LinkId, Watch>;
+
+impl Watch {
+    pub fn close_second(&mut self, second: u32, link: &Link) {
+        let carried = link.carried();
+        let bytes = carried - std::mem::replace(&mut self.at_last_second, carried);
+        if bytes.total() > self.busiest.1.total() {
+            self.busiest = (second, bytes);
+        }
+        if bytes.total() * BUSY >= link.bytes_per_second {
+            self.busy_seconds.insert(second, bytes);
+        }
+    }
+
+    pub fn record(&self, link: &Link, second: u32) -> LinkRecord {
+        let carried = link.carried();
+        let mut busy_seconds = self.busy_seconds.clone();
+        let unfinished = (second, carried - self.at_last_second);
+        let (second, bytes) = std::cmp::max_by_key(self.busiest, unfinished, |(_, bytes)| bytes.total());
+        busy_seconds.insert(second, bytes);
+        LinkRecord {
+            link: link.id,
+            bytes_per_second: link.bytes_per_second,
+            carried,
+            longest_wait_ms: link.longest_wait() as f64 / 1e6,
+            busy_seconds,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! When the load starts and ends.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use statite_sky::SkyTime;
+
+/// When load is offered. The start is fixed once every session answers; the end can be brought forward.
+pub(crate) struct Period {
+    start: OnceLock<SkyTime>,
+    end_us: AtomicU64,
+    /// The run was stopped, and should not wait long for anything.
+    hurried: AtomicBool,
+}
+
+impl Period {
+    /// Enough for a whole crew to be recovered from its disks, and a backlog worked off.
+    const TIMEOUT: Duration = Duration::from_secs(45);
+    const HURRIED_TIMEOUT: Duration = Duration::from_secs(3);
+
+    pub fn new() -> Self {
+        Self { start: OnceLock::new(), end_us: AtomicU64::new(u64::MAX), hurried: AtomicBool::new(false) }
+    }
+
+    pub fn begin(&self, start: SkyTime, duration: Duration) {
+        self.end_us.fetch_min((start + duration).as_micros() as u64, Relaxed);
+        let _ = self.start.set(start);
+    }
+
+    pub fn stop(&self, now: SkyTime) {
+        self.end_us.fetch_min(now.as_micros() as u64, Relaxed);
+        self.hurried.store(true, Relaxed);
+    }
+
+    pub fn start(&self) -> Option<SkyTime> {
+        self.start.get().copied()
+    }
+
+    pub fn end(&self) -> SkyTime {
+        Duration::from_micros(self.end_us.load(Relaxed))
+    }
+
+    pub fn was_stopped(&self) -> bool {
+        self.hurried.load(Relaxed)
+    }
+
+    /// Whether it is time to stop waiting for answers.
+    pub fn is_past_hope(&self, now: SkyTime) -> bool {
+        let timeout = if self.was_stopped() { Self::HURRIED_TIMEOUT } else { Self::TIMEOUT };
+        (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout
+    }
+}
