@@ -61,7 +61,8 @@ struct Suite {
     timeout_s: u32,
 }
 
-/// These are quick to run unoptimised, and so to build. Only their survivors go on to the stories.
+/// Unit tests run first, because they are quick to build and run unoptimised. Only mutants that survive them are tested
+/// by the stories.
 const UNIT_TESTS: Suite = Suite {
     arguments: &["--lib", "--config=profile.dev.package.statite-protocol.opt-level=0"],
     timeout_s: 60,
@@ -108,7 +109,10 @@ pub fn run(Options { mut files, jobs, only, again }: Options) -> Result<()> {
     let trees = copy_and_build(&scratch, jobs)?;
     let mut results = test(&trees, &UNIT_TESTS, &files, &patterns)?;
     if !results.missed.is_empty() {
-        println!("{} mutants survived the unit tests, and now meet the stories", results.missed.len());
+        println!(
+            "{} mutants survived the unit tests, and will be tested by the stories",
+            results.missed.len()
+        );
         let stories = test(&trees, &STORIES, &files, &exactly(&results.missed))?;
         results.caught.extend(results.missed.extract_if(.., |name| !stories.missed.contains(name)));
     }
@@ -139,7 +143,7 @@ fn copy_and_build(scratch: &Path, jobs: usize) -> Result<Vec<PathBuf>> {
     Ok(trees)
 }
 
-/// Shares out the mutants in `files` whose names match one of `patterns`, or all if there are none.
+/// Tests the mutants in `files` that match one of `patterns` (all, if it is empty), divided among the trees.
 fn test(trees: &[PathBuf], suite: &Suite, files: &[String], patterns: &[String]) -> Result<Results> {
     let start = |(shard, tree): (usize, &PathBuf)| {
         Command::new("sh")

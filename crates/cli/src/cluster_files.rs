@@ -1,4 +1,4 @@
-//! The files that describe a cluster and let one in, and what commands look up in them.
+//! Reads a cluster's configuration, key and credential files.
 
 use std::path::Path;
 
@@ -57,7 +57,7 @@ pub fn choose_site(sky: &Sky, name: Option<&str>) -> Result<(SiteId, SiteName)> 
     })
 }
 
-/// What to call the things that answer an operator.
+/// The word for the cluster's processes in messages: "hosts", unless each host has several.
 pub fn hosts_or_processes(cluster: &Cluster) -> &'static str {
     if cluster.file.book.cells() == 1 { "hosts" } else { "processes" }
 }

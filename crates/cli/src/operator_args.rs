@@ -1,4 +1,4 @@
-//! What every operator's command takes: a cluster, a credential and a form of output.
+//! The arguments of every operator command: a cluster, a credential and an output format.
 
 use std::path::{Path, PathBuf};
 
@@ -36,7 +36,7 @@ impl OperatorArgs {
         &self.cluster
     }
 
-    /// Says something before acting. With `--json` it is left to the result.
+    /// Prints a message before acting. With `--json` it prints nothing, and the result has the information.
     pub fn say(&self, text: &str) {
         if !self.json {
             output::print(text);

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use tabwriter::TabWriter;
 
-/// Prints a line, and says whether anybody is still reading.
+/// Prints a line. Returns false if the pipe is closed, as by `head`.
 pub fn print(text: &str) -> bool {
     writeln!(io::stdout(), "{}", text.trim_end()).is_ok()
 }
@@ -18,7 +18,7 @@ pub fn align(text: &str) -> String {
     aligned.and_then(|bytes| String::from_utf8(bytes).ok()).unwrap_or_else(|| text.to_owned())
 }
 
-/// Text that an app or a peer chose must not be able to drive the terminal.
+/// Escapes control characters, so that text from an app or a peer cannot control the terminal.
 pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }

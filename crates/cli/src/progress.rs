@@ -25,7 +25,7 @@ pub enum Detail {
     Incidents,
     /// Every handover too.
     Handovers,
-    /// Incidents alone, with no stages and no figures: the lab has no end to make progress towards.
+    /// Only incidents, without stages or figures, for a lab that runs until it is stopped.
     Standing,
 }
 

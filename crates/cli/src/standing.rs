@@ -1,4 +1,4 @@
-//! A lab that stands until it is stopped, with gateways through which other programs reach its hosts.
+//! A lab that runs until it is stopped, with gateways through which other programs reach its hosts.
 
 use std::fs;
 use std::path::Path;
@@ -64,7 +64,7 @@ impl<'a> Standing<'a> {
     pub fn run(self) -> Result<ExitCode> {
         let report = progress::run(self.lab, Detail::Standing);
         for file in [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE] {
-            // They open nothing any more, so one that stays behind does no harm.
+            // The cluster is gone, so a file that cannot be removed does no harm.
             let _ = fs::remove_file(self.directory.join(file));
         }
         let report = report?;
@@ -80,7 +80,7 @@ fn is_safe(report: &Report) -> bool {
 const MARK_FILE: &str = ".gitignore";
 const MARK: &str = "# Made by statite for an emulated cluster, whose keys are here.\n*\n";
 
-/// A real cluster's key cannot be made again, so only a directory that we marked is ever overwritten.
+/// A real cluster's key cannot be recreated, so files are overwritten only in a directory that we marked.
 fn ensure_ours(directory: &Path) -> Result<()> {
     let is_marked = fs::read_to_string(directory.join(MARK_FILE)).is_ok_and(|text| text == MARK);
     let files = [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE, MARK_FILE].map(|file| directory.join(file));

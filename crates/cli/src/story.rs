@@ -50,7 +50,7 @@ pub fn json(handover: &Handover) -> Value {
         "candidates": handover.candidates.iter().map(candidate).collect::<Value>(),
         "passed_over": handover.passed_over.iter().map(passed_over).collect::<Value>(),
         "delta_syncs": delta_syncs,
-        // Its old name, for scripts that read it.
+        // The old name of `delta_syncs`, for scripts that read it.
         "leaps": delta_syncs,
         "phases_ms": {
             "seeding": seeding.map(millis), "catch_up": catch_up.map(millis), "standing_by": standing_by.map(millis),

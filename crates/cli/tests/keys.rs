@@ -32,7 +32,7 @@ fn a_cluster_of_real_satellites_sees_them_when_they_really_pass() {
         "{output:?}"
     );
 
-    // The cluster file goes to other machines by itself.
+    // The cluster file must work on other machines, without the catalogue.
     fs::remove_file(directory.path().join("real.tle")).unwrap();
     let Cluster { file, sky, .. } = Cluster::load(&directory.path().join("cluster.toml")).unwrap();
     let is_in_range = |unix_s| {

@@ -49,7 +49,7 @@ fn the_bare_path_is_measured_before_the_load_and_under_it() {
     assert_eq!(whole["bare_path_ms"]["p95"].as_f64(), Some(before.min(under)));
 }
 
-/// Kills everything that a lab has started, before any of it can tidy up.
+/// Kills everything that a lab has started, before any of it can clean up.
 fn cut_power(machine: Machine) {
     let lab = machine.0.id().to_string();
     let signal = |signal, pids: &str| {

@@ -21,7 +21,7 @@ fn sizing(line: &str) -> Value {
     read(&out.path().join("sizing.json"))
 }
 
-/// `line` must say what the run in `docs/results/{name}` was told.
+/// `line` must have the same arguments as the run in `docs/results/{name}`.
 fn assert_within_a_quarter(name: &str, line: &str) {
     let report = read(&repository().join("docs/results").join(name).join("report.json"));
     let planned = &sizing(line)["run"];

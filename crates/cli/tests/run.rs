@@ -1,4 +1,4 @@
-//! `statite run` on real processes. These assert safety and tidiness, never speed.
+//! `statite run` on real processes. These assert safety and clean-up, never speed.
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -1,4 +1,4 @@
-//! Holds a dry run against a real run of the same scenario, link by link.
+//! Compares a dry run with a real run of the same scenario, link by link.
 
 use std::collections::BTreeMap;
 use std::path::Path;

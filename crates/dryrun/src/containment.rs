@@ -11,7 +11,7 @@ use crate::setup::Setup;
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Containment {
     pub overloads: Vec<OverloadReport>,
-    /// What would fail a real run. Latency is left to that.
+    /// The reasons for which a real run would fail. Latency is not judged here.
     pub misses: Vec<String>,
 }
 

@@ -11,21 +11,22 @@ use statite_sky::{Engine, HostId, Sky};
 const MIB: f64 = (1 << 20) as f64;
 const PAGE: f64 = 4096.0;
 
-/// One input here stands for all the real ones of this long. It must stay well under the lag at which a copy is hot.
+/// One modelled input stands for all the real inputs in this much time. It must stay well under the largest lag at
+/// which a copy counts as hot.
 pub(crate) const STEP: Duration = Duration::from_millis(20);
 /// The step is shorter if an input would be larger than this, since the protocol takes none over 64 KiB.
 const LARGEST_INPUT: f64 = 60_000.0;
 
 pub(crate) const SYNC: Duration = Duration::from_micros(500);
 pub(crate) const TRIAL: Duration = Duration::from_millis(2);
-/// IP, UDP and QUIC, for a message that travels alone.
+/// The bytes of IP, UDP and QUIC headers for a message that travels alone.
 pub(crate) const HEADERS: u64 = 60;
-/// The same for full packets, over their payload.
+/// The size of a full packet divided by its payload.
 pub(crate) const BULK_OVERHEAD: f64 = 1.045;
 /// The bytes per second at which a state is cut, saved or loaded.
 const COPY_RATE: f64 = 1e9;
 
-/// What a trial takes under this engine, over its time under Cranelift.
+/// The time of a speed trial under this engine, divided by its time under Cranelift.
 pub(crate) fn trial_slowness(engine: Engine) -> f64 {
     match engine {
         Engine::Cranelift => 1.0,
@@ -70,7 +71,7 @@ impl Costs {
         self.load.state_bytes()
     }
 
-    /// How many times its first size the state is after so many turns. A base grows with it.
+    /// The state's size after `turns` turns, divided by its first size. A base grows in proportion.
     pub fn growth(&self, turns: u64) -> f64 {
         self.growth_after(self.step.mul_f64(turns as f64))
     }

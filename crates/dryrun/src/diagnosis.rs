@@ -48,7 +48,7 @@ impl World<'_> {
             .any(|voters| 2 * voters.iter().filter(|voter| is_gone(voter.host())).count() > voters.len())
     }
 
-    /// What stands between a session and its service at this instant.
+    /// Why the session cannot be served at this instant.
     fn cause(&self, number: usize) -> Cause {
         let (setup, now, id) = (self.outside.setup, self.outside.now(), self.terminals[number].session);
         let session = &setup.sessions[number];

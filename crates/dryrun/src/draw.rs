@@ -51,7 +51,7 @@ pub fn draw(seed: u64) -> Result<Setup, Error> {
     let heaviest = draw_sessions(random, &shape, &mut scenario);
     scenario.sky = draw_sky(random, &shape, heaviest);
 
-    // Early enough that the load from then on says something.
+    // Early enough that the load after the loss is still meaningful.
     let lost_at = Duration::from_secs_f64((BEFORE_S + between(random, 0.05, 0.5) * available_s).round());
     match draw_loss(random, &shape, lost_at - scenario.warm_up) {
         Some(Loss::Link(host)) => {

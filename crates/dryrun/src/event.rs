@@ -12,7 +12,7 @@ use statite_transfer::donating::{Message, Stripe, TransferId};
 use crate::setup::Change;
 
 pub(crate) enum Event {
-    /// With a `life`, it is only for the process that was started as that one.
+    /// With a `life`, it is dropped if the process has been restarted since.
     Host {
         to: ProcessId,
         life: Option<u64>,
@@ -58,14 +58,14 @@ pub(crate) enum HostEvent {
     Tend,
 }
 
-/// All that is in a base.
+/// The contents of a base.
 #[derive(Clone, Default)]
 pub(crate) struct Snapshot {
     pub base_metadata: BaseMetadata,
     pub turns: u64,
 }
 
-/// What a transfer's bytes would have said. It exists while the receiver waits.
+/// The contents of a transfer, which are not really sent. It exists while the receiver waits.
 #[derive(Default)]
 pub(crate) struct Payload {
     /// For a delta sync, the turns that the receiver has run.

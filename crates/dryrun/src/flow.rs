@@ -1,4 +1,4 @@
-//! The greatest flow through a small graph, by shortest augmenting paths.
+//! Maximum flow through a small graph, by shortest augmenting paths (Edmonds-Karp).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,7 +28,7 @@ impl<N: Copy + Ord> Graph<N> {
         flow
     }
 
-    /// After the greatest flow, the nodes that the source reaches are those before its narrowest cut.
+    /// After a maximum flow, the nodes that the source still reaches are its side of the minimum cut.
     pub fn reaches(&self, from: N, to: N) -> bool {
         self.path(from, to).is_some()
     }

@@ -1,5 +1,5 @@
-//! How much a setup asks of its links: the least time in which the logs and one copy of everything could cross to hosts
-//! able to run them, over the time available. It follows from the setup alone, whatever hosts go on to do.
+//! The load that a setup puts on its links: the least time in which the logs and one copy of everything could cross to
+//! hosts able to run them, divided by the time available. It follows from the setup alone, whatever hosts go on to do.
 //! `processors` has the same for processor time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,18 +15,18 @@ use crate::flow::Graph;
 use crate::processors;
 use crate::setup::{Change, Session, Setup};
 
-/// The time at which hosts come within reach is found to this.
+/// The precision to which the time that hosts come within reach is found.
 const PRECISION: Duration = Duration::from_millis(250);
 /// A crossing that needs more seconds than this is taken to be impossible.
 const LONGEST_S: f64 = 1e6;
 
-/// That of the hardest pass. It is infinite if the logs alone fill the links, or a session has no capable host.
+/// The load of the hardest pass. It is infinite if the logs alone fill the links, or a session has no capable host.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Load {
     pub planned: f64,
-    /// From the instant of a loss, without what was lost, and as if nothing had crossed yet.
+    /// The load counted from the instant of a loss, without the lost host or link, and as if nothing had crossed yet.
     pub after_loss: Option<f64>,
-    /// At its highest. It is zero unless hosts have only so many cores.
+    /// The highest load on processors. It is zero unless hosts' cores are limited.
     pub processors: f64,
 }
 
@@ -57,14 +57,14 @@ struct Loss {
     host: Option<HostId>,
 }
 
-/// A session must get from one of these hosts to one of those, by the time that the last of the first sets.
+/// A session must move from a host in `from` to a host in `to`, before the last host in `from` sets.
 struct Crossing<'a> {
     session: &'a Session,
     number: u32,
     from: Vec<HostId>,
     to: Vec<HostId>,
     earliest: SkyTime,
-    /// As it is by then.
+    /// The size of the session's base at `earliest`.
     base_bytes: f64,
 }
 

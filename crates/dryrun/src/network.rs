@@ -15,7 +15,7 @@ use crate::event::StreamId;
 use crate::report::LinkBytes;
 use crate::setup::Setup;
 
-/// How long a route is believed.
+/// How long a route is cached.
 const ROUTE_LIFE: Duration = Duration::from_millis(500);
 /// A stream takes no more messages while this many bytes wait in it.
 const MOST_HELD: u64 = 16 << 20;
@@ -23,7 +23,7 @@ const MOST_HELD: u64 = 16 << 20;
 #[derive(Default)]
 struct Stream {
     last_arrival: Duration,
-    /// What met a full queue. It stands for packets that were dropped, and is tried again each round trip.
+    /// Messages that met a full queue. They stand for dropped packets, and are retried each round trip.
     held: VecDeque<Message>,
     held_bytes: u64,
 }
@@ -36,7 +36,7 @@ struct Message {
 
 struct Route {
     until: Duration,
-    /// The light time and the links, if there is a way.
+    /// The light time and the links, if there is a route.
     way: Option<(Duration, Vec<usize>)>,
 }
 
@@ -121,7 +121,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    /// Follows a survey, which gave the `delay`.
+    /// Call [`survey`](Self::survey) first, which gives the `delay`.
     fn deliver(&mut self, agenda: &mut Agenda<Event>, id: StreamId, message: Message, delay: Duration) {
         let (now, stream) = (agenda.now(), self.streams.entry(id).or_default());
         // A piece of a base is of use only once all of it is there. The inputs in an entry went one by one.
@@ -159,7 +159,7 @@ impl<'a> Network<'a> {
         Some((*light, Duration::from_secs_f64(total), longest * 1e3 > self.setup.scenario.links.queue_ms))
     }
 
-    /// Follows a survey of the same route.
+    /// Call [`survey`](Self::survey) for the same route first.
     fn carry(&mut self, id: StreamId, bytes: u64, now: Duration, spread: Duration) {
         self.sent[usize::from(id.lane.is_none())] += bytes;
         for &number in self.routes[&(id.from.host, id.to)].way.iter().flat_map(|(_, links)| links) {

@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::setup::{Error, Session};
 use crate::world::World;
 
-/// How many crews are weighed for a session.
+/// How many crews are compared for a session.
 const SALTS: u64 = 8;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -59,7 +59,7 @@ impl World<'_> {
         self.outside.agenda.after(ASK_EVERY, Event::Close(number));
     }
 
-    /// `led` is the state that each process leads.
+    /// `led` is the bytes of state for which each process is the source.
     fn create(&mut self, number: usize, led: &mut BTreeMap<ProcessId, u64>) -> Option<()> {
         let (setup, now) = (self.outside.setup, self.outside.now());
         let session = &setup.sessions[number];
@@ -80,8 +80,8 @@ impl World<'_> {
         Some(())
     }
 
-    /// Of the crews that the sky likes, takes the one whose source leads the least state. A host that declines is avoided,
-    /// and the choice is made again for as long as it brings a host whose speed was not known.
+    /// Of the crews that placement proposes, takes the one whose source already serves the least state. The choice is
+    /// repeated if a host declines, which is then avoided, or if it includes a host whose speed was not yet known.
     fn spec(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<SessionSpec> {
         let (sky, now, mut avoid) = (&self.outside.setup.sky, self.outside.now(), Vec::new());
         let (setup, needs, mut busy) =

@@ -15,7 +15,7 @@ use crate::network::Network;
 use crate::setup::Setup;
 use crate::watch::Watch;
 
-/// All that is outside any one process or client.
+/// The state that processes and clients share.
 pub(crate) struct Outside<'a> {
     pub setup: &'a Setup,
     pub agenda: Agenda<Event>,
@@ -24,7 +24,7 @@ pub(crate) struct Outside<'a> {
     pub random: fastrand::Rng,
     /// Each session's place in the setup's list.
     pub numbers: BTreeMap<SessionId, usize>,
-    /// By session, what its entries hold. Those that the protocol sees are zeros, as long as real ones would be.
+    /// By session, the real contents of its log entries. The protocol sees zeros of a realistic length instead.
     pub recordings: Vec<BTreeMap<Position, Bytes>>,
     pub payloads: BTreeMap<TransferId, Payload>,
     /// By site, the hosts in range and the light time to each.

@@ -1,4 +1,4 @@
-//! How much a setup asks of the processors in range: the turns of one copy of every session, over those that the hosts
+//! The load on the processors in range: the turns of one copy of every session, divided by the turns that the hosts
 //! able to run them can take. Standbys and other followers are left out, so no runtime could do with less.
 
 use std::collections::BTreeSet;
@@ -29,7 +29,7 @@ pub(crate) fn highest_load(setup: &Setup) -> f64 {
     periods(setup).into_iter().map(|(from, _)| load_at(setup, from)).fold(0.0, f64::max)
 }
 
-/// Each has the highest load of its periods, and every session that is short of processor time in one of them.
+/// Adjacent overloaded periods merge into one overload, with their highest load and all of their sessions.
 pub(crate) fn overloads(setup: &Setup) -> Vec<Overload> {
     let mut overloads: Vec<Overload> = Vec::new();
     for (mut from, until) in periods(setup) {
@@ -70,7 +70,7 @@ fn has_inputs(setup: &Setup, session: &Session, at: SkyTime) -> bool {
     setup.is_open(session, at) && !session.costs.load.is_quiet(at.saturating_sub(setup.inputs(session).start))
 }
 
-/// By how much the processors would have to grow.
+/// The factor by which processor capacity would have to grow.
 fn load_at(setup: &Setup, at: SkyTime) -> f64 {
     let (mut too_little, mut enough) = (1.0 / HIGHEST, HIGHEST);
     if !short_of_time(setup, at, enough).is_empty() {

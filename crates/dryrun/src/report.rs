@@ -1,4 +1,4 @@
-//! What came of a run.
+//! The results of a dry run.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,7 +10,7 @@ use crate::containment::Containment;
 use crate::load::Load;
 use crate::session_report::{Cause, SessionReport};
 
-/// At a load of L above 1, sessions with this much over L of the state's bytes must never be refused.
+/// At a load L above 1, sessions that hold at least `LEAST_SHARE / L` of the state's bytes must never be refused.
 const LEAST_SHARE: f64 = 0.7;
 const LINKS_SHOWN: usize = 8;
 

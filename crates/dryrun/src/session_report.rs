@@ -13,10 +13,11 @@ pub struct SessionReport {
     /// Each with its second in the sky's schedule.
     pub refusals: Vec<(f64, Cause)>,
     pub reopenings: Vec<f64>,
-    /// When its client had worked off the backlog from each spell of refusals.
+    /// When its client had worked off the backlog from each series of refusals.
     pub catch_ups: Vec<f64>,
     pub longest_refusal_s: f64,
-    /// Of an input for its acknowledgement, until the last was offered. A slow source refuses nobody, and shows here.
+    /// The longest that an input waited for its acknowledgement, until the last was offered. A slow source causes no
+    /// refusal, and shows up here.
     pub longest_wait_s: f64,
     /// It was still refused a minute after the last input.
     pub never_reopened: bool,
@@ -32,16 +33,16 @@ pub struct SessionReport {
     /// How often a host that cannot keep up with it became its source.
     pub handed_to_hopeless: u32,
     pub bases: u32,
-    /// Those whose receiver cannot keep up with it, or was then passed over as too slow.
+    /// The bases whose receiver cannot keep up with the session, or was later passed over as too slow.
     pub bases_to_slow_hosts: u32,
-    /// Of bases that were given up part of the way.
+    /// The bytes of base transfers that were abandoned.
     pub abandoned_bytes: u64,
-    /// Reports keep the key that they have always had.
+    /// The report keeps the old name as its key, for scripts that read it.
     #[serde(rename = "leaps")]
     pub delta_syncs: u32,
 }
 
-/// What stood in a session's way when it was refused.
+/// Why a session was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cause {

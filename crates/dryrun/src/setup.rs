@@ -111,7 +111,7 @@ impl Setup {
         session.costs.busy_share(&self.scenario, &self.sky, host, self.speed(host, now))
     }
 
-    /// What a trial shows. As on a real host, it errs about what a code generator costs the app.
+    /// The result of a speed trial. As on a real host, it misjudges how much an engine slows the real app.
     pub(crate) fn trial(&self, host: HostId, now: SkyTime) -> Speed {
         let engine = self.sky.traits(host).engine;
         let slowness = (trial_slowness(engine) / self.speed(host, now).min(1.0)) as f32;

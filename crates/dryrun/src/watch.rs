@@ -1,4 +1,4 @@
-//! Keeps the figures of a run, and finds out why a session was refused.
+//! Collects the figures of a run.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -10,7 +10,8 @@ use statite_sky::{HostId, Window};
 use crate::session_report::SessionReport;
 use crate::setup::{Change, Setup};
 
-/// More than a real run allows, so a dry run excuses a refused session for no longer than a real one does.
+/// An input that waits no longer than this shows that its client has caught up. A real run is stricter, so a dry run
+/// never excuses a refused session for longer than a real run would.
 const CAUGHT_UP: Duration = Duration::from_millis(60);
 
 pub(crate) struct Watch<'a> {
@@ -28,7 +29,7 @@ pub(crate) struct Watched {
     /// The newest that any member has applied.
     pub crew: Option<Crew>,
     hot: BTreeSet<HostId>,
-    /// The setting of the last source whose successor was looked for.
+    /// When the last source that was checked for a hot successor sets.
     judged: Duration,
     /// Hosts that have had a base, and have not been found too slow since.
     seeded: BTreeSet<HostId>,

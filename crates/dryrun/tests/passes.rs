@@ -82,7 +82,7 @@ fn over_wide_links_nobody_is_refused_and_every_byte_is_counted() {
 fn over_links_that_are_too_thin_the_state_flies_out_of_reach() {
     let report = run(&pass(4.0, [1.0; 3], ""), None).unwrap();
     assert!(report.load.planned > 2.0 && !report.contains_overload(), "{report}");
-    // One is given the links, and the other none of them.
+    // One session gets all of the links, and the other gets none.
     let causes = report.first_causes();
     assert!(causes[&Cause::LateBase] == 1 && causes[&Cause::NoSuccessor] == 1, "{report}");
     for session in &report.sessions {

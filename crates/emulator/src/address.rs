@@ -12,13 +12,13 @@ use statite_sky::ProcessId;
 
 use crate::Error;
 
-/// The block is cut in eight: five parts for hosts' processes, and three for the addresses that
-/// terminals move between.
+/// The block is divided into eighths: five for host processes, and three for terminals, which each have three addresses
+/// to move between.
 const EIGHTH: u16 = 1 << 13;
 const FIRST_TERMINAL: u16 = 5 * EIGHTH;
 pub(crate) const ALIASES: u8 = 3;
 
-/// What a block has room for.
+/// How many host processes and terminals fit in a block.
 pub const MAX_PROCESSES: usize = FIRST_TERMINAL as usize - 2;
 pub(crate) const MAX_TERMINALS: usize = EIGHTH as usize - 2;
 
@@ -119,7 +119,7 @@ fn ip_in(block: u8, endpoint: Endpoint) -> IpAddr {
     Ipv4Addr::new(127, block, high, low).into()
 }
 
-/// The right to use a block. It is a bound socket, so the kernel frees it however the process ends.
+/// A lock on a block of addresses. It is a bound socket, so the kernel releases it however the process ends.
 pub(crate) struct Claim {
     block: u8,
     _socket: UdpSocket,

@@ -30,7 +30,7 @@ impl Clock {
         nanos(self.start.elapsed())
     }
 
-    /// The sky stands still until its epoch.
+    /// Sky time is zero until the epoch.
     pub fn sky_time(&self, at: Nanos) -> SkyTime {
         (self.start + Duration::from_nanos(at)).saturating_duration_since(self.epoch)
     }

@@ -1,8 +1,8 @@
-//! When the packets that terminals have lately been given left their hosts.
+//! The departure times of packets that were recently delivered to terminals.
 //!
-//! The relay cannot read a packet, and a terminal cannot see when one was sent. What joins the two is the
-//! kernel's stamp on the arrival: on loopback it falls within the relay's call to send, and one thread makes
-//! all those calls for a flow. So a packet is the last of its flow that the relay began to send before its stamp.
+//! The relay cannot read a packet's contents, and a terminal cannot see when a packet was sent. The kernel's arrival
+//! timestamp links the two. On loopback it falls within the relay's call to send, and one thread makes all those calls
+//! for a flow. So a received packet is the last of its flow that the relay began to send before that timestamp.
 
 use std::collections::VecDeque;
 use std::time::SystemTime;
@@ -22,7 +22,7 @@ pub(crate) struct Departure {
     pub latest: Nanos,
 }
 
-/// Of one terminal.
+/// One terminal's recent packets: the sender, when the relay delivered it, and its departure.
 #[derive(Default)]
 pub(crate) struct Departures(Mutex<VecDeque<(Endpoint, SystemTime, Option<Departure>)>>);
 

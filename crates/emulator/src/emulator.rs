@@ -125,20 +125,20 @@ impl Emulator {
         self.shared.trunks.iter().for_each(|trunks| trunks.muted.store(false, Relaxed));
     }
 
-    /// How long ago another machine's relay was last heard, if the two have ever heard each other.
-    /// A relay that is running is heard at least ten times a second on a machine with a site's terminals, or with no host.
+    /// How long ago another machine's relay was last heard, if the two have ever heard each other. A ground machine
+    /// (one with a site's terminals, or with no host) hears every running relay at least ten times a second.
     pub fn silence(&self, machine: usize) -> Option<Duration> {
         let heard = self.shared.trunks.as_ref()?.last_heard(machine)?;
         Some(Duration::from_nanos(self.shared.clock.now().saturating_sub(heard)))
     }
 
-    /// By machine, since this was last called.
+    /// The traffic with each machine since this was last called.
     pub fn take_traffic(&self) -> Vec<PeerTraffic> {
         self.shared.trunks.as_ref().map(Trunks::take_traffic).unwrap_or_default()
     }
 
-    /// The earliest and the latest time at which a host can have sent the packet that the kernel stamped
-    /// so at a terminal on this machine. `None` if it is long past, or the host's clock was not yet known.
+    /// The earliest and the latest time at which `host` can have sent the packet that reached a local terminal with
+    /// this kernel timestamp. `None` if the packet is too old, or the offset of the host's clock was not yet known.
     pub fn departure(
         &self,
         host: ProcessId,
@@ -151,7 +151,7 @@ impl Emulator {
         Some((clock.sky_time(earliest), clock.sky_time(latest)))
     }
 
-    /// Of the relay's polling threads. The caller's own may be counted here too.
+    /// The idle times of the relay's polling threads. The caller may register its own threads too.
     pub fn idle_times(&self) -> &IdleTimes {
         &self.shared.idle_times
     }
@@ -172,7 +172,7 @@ impl Emulator {
 
     /// Stops relaying, and returns the whole record.
     pub fn finish(mut self) -> Record {
-        // The kernel's counts go with the sockets.
+        // Read the kernel's drop counts first, because they vanish when the sockets close.
         let overflows = port::overflows(&std::mem::take(&mut self.ports));
         self.stop();
         let mut record = self.record();

@@ -1,7 +1,7 @@
 //! Gateways: addresses that any number of programs may bind at once, each with a port of its own.
 //!
-//! A terminal is one socket. Behind a gateway stands a row of terminals, which it lends out as an address
-//! translator would. When all are lent, a newcomer gets the one that has been silent for longest.
+//! A terminal is one socket. Each gateway has a pool of terminals, which it assigns to source ports as a NAT would.
+//! When all are in use, a new port gets the least recently used one.
 
 use parking_lot::Mutex;
 
@@ -11,14 +11,14 @@ use crate::{Settings, Terminal, TerminalId};
 pub(crate) const WIDTH: usize = 128;
 
 pub(crate) struct Gateways {
-    /// The rows follow the ordinary terminals.
+    /// The number of the first pooled terminal. The pools follow the ordinary terminals.
     first: usize,
-    /// For each gateway, which port has which place in its row, the most recently heard last.
+    /// For each gateway, each port with its index in the pool, least recently used first.
     loans: Vec<Mutex<Vec<(u16, usize)>>>,
 }
 
 impl Gateways {
-    /// Adds the gateways' rows to the settings' terminals.
+    /// Adds the gateways' pools to the settings' terminals.
     pub fn open(settings: &mut Settings) -> Self {
         let (first, machine) = (settings.terminals.len(), settings.this_machine());
         settings
@@ -45,7 +45,7 @@ impl Gateways {
         TerminalId(self.entrance(gateway).0 + place as u32)
     }
 
-    /// The terminal whose address the socket behind this one has bound.
+    /// The terminal whose address this terminal's socket has bound: the gateway's if it is pooled, or else its own.
     pub fn bound_by(&self, terminal: TerminalId) -> TerminalId {
         self.gateway_of(terminal).map_or(terminal, |gateway| self.entrance(gateway))
     }

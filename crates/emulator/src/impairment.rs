@@ -1,5 +1,6 @@
-//! What links do in ordinary life, besides jitter and random loss: bursts of loss, reordering, duplicates, varying
-//! delay, and going down. Whatever depends on time follows from the seed and the link, so all threads and machines agree.
+//! The normal imperfections of links, besides jitter and random loss: bursts of loss, reordering, duplicates, varying
+//! delay, and going down. Whatever depends on time follows from the seed and the link, so all threads and machines
+//! agree.
 
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
@@ -30,8 +31,8 @@ pub struct Impairment {
     pub reorder: Option<(f64, Duration)>,
     /// The chance that a packet arrives again, and how much later at most.
     pub duplicate: Option<(f64, Duration)>,
-    /// From each of these rising times, this much delay is added. The last time is the length of the trace, which
-    /// repeats. Each link begins at a place of its own.
+    /// Pairs of a time and the delay that is added from then on, in order. The last time is the length of the trace,
+    /// which repeats. Each link starts at a different point in it.
     pub trace: Vec<(Duration, Duration)>,
 }
 
@@ -39,7 +40,7 @@ pub struct Impairment {
 #[derive(Clone, Copy, Debug)]
 pub struct Bursts {
     pub every: Duration,
-    /// On average. A burst lasts from none of this to twice as long.
+    /// The mean length of a burst. Lengths range from zero to twice this.
     pub lasts: Duration,
     /// The chance that a packet is lost meanwhile.
     pub loss: f64,

@@ -1,8 +1,8 @@
 //! A UDP relay that imposes a sky on programs that know nothing of it.
 //!
-//! Every host and client has a loopback address of its own (see [`Addresses`]). Their address books
-//! point at the relay's ports, so each packet passes through a relay thread, which learns from the
-//! kernel where it was going and when it was sent. The packet then meets, in this order:
+//! Every host and client has a loopback address of its own (see [`Addresses`]). Their address books point at the
+//! relay's ports, so each packet passes through a relay thread, which learns from the kernel where it was going and
+//! when it was sent. These then apply to the packet, in order:
 //!
 //! 1. the faults in force ([`Rule`]);
 //! 2. the sky: no window or no path, no delivery;

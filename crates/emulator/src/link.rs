@@ -38,7 +38,7 @@ pub(crate) struct Link {
     pub id: LinkId,
     pub bytes_per_second: u64,
     busy_until: AtomicU64,
-    /// The bytes per second that other machines leave to this one.
+    /// This machine's share of the link, in bytes per second.
     share: AtomicU64,
     /// The longest queue that another machine has for this link.
     queue_elsewhere: AtomicU64,
@@ -57,9 +57,9 @@ pub(crate) struct Crossing {
 impl Link {
     /// Admits bytes that reached the link `at`, unless they would wait longer than `queue`.
     ///
-    /// Only the wait that remains `now` is charged. A thread that was descheduled finds the link's
-    /// time moved on by other threads, and that is the relay's lateness, not a queue. For the same
-    /// reason the clock is read after the link.
+    /// Only the wait that remains at `now` is charged. While a thread is descheduled, other threads advance
+    /// `busy_until`. That delay is the relay's lateness and must not count as queueing. For the same reason the clock
+    /// is read after `busy_until`.
     pub fn cross(
         &self,
         lane: Lane,
@@ -93,7 +93,7 @@ impl Link {
         self.longest_wait.load(Relaxed)
     }
 
-    /// Makes room for what other machines say that they send, given as their rates and backlogs.
+    /// Sets this machine's share from the rates and backlogs that other machines report.
     ///
     /// This machine may use whatever they leave, and never less than its max-min fair share, so that
     /// a link which one machine has filled can still be shared by the next.

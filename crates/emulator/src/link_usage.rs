@@ -6,7 +6,7 @@ use crate::lane_bytes::Bytes;
 use crate::link::Link;
 use crate::{LinkId, LinkRecord};
 
-/// A second is recorded if it used one part in this many of the link.
+/// A second is recorded if at least 1/`BUSY` of the link's capacity was used.
 const BUSY: u64 = 20;
 
 /// One link's use over time.

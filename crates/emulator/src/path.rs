@@ -11,7 +11,7 @@ pub(crate) enum Medium {
     Ground,
     /// The same links, to or from a forwarder.
     Forwarded,
-    /// The lab's own, outside the sky.
+    /// The lab's direct link to every host, which ignores the sky.
     Wire,
 }
 

@@ -10,13 +10,13 @@ use crate::path::{Medium, Path};
 use crate::shared::Shared;
 use crate::{LinkId, Party, Quality, TerminalId};
 
-/// How long a ground path is trusted, and so how far a window's edge may be off.
+/// How long a ground path is cached. A window's edge may be off by this much.
 const GROUND_LIFE: Nanos = 5 * MILLISECOND;
 
 /// Laser paths change slowly, and come from a table that all threads share.
 const LASER_LIFE: Nanos = 50 * MILLISECOND;
 
-/// One thread's recent answers from the sky.
+/// One thread's cache of paths.
 #[derive(Default)]
 pub(crate) struct Paths(FxHashMap<(Party, Party), Answer>);
 

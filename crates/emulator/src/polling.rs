@@ -1,4 +1,4 @@
-//! How long threads that never sleep have had nothing to do. Their processor time cannot tell.
+//! The idle time of polling threads. Their processor time does not show it, because they never sleep.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
-/// The kernel cuts this down to what an ordinary user may have (`net.core.rmem_max`).
+/// The requested socket buffer size. The kernel caps it at `net.core.rmem_max`.
 const BUFFER_WISH: usize = 64 << 20;
 const LARGEST_DATAGRAM: usize = 1 << 16;
 
@@ -36,7 +36,7 @@ impl Port {
         for _ in 0..count {
             let socket = roomy_socket()?;
             prepare(&socket);
-            // The first binds without sharing, or it might join the group of another run.
+            // The first socket binds without `SO_REUSEPORT`, or it might join another run's group.
             socket.set_reuse_port(!group.is_empty())?;
             socket.bind(&address.into())?;
             socket.set_reuse_port(true)?;

@@ -24,11 +24,12 @@ pub struct Drops {
     pub too_big: u64,
     /// From or to nobody in the run.
     pub stray: u64,
-    /// Not emulation: the relay's sockets or memory were full, or the way to another machine, or a send failed.
+    /// The emulator itself was overloaded: its sockets, its memory or the trunk to another machine were full, or a send
+    /// failed.
     pub overload: u64,
 }
 
-/// How long after it was due each train was sent, as counts by microseconds to two digits.
+/// A histogram of how late trains were sent: counts by microseconds, to two significant digits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lateness(BTreeMap<u64, u64>);
 
@@ -73,7 +74,7 @@ pub struct Record {
     pub between_hosts: Vec<Bytes>,
     /// By second of the sky's schedule, what went up from and down to the sites.
     pub ground: Vec<Bytes>,
-    /// How much of all that was forwarders'.
+    /// How many of the `ground` bytes were forwarders'.
     #[serde(default)]
     pub forwarded_bytes: u64,
     /// By second of the sky's schedule, the worst lateness of a live packet in microseconds.

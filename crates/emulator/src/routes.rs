@@ -62,7 +62,8 @@ impl Routes {
                 let route = self.search(from, to, self.clock.now());
                 self.known.lock().entry((from, to)).and_modify(|known| known.route = route);
             }
-            // Where searches are slow, routes follow orbits and change slowly too: spend a fifth of a core.
+            // A sky with slow searches has real orbits, whose routes change slowly. So limit refreshing to a fifth of a
+            // core.
             rest = (4 * (self.clock.now() - began)).clamp(REST, SECOND);
         }
     }

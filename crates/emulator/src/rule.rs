@@ -14,8 +14,8 @@ use crate::clock::{Nanos, nanos};
 
 /// Harm done to the packets that some parties send to others.
 ///
-/// In a fleet a rule acts on whatever enters or leaves the machine where it was imposed, so it is
-/// enough to impose it where its victim lives. Imposing it everywhere does no harm twice.
+/// In a fleet a rule acts on whatever enters or leaves the machine where it was imposed, so it is enough to impose it
+/// where its victim lives. Imposing it everywhere does not harm a packet twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub from: Parties,
@@ -136,8 +136,8 @@ impl Rules {
         self.in_force.load().iter().any(|it| it.rule.covers(from, to))
     }
 
-    /// `judged` says that the sender's relay had rules for this packet too. Only a cut is then
-    /// applied here, since it is the only harm that is the same when done twice.
+    /// `judged` says that the sender's relay has already applied rules to this packet. Only a cut is then applied here,
+    /// since only a cut is idempotent.
     pub fn fate(&self, from: Party, to: Party, judged: bool, random: &mut impl Rng) -> Fate {
         let mut fate = Fate::default();
         for it in self.in_force.load().iter().filter(|it| it.rule.covers(from, to)) {

@@ -10,7 +10,7 @@ use crate::link_usage::Watches;
 use crate::shared::Shared;
 use crate::trunk::{Load, PERIOD, Trunks};
 
-/// A link's other users hear of a load in every period if it is one part in this many of the link.
+/// A load of at least 1/`NOTICEABLE` of a link is reported to the link's other users in every period.
 const NOTICEABLE: u64 = 500;
 
 pub(crate) fn run(shared: &Shared) {
@@ -36,7 +36,7 @@ pub(crate) fn run(shared: &Shared) {
     }
 }
 
-/// Of the links in use, each with whether it is noticeable.
+/// This machine's load on each link in use, and whether it is [`NOTICEABLE`].
 fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clock) -> Vec<(Load, bool)> {
     let load = |link: &Arc<Link>| {
         let carried = link.carried().total();

@@ -19,7 +19,7 @@ pub struct Settings {
     pub cells: u16,
     /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`].
     pub terminals: Vec<Terminal>,
-    /// The terminals whose bytes the record also counts apart.
+    /// The terminals whose bytes the record also counts separately.
     pub forwarders: Vec<TerminalId>,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
     /// [`Emulator::gateway`](crate::Emulator::gateway). Only a relay with no fleet can have any.
@@ -52,7 +52,7 @@ pub struct Quality {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terminal {
-    /// `None` is the lab's own wire: it reaches every host at once, and only faults affect it.
+    /// `None` is the lab's direct link: it reaches every host without delay, and only faults affect it.
     pub site: Option<SiteId>,
     /// Its index in [`Fleet::machines`]; zero without a fleet.
     pub machine: usize,
@@ -70,7 +70,8 @@ pub struct Fleet {
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards its delay.
     pub linger: Duration,
-    /// What the real network carries to one other machine without a queue. Bulk is held to what live packets leave.
+    /// What the real network carries to one other machine without a queue. Bulk traffic is limited to what live packets
+    /// do not use.
     pub pair_bytes_per_second: u64,
     /// The same on every machine, and secret. A datagram that was not sealed with it is dropped as a stray.
     pub key: [u8; 32],

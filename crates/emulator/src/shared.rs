@@ -39,7 +39,7 @@ pub(crate) struct Shared {
     pub gateways: Gateways,
 }
 
-/// The relay stands before each terminal as an address translator would.
+/// The relay's NAT entry for one terminal.
 #[derive(Default)]
 pub(crate) struct Whereabouts {
     /// The port it last sent from, or zero.

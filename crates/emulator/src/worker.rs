@@ -26,13 +26,13 @@ use crate::tally::Tally;
 use crate::train::{HEADERS, Train};
 use crate::trunk::Consignment;
 
-/// With this little to wait, a thread sleeps without watching its sockets. A new packet is stamped
-/// by the kernel and has milliseconds of light time ahead, so it loses nothing by lying there, and
-/// its sender is spared the cost of waking us.
+/// If the next step is due within this time, a thread sleeps without watching its sockets. A new packet loses nothing
+/// by waiting, since the kernel timestamps it and it has milliseconds of light time ahead. Its sender is spared the
+/// cost of waking the thread.
 const NAP: Nanos = 250 * MICROSECOND;
 /// The shortest sleep. Deliveries closer together than this share one wake-up.
 const SHORTEST_NAP: Nanos = 30 * MICROSECOND;
-/// How often a thread publishes its tally and looks whether it should stop.
+/// How often a thread publishes its tally and checks whether it should stop.
 const CHORES: Nanos = 50 * MILLISECOND;
 /// The most that one thread keeps in flight: 0.8 s of a 2.5 Gbit/s link.
 const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
@@ -68,9 +68,10 @@ pub(crate) struct Worker {
     paths: Paths,
     schedule: Schedule<Step>,
     bytes_in_flight: usize,
-    /// When the last packet was sent, so that noise in timestamps cannot swap two.
+    /// The send time of the last packet read. Send times are kept monotonic, so that noise in timestamps cannot reorder
+    /// packets.
     last_sent: Nanos,
-    /// When each flow's last packet is due, so that jitter cannot.
+    /// When each flow's last packet is due, so that jitter cannot reorder a flow.
     last_due: FxHashMap<(Endpoint, Endpoint), Nanos>,
     random: SmallRng,
     tally: Tally,
@@ -137,7 +138,7 @@ impl Worker {
             span => {
                 let ports = [&self.local, self.trunk.as_ref().unwrap_or(&self.local)];
                 let mut watched = ports.map(|port| PollFd::new(port.as_fd(), PollFlags::POLLIN));
-                // The kernel lets a poll overrun by a thousandth, so a nap covers the last stretch.
+                // The kernel lets a poll overrun by a thousandth, so end a long poll early and sleep for the rest.
                 let span = if span > 20 * NAP { span - NAP } else { span };
                 _ = ppoll(&mut watched, Some(Duration::from_nanos(span).into()), None);
             }
@@ -251,7 +252,7 @@ impl Worker {
         }
     }
 
-    /// Sends a train that has entered its last queue on its flight.
+    /// Adds light time and jitter to a train that has entered its last queue, and dispatches it.
     fn set_out(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
         self.tally.carried(&path, train.wire_bytes());
         let Shared { settings, clock, .. } = &*self.shared;

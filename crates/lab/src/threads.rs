@@ -1,4 +1,4 @@
-//! What the lab's own threads use, so that a run shows what the lab cost and how near to full it was.
+//! What the lab's own threads use, so that a run shows what the lab cost and how close it came to saturation.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +14,7 @@ const GROUPS: [&str; 6] = ["relay-live", "relay-bulk", "load", "check", "disk-co
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ThreadGroup {
     pub threads: u32,
-    /// Processor time over elapsed time.
+    /// Processor time divided by elapsed time.
     pub cores: f64,
     /// The same without polling that found nothing to do.
     pub busy_cores: f64,
@@ -72,7 +72,8 @@ impl Reading {
         for (thread, now) in &self.threads {
             let before = earlier.threads.get(thread).copied().unwrap_or_default();
             let cores = now.run.saturating_sub(before.run).div_duration_f64(span);
-            // Idle time is elapsed time, so it includes waits for the core. Those fall on work and polling alike.
+            // Idle time is elapsed time, so it includes waits for the core. Those waits affect work and polling
+            // equally.
             let idle = now.idle.saturating_sub(before.idle).div_duration_f64(span).min(1.0);
             let busy_cores = cores * (1.0 - idle);
             groups.add(now.group, ThreadGroup { threads: 1, cores, busy_cores, busiest: busy_cores });

@@ -52,7 +52,7 @@ pub(crate) struct Session {
     pub number: u32,
     home: OnceLock<(SessionId, CellId)>,
     pub plan: SessionPlan,
-    /// Decides its state and its inputs.
+    /// The seed of the session's state and inputs.
     pub seed: u64,
     /// One for each client.
     pub terminals: Vec<TerminalId>,
@@ -81,7 +81,8 @@ impl World {
         Ok(())
     }
 
-    /// The first turns of the sessions before it build their whole states, which can keep hosts busy for a while.
+    /// Retries while hosts decline as overloaded. Earlier sessions build their whole state in their first turn, which
+    /// can keep hosts busy for a while.
     fn create_once_there_is_room(&self, session: &Session) -> Result<(), Error> {
         let give_up = Instant::now() + ROOM_WITHIN;
         loop {

@@ -15,7 +15,7 @@ use statite_sys::thread_time;
 const AGES: [u64; 5] = [0, 5, 15, 25, 32];
 const ROUNDS: usize = 15;
 
-/// The app's memory at each age. Compute changes no more of it than no compute does.
+/// The app's memory at each age. Compute is turned off, because it does not affect which memory changes.
 fn memories(incompressible: f64) -> Vec<Vec<u8>> {
     let settings = Settings { incompressible, compute_us: 0.0, effect_rate: 0.0, ..Settings::default() };
     let bundle = statite_reference::bundle("http://127.0.0.1:1").unwrap();
@@ -57,7 +57,7 @@ fn main() {
     let (mut base, mut unpacked) = (Vec::new(), vec![1; 300 << 20]);
     for incompressible in [0.65, 1.0] {
         let memories = memories(incompressible);
-        // Ages take turns, so that changes in the machine's speed fall on all alike.
+        // Interleave the ages, so that changes in the machine's speed affect all of them equally.
         let mut rounds = AGES.map(|_| Vec::new());
         for (age, memory) in memories.iter().enumerate().cycle().take(ROUNDS * AGES.len()) {
             rounds[age].push((pack_and_unpack(memory, &mut base, &mut unpacked), base.len()));

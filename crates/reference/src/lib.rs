@@ -1,5 +1,5 @@
-//! The outside of the reference app in `apps/maintenance`: its bundle, its [`Settings`], its [`Output`]s,
-//! and the [`Reference`] run against which a session that has moved is compared.
+//! The host-side view of the reference app in `apps/maintenance`: its bundle, its [`Settings`], its [`Output`]s, and
+//! the [`Reference`] run against which a session that has moved is compared.
 
 mod output;
 mod reference;

@@ -29,7 +29,7 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug)]
 pub struct Output<'a> {
     pub kind: Kind,
-    /// The place of its turn in the session's one history, from 1.
+    /// The number of its turn in the session's history, from 1.
     pub turn: u64,
     pub digest: u64,
     /// An overlay's picture, or an answer's body.

@@ -1,4 +1,4 @@
-//! The same module, run once and never moved, on what the clients and the sink saw and nothing else.
+//! The reference run: the same module, never moved, driven only by what the clients and the sink saw.
 //!
 //! Outputs say which turn emitted them, what it handled and what its host calls returned. Merging the
 //! clients' outputs by turn gives the session's history; payloads come from the clients' own inputs.
@@ -15,7 +15,7 @@ use crate::{Kind, Output, Settings};
 
 /// How far one observer may be ahead of another: many minutes of the reference load.
 const MOST_WAITING: usize = 4 << 20;
-/// One turn in this many is timed. It is prime, so as not to keep step with the kinds of input.
+/// One turn in this many is timed. It is prime, so that it does not fall into step with the pattern of inputs.
 const TIMED_EVERY: u64 = 31;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,7 +53,7 @@ pub struct Verified {
     pub unexplained_answers: u64,
 }
 
-/// Two accounts of one sequence, which arrive at their own pace.
+/// The observed and the expected version of one sequence, which arrive independently.
 struct Pair<T> {
     seen: VecDeque<T>,
     expected: VecDeque<T>,
@@ -67,7 +67,7 @@ impl<T> Default for Pair<T> {
 }
 
 impl<T: PartialEq> Pair<T> {
-    /// Drops what both have, or returns the first thing seen that differs.
+    /// Drops the common prefix, or returns the first observed item that differs.
     fn settle(&mut self) -> Result<(), &T> {
         while !self.seen.is_empty() && !self.expected.is_empty() {
             if self.seen[0] != self.expected[0] {
@@ -97,16 +97,16 @@ pub struct Reference {
     turns: u64,
     clients: BTreeMap<ClientId, Observer>,
     effects: Pair<Bytes>,
-    /// Here it is the app that saw, and the sink that says what to expect.
+    /// For answers, `seen` comes from the app and `expected` from the sink.
     answers: Pair<(u16, Bytes)>,
     final_digest: Option<u64>,
-    /// What some inputs' turns took, since they were last asked for.
+    /// The times of sampled input turns since [`take_turn_time`](Self::take_turn_time) was last called.
     turn_times: Vec<Duration>,
     tape: Vec<u8>,
     emitted: Vec<Emission>,
 }
 
-/// The reference run only replays.
+/// Bindings for the reference run, which only replays and so never calls them.
 struct Unbound;
 
 impl Bindings for Unbound {
@@ -160,7 +160,7 @@ impl Reference {
         self.settle_effects()
     }
 
-    /// What an input's turn has taken since the last call. It is the median, so a turn that lost its core does not count.
+    /// The median time of an input's turn since the last call. The median ignores turns that were descheduled.
     pub fn take_turn_time(&mut self) -> Option<Duration> {
         let mut times = std::mem::take(&mut self.turn_times);
         times.sort_unstable();

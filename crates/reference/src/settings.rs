@@ -1,4 +1,4 @@
-//! The app's share of a load, in a scenario's units.
+//! The part of a scenario's load that configures the app.
 
 use bytes::Bytes;
 use maintenance_format::Args;

@@ -32,7 +32,7 @@ struct Story {
 }
 
 impl Story {
-    /// Moves to the next engine every 500 inputs, letting `tamper` at the memory on the way.
+    /// Moves to the next engine every 500 inputs, and lets `tamper` change the memory during each move.
     fn told(settings: &Settings, tamper: impl Fn(&mut [u8])) -> (Self, Wasm) {
         let (mut story, mut wasm, mut rng) =
             (Self::default(), born(Engine::Cranelift), StdRng::seed_from_u64(1));

@@ -29,15 +29,15 @@ impl HonestRefusal {
         let (saved, acknowledged) = (refusal.saved_through, self.acknowledged);
         require!(
             saved <= offered,
-            "a refusal calls inputs saved to {saved}, but only {offered} were offered"
+            "a refusal says inputs up to {saved} are saved, but only {offered} were offered"
         );
         require!(
             saved >= acknowledged || admits_loss(&refusal.reason),
-            "a refusal calls inputs saved to {saved}, though {acknowledged} were acknowledged, and admits no loss"
+            "a refusal says inputs up to {saved} are saved and reports no loss, but {acknowledged} were acknowledged"
         );
         require!(
             !refusal.can_reopen() || earlier.is_none_or(|earlier| earlier.can_reopen()),
-            "a refusal for good was followed by one that promises reopening"
+            "a final refusal was followed by a temporary one"
         );
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Seeding {
                 let spare = sets - hot;
                 require!(
                     spare >= limit,
-                    "host {host} was hot only {spare:.2} s before its source set, not {limit} s"
+                    "host {host} was hot only {spare:.2} s before its source went out of range; at least {limit} s is required"
                 );
             }
         }

@@ -149,7 +149,7 @@ impl Containment {
             );
             require!(
                 overdue <= limits.reopen_after_overload_s,
-                "\"{reason}\" still stood {overdue:.1} s after there was room; the limit is {} s",
+                "\"{reason}\" was still in force {overdue:.1} s after there was enough capacity; the limit is {} s",
                 limits.reopen_after_overload_s
             );
             Ok(())

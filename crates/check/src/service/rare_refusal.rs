@@ -77,7 +77,7 @@ impl Episode {
         let overdue = until.saturating_sub(cause_ended);
         require!(
             overdue.as_secs_f64() <= limits.reopen_s,
-            "\"{reason}\" still stood {overdue:.1?} after its cause ended"
+            "\"{reason}\" was still in force {overdue:.1?} after its cause ended"
         );
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! `statite completions`: teach a shell the commands.
+//! `statite completions`: shell completion scripts.
 
 use std::process::ExitCode;
 

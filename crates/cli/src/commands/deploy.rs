@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Hosts would turn down an app that cannot be moved, so this does first.
+/// Reads a project's bundle and checks that it can be moved. Hosts would reject it otherwise.
 pub fn movable_bundle(project: &Path) -> Result<Bundle> {
     let bundle = Bundle::read_project(project).into_diagnostic()?;
     statite_membrane::check(&bundle).into_diagnostic().wrap_err("this app cannot be moved between hosts")?;

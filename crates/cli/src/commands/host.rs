@@ -1,4 +1,4 @@
-//! `statite host`: be a host, or drain one.
+//! `statite host`: run a host, or drain one.
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -21,7 +21,7 @@ use crate::exit;
 use crate::operator_args::{HostOrProcess, OperatorArgs};
 use crate::output::list;
 
-/// Lines beyond these are dropped, so that a stuck terminal or journal cannot stop the live thread.
+/// Lines beyond these are dropped, so that a stuck terminal or journal cannot block the live thread.
 const BUFFERED_LINES: usize = 4096;
 
 /// Run one host from its configuration file, or drain a running one
@@ -30,7 +30,7 @@ const BUFFERED_LINES: usize = 4096;
     args_conflicts_with_subcommands = true,
     subcommand_negates_reqs = true,
     after_help = "\
-SIGTERM or Ctrl-C hands the host's sessions on before it stops. A second one stops it at once.
+On SIGTERM or Ctrl-C the host hands over its sessions and then stops. A second signal stops it at once.
 SIGHUP makes it read its credential and the cluster file again.
 
 Examples:
@@ -49,7 +49,7 @@ pub struct Args {
     /// What to log: a level, and exceptions by source, as in `info,app=off`
     #[arg(long, env = "STATITE_LOG", default_value = "info", value_name = "FILTER")]
     log: Targets,
-    /// Take the machine's faults from the lab at standard input
+    /// Inject faults as ordered by the lab on standard input
     #[arg(long, hide = true)]
     fault_injector: bool,
     #[command(subcommand)]
@@ -71,7 +71,7 @@ enum Action {
     Schema,
 }
 
-/// Have a host hand its sessions on and decline new ones. It keeps running
+/// Make a host hand over its sessions and decline new ones. It keeps running
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if some session still needs the host when the wait is over.
 

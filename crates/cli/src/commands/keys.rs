@@ -34,7 +34,7 @@ Clients get theirs from `statite token`.")]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
-    /// After how long the credentials expire, or `never`
+    /// The time after which the credentials expire, or `never`
     #[arg(long, global = true, default_value = "365d", value_name = "TIME")]
     expires: Lifetime,
 }
@@ -48,8 +48,8 @@ enum Action {
         /// A host whose cells are on several machines has an address for each, joined by +
         #[arg(long, required = true, value_delimiter = ',', value_name = "IP:PORT,...")]
         hosts: Vec<HostAddresses>,
-        /// How many processes each host has. One without an address of its own takes the two ports after
-        /// those of the one before it [default: as many as any host has addresses]
+        /// How many processes each host has. A process without its own address takes the two ports after the previous
+        /// process's [default: as many as any host has addresses]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
         cells: Option<u16>,
         /// A TOML file with a [sky] table, such as a scenario [default: the hosts take turns over one site, "farm"]
@@ -74,7 +74,7 @@ enum Action {
         #[command(flatten)]
         issue: Issue,
     },
-    /// Give credentials a new expiry, in place. A host takes its own on SIGHUP, without a pause
+    /// Renew credentials in place. A host reloads its credential on SIGHUP, without a pause
     Renew {
         #[arg(required = true, value_name = "CREDENTIAL")]
         files: Vec<PathBuf>,
@@ -94,7 +94,7 @@ struct Issue {
     out: PathBuf,
 }
 
-/// Of one host's processes, from cell 0 on.
+/// The addresses of one host's processes, from cell 0 on.
 #[derive(Clone)]
 struct HostAddresses(Vec<SocketAddr>);
 
@@ -227,7 +227,8 @@ fn taking_turns(hosts: u32) -> SkyConfig {
     if hosts > 3 {
         return SkyConfig { train: Some(Train { hosts, ..Train::default() }), ..farm };
     }
-    // A train needs a fourth host for that, because its windows vary. These are each away for 90 s in 360.
+    // A train needs four hosts to keep two in range, because its windows vary. These three are each away for 90 s in
+    // 360.
     let pass = |host| {
         let set_s = 120.0 * f64::from(host + 1);
         WrittenPass { host, rise_s: set_s - 270.0, set_s, ..WrittenPass::default() }

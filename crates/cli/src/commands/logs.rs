@@ -13,7 +13,7 @@ use crate::operator_args::OperatorArgs;
 use crate::output::{print, printable, timestamp};
 
 const READ_EVERY: Duration = Duration::from_millis(200);
-/// Hosts that do not answer hold a survey up, so it is repeated less often than the reading.
+/// A survey waits for hosts that do not answer, so it is repeated less often than logs are read.
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 /// Print apps' recent log lines, following them from host to host

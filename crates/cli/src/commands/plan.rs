@@ -13,8 +13,8 @@ use crate::scenario_args::ScenarioArgs;
 
 /// Forecast stays, hops, gaps and load, say whether the promises can be met, and size a run
 ///
-/// It follows the advice that hosts follow, with a runtime that never fails. Of faults it takes only drains. It exits
-/// 0 if the sky leaves room for every promise and the run fits its machines, and 1 if not.
+/// It uses the same placement code as hosts, and assumes that nothing fails. It ignores all faults except drains. It
+/// exits 0 if the sky allows every promise to be kept and the run fits its machines, and 1 if not.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite plan scenarios/fleet.toml --out plan

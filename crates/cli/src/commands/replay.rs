@@ -11,13 +11,13 @@ use statite_protocol::Event;
 
 use crate::output::{list, print, printable};
 
-/// Of a payload or a run of random bytes. `--json` gives all of them.
+/// How much of a payload or of random bytes is printed. `--json` prints everything.
 const BYTES_SHOWN: usize = 64;
 
 /// Rerun a saved session on any engine. Shows each turn that failed, and names the first that differs
 #[derive(clap::Args)]
 #[command(
-    after_help = "Nothing is bound during a replay, so it causes no effect. Exits with 1 if a turn differs.
+    after_help = "A replay has no access to clocks or services, so it causes no effects. Exits with 1 if a turn differs.
 
 Examples:
   statite session save turbine-7 --out saved

@@ -18,14 +18,14 @@ Examples:
   statite report --page out/fleet results/*"
 )]
 pub struct Args {
-    /// Each machine's output directory. That of a machine which died may be empty or left out
+    /// Each machine's output directory. The directory of a machine that died may be empty or left out
     #[arg(value_name = "DIR", required_unless_present = "page")]
     directories: Vec<PathBuf>,
     /// The directory for report.html, report.json and handovers.csv
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
-    /// Judge nothing, and only make report.html again from the files of the finished run in this directory.
-    /// The machines' directories, if they are given, add the plots and the hosts' reasons
+    /// Only rebuild report.html from the files of the finished run in this directory, without checking anything. If the
+    /// machines' directories are given, they add the plots and the hosts' reasons for each handover
     #[arg(long, value_name = "DIR", conflicts_with = "out")]
     page: Option<PathBuf>,
 }

@@ -39,11 +39,11 @@ pub struct Args {
     /// them, then merge their results with `statite report`. See docs/fleet.md
     #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "machine")]
     machines: Vec<String>,
-    /// This machine's place in the list, from zero
+    /// This machine's index in the list, from zero
     #[arg(long, value_name = "N", requires = "machines")]
     machine: Option<usize>,
-    /// A file with the secret by which the machines know each other: the same 32 random characters or
-    /// more on all of them. Without it, the secret is taken from STATITE_FLEET_SECRET
+    /// A file with the secret that authenticates the machines to each other: the same 32 random characters or more on
+    /// all of them. Without it, the secret is taken from STATITE_FLEET_SECRET
     #[arg(long, value_name = "FILE", requires = "machines")]
     secret_file: Option<PathBuf>,
 }
@@ -75,7 +75,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     };
     if place.is_some() {
         let lead = scenario.fleet.bare_path_lead.as_secs();
-        eprintln!("Meeting the other machines. A new run then measures their bare path for {lead} s.");
+        eprintln!("Connecting to the other machines. A new run then measures their bare path for {lead} s.");
     }
     let overloads = statite_dryrun::overloads(&scenario).into_diagnostic()?;
     let options = Options { record: args.record, place, overloads, ..Options::new(name, &args.out)? };

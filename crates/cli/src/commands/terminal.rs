@@ -58,7 +58,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     terminal.serve()
 }
 
-/// A terminal learns from hosts only through its headsets' connections, so one that has none must be told.
+/// A terminal learns of a new configuration only over its headsets' connections to hosts, so an idle one must be told
+/// to reload.
 fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
     let mut signals = Signals::new([SIGHUP]).into_diagnostic()?;
     let reload = move || -> Result<u64> {

@@ -23,12 +23,12 @@ Examples:
   statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7 --site north"
 )]
 pub struct Args {
-    /// The session's name, or its id or the start of that
+    /// The session's name, its id, or the start of its id
     session: String,
     /// The client's number. Each headset of a session needs its own
     #[arg(long, default_value_t = 0, value_name = "N")]
     client: u32,
-    /// After how long the token expires, or `never`
+    /// The time after which the token expires, or `never`
     #[arg(long, default_value = "30d", value_name = "TIME")]
     expires: Lifetime,
     /// The session's site [default: the only one, or else the hosts are asked]

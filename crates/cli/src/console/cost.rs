@@ -1,5 +1,5 @@
-//! Cost against handover number. Hosts serve many sessions at once, so cost cannot be put down to
-//! one handover: each point covers the time in which the average session made one, or a few.
+//! Cost against handover number. Hosts serve many sessions at once, so cost cannot be attributed to one handover: each
+//! point covers the time in which the average session made one, or a few.
 
 use serde::Serialize;
 use statite_check::{Handover, Usage};
@@ -7,7 +7,7 @@ use statite_check::{Handover, Usage};
 const MOST_POINTS: usize = 100;
 const MIB: f64 = (1 << 20) as f64;
 
-/// Of all hosts together.
+/// The cost of all hosts together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Cost {
     /// The mean of the handovers' numbers.
@@ -48,7 +48,7 @@ pub fn by_handover(handovers: &[Handover], sessions: usize, usage: &[Vec<Usage>]
     periods.filter(|&(from, _)| from >= first_reading).map(cost).collect()
 }
 
-/// Interpolated, and level beyond the ends.
+/// Interpolates between samples. Outside the series, returns the nearest sample.
 fn reading(series: &[Usage], at: f64, figure: fn(&Usage) -> f64) -> f64 {
     let next = series.partition_point(|it| it.at_s < at);
     match (series[..next].last(), series.get(next)) {

@@ -38,7 +38,7 @@ pub struct ConsoleArgs {
     console: Option<SocketAddr>,
 }
 
-/// A console that has its address and no lab yet, so that a wrong address costs no start-up.
+/// A console that has bound its address. Binding comes before starting the lab, so that a wrong address fails at once.
 pub struct Console {
     listener: TcpListener,
     address: SocketAddr,

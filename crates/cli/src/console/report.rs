@@ -23,7 +23,8 @@ use super::view_builder::ViewBuilder;
 use super::{cost, page};
 
 const MOST_MOMENTS: usize = 1200;
-/// The hosts' account of a handover is long. It is kept for this many of the worst planned ones, and as many others.
+/// The hosts' account of a handover is long, so it is kept only for this many of the worst planned handovers, and as
+/// many unplanned ones.
 const MOST_STORIES: usize = 500;
 
 #[derive(Serialize)]
@@ -36,7 +37,7 @@ struct Finished {
     handovers: Vec<Row>,
 }
 
-/// Of `handovers.csv`.
+/// One row of `handovers.csv`.
 #[derive(Serialize, Deserialize)]
 struct Row {
     at_s: f64,
@@ -52,7 +53,7 @@ struct Row {
     excused: bool,
     pause_ms: Option<f64>,
     switch_ms: Option<f64>,
-    /// As the hosts tell it.
+    /// The handover as the hosts reported it.
     #[serde(skip_deserializing)]
     story: Option<Value>,
 }
@@ -67,7 +68,7 @@ pub fn write_report(out: &Path, machines: &[impl AsRef<Path>]) -> Result<()> {
 }
 
 fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
-    // Not as a `Report`, so that one from an earlier version can be shown.
+    // Read as plain JSON and not as a `Report`, so that a report from an earlier version can be shown.
     let mut report: Value = read_json(&out.join(Report::FILE))?;
     let scenario = report.get_mut("scenario").map(Value::take).unwrap_or_default();
     let scenario: Scenario =
@@ -84,7 +85,7 @@ fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
         seconds,
         costs: cost::by_handover(&findings.handovers, plans.len(), &findings.usage),
         report: Some(report),
-        // The page takes these from `handovers`, which is the checkers' last word.
+        // The page takes these from `handovers` instead, which has the checkers' final results.
         pauses: Vec::new(),
         stories: Vec::new(),
         ..view_builder.view()
@@ -96,7 +97,7 @@ fn if_present<T: Default>(path: &Path, read: fn(&Path) -> Result<T>) -> Result<T
     if path.exists() {
         return read(path);
     }
-    eprintln!("There is no {}, so the page goes without it.", path.display());
+    eprintln!("There is no {}, so the page leaves that part out.", path.display());
     Ok(T::default())
 }
 
@@ -114,7 +115,8 @@ fn read_handovers(path: &Path) -> Result<Vec<Row>> {
     Ok(rows)
 }
 
-/// A handover's story spans machines, and each machine's meter counts only its own.
+/// Replays the machines' events. Handovers are built from all machines' events together, and per-second figures from
+/// each machine's separately.
 fn replay(
     name: &str,
     scenario: &Scenario,
@@ -151,14 +153,15 @@ fn add_stories(handovers: &mut [Row], plans: &[(String, SiteId)], view_builder: 
     }
 }
 
-/// A machine that died leaves part of its events or none, and the verdict does not rest on them.
+/// Skips whatever is missing or cannot be parsed. A machine that died leaves partial events, and the verdict does not
+/// depend on them.
 fn read_events(directory: &Path) -> impl Iterator<Item = Stamped> {
     let file = File::open(directory.join(EVENTS_FILE)).into_iter();
     let lines = file.flat_map(|file| BufReader::new(file).lines().map_while(Result::ok));
     lines.filter_map(|line| serde_json::from_str(&line).ok())
 }
 
-/// Machines take their readings at the same seconds. Traffic adds up, and latency is the worst one's.
+/// Machines take their readings at the same seconds. Traffic adds up, and latency is the worst machine's.
 fn merge(series: Vec<Vec<Moment>>) -> Vec<Moment> {
     let mut by_second = BTreeMap::<i64, Moment>::new();
     let origin_s = series.iter().find_map(|moments| moments.first()).map_or(0.0, |first| first.at_s);

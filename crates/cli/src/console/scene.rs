@@ -1,4 +1,4 @@
-//! Where the satellites are around one site. The page moves them on by itself between two scenes.
+//! Where the satellites are around one site. The page extrapolates their motion between two scenes.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ const STEP: Duration = Duration::from_secs(1);
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Scene {
-    /// Written passes have times and no places.
+    /// A sky of explicit passes has times but no positions.
     Passes {
         site: SiteId,
         passes: Vec<Pass>,

@@ -18,7 +18,8 @@ use super::view::{Live, View};
 use super::view_builder::ViewBuilder;
 
 const DOWN_FOR: Duration = Duration::from_secs(3);
-/// A page of another origin cannot set a header of its own without our consent.
+/// A header that `POST /kill` requires, against CSRF: a page of another origin cannot set a custom header unless we
+/// allow it.
 const INTENT: &str = "Statite-Console";
 const HEADERS: &[(&str, &str)] = &[("Cache-Control", "no-store"), ("X-Frame-Options", "DENY")];
 const MAX_CONNECTIONS: usize = 64;
@@ -27,7 +28,7 @@ pub struct Server {
     on_loopback: bool,
     lab: Handle,
     view_builder: Arc<Mutex<ViewBuilder>>,
-    /// The view builder hears of a kill a moment after it was asked for.
+    /// Kept here because the view builder learns of a kill a moment after the request.
     last_kill: Mutex<Option<Instant>>,
 }
 

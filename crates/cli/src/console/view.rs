@@ -43,7 +43,7 @@ pub struct Heading {
     pub cells: u16,
     pub sites: Vec<String>,
     pub limits: Limits,
-    /// How many sessions have clients whose record is checked. Of any others, only hosts tell.
+    /// How many sessions have clients whose record is checked. Other sessions are known only from host reports.
     pub checked_sessions: usize,
 }
 
@@ -74,7 +74,7 @@ pub struct Fault {
     pub at_s: f64,
     pub what: String,
     pub hosts: Vec<HostId>,
-    /// Until the last client whose source it hit had heard from another host.
+    /// The time until every client whose source the fault hit had heard from another host.
     pub resumed_after_s: Option<f64>,
 }
 
@@ -99,7 +99,7 @@ pub struct Pause {
     pub planned: bool,
 }
 
-/// A handover as the hosts tell it.
+/// A handover as the hosts reported it.
 #[derive(Clone, Serialize)]
 pub struct Story {
     pub at_s: f64,

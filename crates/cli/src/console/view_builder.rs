@@ -179,8 +179,8 @@ impl ViewBuilder {
         self.seconds.back().map(|(_, second)| second.down.clone()).unwrap_or_default()
     }
 
-    /// The source of the most sessions. There is none while the last fault is still felt, since two
-    /// faults at once may rightly cost a refusal.
+    /// The host to kill: the source of the most sessions. `None` until the last fault's aftermath is over, since two
+    /// faults at once are allowed to cause a refusal.
     pub fn victim(&self, now_s: f64) -> Option<HostId> {
         let is_calm = self.faults.back().is_none_or(|fault| now_s - fault.at_s > AFTERMATH.as_secs_f64());
         let sources = || self.sessions.values().filter(|it| !it.ended).filter_map(|it| it.view.source);
@@ -188,7 +188,7 @@ impl ViewBuilder {
         busiest.filter(|_| self.stage == Stage::Running && is_calm && self.down().is_empty())
     }
 
-    /// Every handover that hosts have told of, with what its clients measured.
+    /// Every handover that hosts have reported, with what its clients measured.
     pub fn stories(&self) -> impl DoubleEndedIterator<Item = Story> {
         let pauses: BTreeMap<_, _> =
             self.measured.iter().map(|it| ((it.session, it.term), it.pause_ms)).collect();
@@ -240,7 +240,7 @@ impl Session {
     }
 
     fn follow(&mut self, host: HostId, notice: &Notice) {
-        // No notice names the first crew, but each of its members soon says something.
+        // No notice lists the first crew, so infer it from the hosts that send notices.
         if self.crew_since == Position::default() && !self.view.crew.contains(&host) {
             self.view.crew.push(host);
         }

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 pub const MACHINES: usize = 6;
 
-/// Ends the machine with the test, however that ends.
+/// Kills the machine when the test ends, even by a panic.
 pub struct Machine(pub Child);
 
 impl Drop for Machine {
@@ -70,7 +70,7 @@ pub fn report(out: &Path, machines: impl Iterator<Item = usize>) -> (Option<i32>
     let directories = machines.map(|machine| out.join(machine.to_string()));
     let Output { status, stdout, stderr } =
         statite().arg("report").args(directories).arg("--out").arg(out).output().unwrap();
-    // Some reports are meant to fail. What a test prints itself is shown only if the test does.
+    // Captures the output, because some reports are meant to fail. It is shown only if the test fails.
     println!("{}", String::from_utf8_lossy(&[stderr, stdout].concat()));
     (status.code(), serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap())
 }

@@ -15,7 +15,7 @@ fn no_command_needs_to_be_told_a_sessions_cell() {
     let app = fleet.json("deploy app")["app"].as_str().unwrap().to_owned();
     let create = |name: &str| fleet.json(&format!("session create {name} --app {app}"));
 
-    // A cell that is short of a process is passed over, and a site then stays where it has begun.
+    // A cell that lacks a process is skipped, and the site's later sessions go to the same cell as its first.
     fleet.json("host drain 3.0");
     let created = create("job");
     fleet.json("host drain 3 --undo");

@@ -197,7 +197,7 @@ fn a_version_spreads_from_any_host_to_those_that_are_idle_away_or_wiped() {
     assert_eq!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap(), file);
     load.finish();
 
-    // A host remembers it with nobody to ask, and still answers.
+    // A host remembers the version even when no peer is reachable, and still answers.
     (0..HOSTS).for_each(|host| fleet.kill(host));
     fleet.hosts[idle as usize] = fleet.spawn(idle);
     eventually("it answers", || fleet.output("status").1.contains("1 of 4"));

@@ -21,7 +21,7 @@ pub struct Fleet {
     directory: TempDir,
 }
 
-/// Ends with the test, however that ends.
+/// Killed when the test ends, even by a panic.
 pub struct Process(pub Child);
 
 impl Drop for Process {

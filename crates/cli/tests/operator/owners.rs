@@ -102,7 +102,7 @@ fn a_restore_that_was_cut_short_runs_nothing_and_can_be_repeated_or_finished() {
     let delivered = service.applied(&original);
     service.fail_with(None);
 
-    // Each is founded, and its command gets no further. The first has been named in one tombstone.
+    // Each is created, and its command stops there. One tombstone already names the first.
     let credential = fs::read_to_string(fleet.path("operator.credential")).unwrap().parse().unwrap();
     let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
     let mut operator = Operator::new(&cluster, credential, None).unwrap();

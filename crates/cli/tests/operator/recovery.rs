@@ -21,7 +21,7 @@ fn a_recovery_that_nobody_can_confirm_says_so_and_goes_on_when_the_risk_is_accep
     assert!(said.contains("3 of client 0") && said.ends_with("resume job --accept-loss`"), "{said}");
     fleet.await_state("job", "unconfirmed");
 
-    // Accepting the clients' loss does not waive the service's word.
+    // Accepting the loss of inputs does not skip the check with the service.
     service.fail_with(Some(500));
     fleet.failure(1, "session resume job --accept-loss --wait 1s");
     eventually("it waits for the service", || fleet.await_state("job", "unconfirmed").contains("service"));

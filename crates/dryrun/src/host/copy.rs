@@ -1,5 +1,5 @@
-//! Live copies: the production [`Runner`] around an app that only counts its turns. Each has a core to itself,
-//! unless the scenario gives its host only so many.
+//! Live copies: the production [`Runner`] around an app that only counts its turns. Each has a core to itself, unless
+//! the scenario limits its host's cores.
 
 use std::collections::VecDeque;
 use std::time::Duration;

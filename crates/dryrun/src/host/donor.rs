@@ -170,7 +170,7 @@ impl Transport for Socket<'_, '_> {
     }
 }
 
-/// Once it has its cut, it packs as fast as it is asked to.
+/// Models the packing of a base. Once the snapshot is taken, it produces pieces as fast as they are asked for.
 struct Packer {
     has_cut: Rc<Cell<bool>>,
     state_bytes: u64,

@@ -12,7 +12,7 @@ use super::donor::send;
 use crate::event::{HostEvent, Payload, Snapshot};
 use crate::outside::Outside;
 
-/// Besides its pulses, the donor is told each time that this much more has arrived.
+/// Besides the periodic heartbeats, the donor is told each time that this much more has arrived.
 const CREDIT_STEP: u64 = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq)]

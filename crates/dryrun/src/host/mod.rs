@@ -35,7 +35,7 @@ const STEADY_ENTRIES: usize = 2;
 
 pub(crate) struct Process {
     id: ProcessId,
-    /// Tells this process from one that the host had before it was killed.
+    /// Distinguishes this process from the host's earlier ones, which were killed.
     pub life: u64,
     driver: Driver,
     alarm: Alarm,

@@ -1,8 +1,9 @@
-//! What relays tell each other besides packets, and who is told.
+//! Beacons: the periodic messages by which relays share liveness, clocks and link loads.
 //!
-//! A datagram costs a virtual machine tens of microseconds, so a relay cannot call on hundreds of peers ten
-//! times a second. It calls that often on the ground, which watches for outages, and on the peers that share
-//! a link with it. The others take turns, which keeps their clocks known and tells them which links it uses.
+//! A datagram costs a virtual machine tens of microseconds, so a relay cannot send beacons to hundreds of peers ten
+//! times a second. It sends that often only to ground machines, which detect outages, and to peers that share a link
+//! with it. The other peers get beacons in rotation, which keeps clock offsets known and tells them which links it
+//! uses.
 
 use std::collections::BTreeSet;
 
@@ -12,11 +13,12 @@ use crate::clock::{MILLISECOND, Nanos};
 use crate::{Lane, LinkId};
 
 pub(crate) const PERIOD: Nanos = 100 * MILLISECOND;
-/// A load that has not been repeated for this long has ended.
+/// A reported load expires after this long.
 const LOAD_LIFE: Nanos = 150 * MILLISECOND;
-/// How many peers have their turn in each period.
+/// How many peers of the rotation get a beacon in each period.
 const TURNS: usize = 16;
-/// Calls are spread over the period in so many slots, at both ends, or live packets would queue behind them.
+/// Beacons are spread over this many slots of the period, at both sender and receiver. In one burst they would delay
+/// live packets.
 const SLOTS: usize = 8;
 
 /// One machine's use of one link.
@@ -27,7 +29,7 @@ pub(crate) struct Load {
     pub backlog: Nanos,
 }
 
-/// One datagram to send. That of the bulk lane carries our loads.
+/// One beacon to send. A beacon on the bulk lane carries our loads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Call {
     /// From the start of the period.
@@ -63,7 +65,7 @@ impl Beacons {
         by_link
     }
 
-    /// This period's calls, in order of time, if our load on these links is worth telling.
+    /// This period's beacons, in order of time. `loaded` has the links on which our load is noticeable.
     pub fn calls(&mut self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Call> {
         let machines = self.watchers.len();
         let three_rounds = 3 * PERIOD * machines.div_ceil(TURNS) as Nanos;

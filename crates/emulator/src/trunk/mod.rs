@@ -32,14 +32,14 @@ use crate::port::roomy_socket;
 use crate::train::Train;
 use crate::{Fleet, Lane, LinkId, PeerTraffic, Terminal, TrunkRecord};
 
-/// A longer silence is a machine's outage, and what went missing during it is not counted as loss.
+/// A longer silence is a machine's outage, and what was dropped during it is not counted as loss.
 const OUTAGE: Nanos = SECOND;
 
 /// A train with the time at which it must reach its destination.
 pub(crate) struct Consignment {
     pub train: Train,
     pub due: Nanos,
-    /// False if a rule has made it late, so that it neither waits for its flow nor holds it up.
+    /// False if it has been deliberately delayed, so that it may be reordered within its flow.
     pub in_order: bool,
     /// Whether rules have been applied to it.
     pub judged: bool,
@@ -104,12 +104,13 @@ impl Trunks {
         nanos(self.fleet.linger)
     }
 
-    /// Returns when a train may be shipped, or `None` if the way to that machine is too full for it.
+    /// Reserves bandwidth for a train. Returns when it may be sent, or `None` if the trunk to that machine is too full.
     pub fn book(&self, machine: usize, lane: Lane, train: &Train, now: Nanos) -> Option<Nanos> {
         self.pacers[machine].book(lane, train.bytes.len() as u64, self.fleet.pair_bytes_per_second, now)
     }
 
-    /// Returns the number of a datagram that this opened. The caller must [`flush`](Self::flush) it in time.
+    /// Adds a train to the outgoing datagram. If that starts a new datagram, returns its number, and the caller must
+    /// [`flush`](Self::flush) it in time.
     pub fn ship(&self, machine: usize, lane: Lane, consignment: &Consignment, clock: &Clock) -> Option<u64> {
         let Consignment { ref train, due, in_order, judged } = *consignment;
         let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
@@ -263,7 +264,7 @@ impl Inbound {
     fn observe(&mut self, header: &Header, arrived: Nanos) -> Offset {
         self.received += 1;
         match self.latest.filter(|(_, at)| at + OUTAGE > arrived) {
-            // Counted as lost when a later one overtook it.
+            // This datagram was counted as lost when a later one overtook it.
             Some((latest, _)) if header.number <= latest => self.lost = self.lost.saturating_sub(1),
             recent => {
                 self.lost =

@@ -5,21 +5,21 @@
 //! much as clocks can drift. The peer reports the same for the other direction, which is a lower bound.
 //! Neither depends on how long the latest datagram took, so both hold through a queue or an outage.
 //!
-//! A packet is delivered by the middle of the two, at the instant its sender meant. So the real network's
-//! delay and jitter count towards the emulated delay.
+//! A packet's due time is converted with the midpoint of the two bounds, so it is delivered at the instant that its
+//! sender intended. The real network's delay and jitter therefore count towards the emulated delay.
 
 use crate::clock::Nanos;
 use crate::departures::Departure;
 
-/// Two clocks part by at most one part in this many: 500 ppm, the most that Linux corrects a clock's rate by.
+/// Two clocks drift apart by at most one part in this many: 500 ppm, the most that Linux corrects a clock's rate by.
 const DRIFT: Nanos = 2000;
 
-/// Of our clock less the peer's.
+/// Bounds on our clock minus the peer's.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Offset {
-    /// With the time at which it held.
+    /// The upper bound, and the time at which it held.
     upper: Option<(i64, Nanos)>,
-    /// When the latest datagram was sent.
+    /// The lower bound, as of when the latest datagram was sent.
     lower: Option<i64>,
 }
 
@@ -48,7 +48,7 @@ impl Offset {
         theirs.saturating_add_signed(upper.midpoint(self.lower.unwrap_or(upper)))
     }
 
-    /// Of a packet in the latest datagram.
+    /// Bounds on our clock for the departure of a packet in the latest datagram.
     pub fn departure(&self, theirs: Nanos) -> Option<Departure> {
         let [earliest, latest] =
             [self.lower?, self.upper?.0].map(|bound| theirs.saturating_add_signed(bound));
@@ -61,7 +61,7 @@ mod tests {
     use super::*;
     use crate::clock::{MILLISECOND as MS, SECOND};
 
-    /// Their clock is 5 s ahead of ours, and the way is 1 ms in each direction at best.
+    /// Their clock is 5 s ahead of ours, and the delay is 1 ms in each direction at best.
     const AHEAD: Nanos = 5 * SECOND;
     const REVERSE: Option<i64> = Some((AHEAD + MS) as i64);
 

@@ -1,4 +1,4 @@
-//! Keeping bases from filling the real network between two machines.
+//! Paces bulk traffic so that it does not fill the real network between two machines.
 //!
 //! An emulated link may carry more than a pair of machines can. What they cannot carry would queue in the
 //! network, in front of live packets. So bulk waits here for its turn, and live packets never do.
@@ -11,7 +11,7 @@ use crate::clock::{MILLISECOND, Nanos, SECOND};
 /// Bulk that would wait longer is dropped, so that its sender slows down.
 const LONGEST_WAIT: Nanos = 200 * MILLISECOND;
 
-/// When all that has been booked towards one peer will have gone.
+/// The time at which everything reserved for one peer will have been sent.
 #[derive(Default)]
 pub(super) struct TrunkPacer(AtomicU64);
 

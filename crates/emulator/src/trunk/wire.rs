@@ -9,9 +9,9 @@ use crate::address::Endpoint;
 use crate::clock::Nanos;
 
 const TAG_BYTES: usize = blake3::OUT_LEN;
-/// No header is longer, with the hash.
+/// The largest header, plus the hash.
 pub(super) const HEADER_ROOM: usize = 56 + TAG_BYTES;
-/// No item is longer, leaving out a train's bytes.
+/// The largest item, excluding a train's bytes.
 pub(super) const ITEM_ROOM: usize = 40;
 
 #[derive(Serialize, Deserialize)]

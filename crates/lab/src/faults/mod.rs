@@ -161,8 +161,10 @@ impl<'a> Director<'a> {
     fn fire(&self, Firing { fault, seed, .. }: &Firing) {
         let (number, mut random) = (self.next_number.fetch_add(1, Relaxed), SmallRng::seed_from_u64(*seed));
         let aimed = match self.over.is_raised() {
-            true => Err("the load ended before its time came"),
-            false => self.aim(fault, &mut random).ok_or("its phase or its target never came"),
+            true => Err("the load ended before it was due"),
+            false => {
+                self.aim(fault, &mut random).ok_or("its phase was never reached, or its target never existed")
+            }
         };
         match aimed {
             Ok((aim, hold)) => {

@@ -174,7 +174,7 @@ impl Director<'_> {
                 effective(disks_felt > active.disks_felt, "nothing was written while it lasted")
             }
             (Kind::Drain {}, _) => self.drain(active, false),
-            (kind, _) => effective(!kind.is_for_packets() || harmed > 0, "no packet met it"),
+            (kind, _) => effective(!kind.is_for_packets() || harmed > 0, "no packet was affected"),
         }
     }
 

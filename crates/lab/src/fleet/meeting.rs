@@ -75,7 +75,9 @@ impl Place {
             }
             "it declares outages of machines; give --machines, or `--set fleet.outages=[]`".into()
         } else if ground >= machines {
-            format!("{ground} of {machines} machines would be the ground; lower `fleet.ground_machines`")
+            format!(
+                "{ground} of {machines} machines would be ground machines, leaving none for hosts; lower `fleet.ground_machines`"
+            )
         } else if let Some(machine) = named.find(|machine| !(ground..machines).contains(machine)) {
             format!("an outage names machine {machine}; those with hosts are {ground} to {}", machines - 1)
         } else if scenario.faults.iter().any(|fault| fault.phase.is_some()) {
@@ -152,7 +154,10 @@ impl Meeting {
         while lines.len() < others.len() {
             if Instant::now() > deadline {
                 let missing: Vec<_> = others.filter(|machine| !lines.contains_key(machine)).collect();
-                return Err(Error::failed("gather the fleet", format!("machines {missing:?} never called")));
+                return Err(Error::failed(
+                    "start the fleet",
+                    format!("machines {missing:?} never connected; start the same command on them"),
+                ));
             }
             let Some(Caller { line, machine, agrees }) = callers.next() else { continue };
             if !agrees || !others.contains(&machine) || lines.insert(machine, line).is_some() {

@@ -160,7 +160,7 @@ impl Fleet {
     pub fn wait(&self, time: Duration) -> Result<(), Error> {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| state.stopped.is_none(), time);
-        state.stopped.as_ref().map_or(Ok(()), |why| Err(Error::failed("go on", why)))
+        state.stopped.as_ref().map_or(Ok(()), |why| Err(Error::failed("continue the run", why)))
     }
 
     /// Waits for all machines to reach the milestone. Returns the same time on each: `then` after the last one reached
@@ -170,13 +170,16 @@ impl Fleet {
         let (began, mut state) = (Instant::now(), self.state.lock());
         loop {
             if let Some(why) = &state.stopped {
-                return Err(Error::failed("go on", why));
+                return Err(Error::failed("continue the run", why));
             } else if self.period.was_stopped() && milestone != Milestone::Drained {
                 return Err(Error::Interrupted);
             } else if let Some(&at) = state.passed.get(&milestone) {
                 return Ok(at);
             } else if began.elapsed() > TIMEOUT {
-                return Err(Error::failed("go on", format!("some machine never reached {milestone:?}")));
+                return Err(Error::failed(
+                    "continue the run",
+                    format!("some machine never reached {milestone:?}"),
+                ));
             }
             self.changed.wait_for(&mut state, LOOK_EVERY);
         }

@@ -69,11 +69,11 @@ impl Lifetimes {
                 }
             }
             if lifetime.closes.is_some() && !self.reclaimed.iter().any(|it| it.session == session) {
-                unmet.push(format!("{name} did not close in time to see its memory and disk come back"));
+                unmet.push(format!("{name} closed too late to check that its memory and disk were released"));
             }
         }
         let leaks = self.reclaimed.iter().filter(|it| it.is_too_much());
-        unmet.into_iter().chain(leaks.map(|it| format!("not everything came back: {it}"))).collect()
+        unmet.into_iter().chain(leaks.map(|it| format!("memory or disk was not released: {it}"))).collect()
     }
 }
 

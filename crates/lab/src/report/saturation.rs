@@ -165,8 +165,8 @@ impl Saturated {
 impl Display for Saturation {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for (cause, what, unit) in [
-            (Cause::BusyCores, "machines had their cores full", "%"),
-            (Cause::StolenCores, "machines lost cores to their neighbours", "%"),
+            (Cause::BusyCores, "machines had their cores saturated", "%"),
+            (Cause::StolenCores, "machines lost processor time to the hypervisor", "%"),
             (Cause::Datagrams, "machines had too many datagrams", " a second"),
             (Cause::PairFull, "pairs were full, and bases waited", " Mbit/s"),
             (Cause::PairSlow, "pairs held up live packets", " ms"),

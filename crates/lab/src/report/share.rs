@@ -121,7 +121,7 @@ impl Evidence {
                     if known.machine.zip(fault.machine).is_some_and(|(ours, theirs)| ours != theirs) =>
                 {
                     let problem = format!(
-                        "the ground saw both `{}` and `{}`, where one outage is declared",
+                        "ground machines saw both `{}` and `{}`, where one outage is declared",
                         known.what, fault.what
                     );
                     self.problems.push(problem);

@@ -112,7 +112,7 @@ impl Scenario {
         )?;
         let left = Lifetime::RECLAIMED_WITHIN + CLOSING;
         let problem =
-            format!("leave {left:?} after the last close, in which to see its memory and disk come back");
+            format!("leave {left:?} after the last close, to check that its memory and disk are released");
         require(closes.is_none_or(|at| at + left <= self.duration), "closes", problem)?;
         if let Some(site) = &group.site {
             let sites: Vec<_> = sky.sites().filter_map(|site| sky.site_name(site)).collect();

@@ -1,4 +1,4 @@
-//! What things cost. Every figure here was fitted to runs; `journal/sizing.md` says which.
+//! The cost model. Every figure here was fitted to real runs; `journal/sizing.md` says which.
 
 use statite_protocol::Settings;
 
@@ -8,42 +8,42 @@ pub(super) const MIB: f64 = (1 << 20) as f64;
 
 /// What the log adds to each input: its framing, its host calls and its outcome.
 const LOG_BYTES_PER_INPUT: f64 = 65.0;
-/// The share of a state's compressible part that is left in a base.
+/// The share of a state's compressible part that remains after compression.
 const PACKED: f64 = 0.15;
-/// A turn's processor time over its `compute_us`. A slow host sleeps, which takes none.
+/// A turn's processor time divided by its `compute_us`. A slow host sleeps, which takes none.
 const TURN_TIME: f64 = 1.15;
 
-/// The most that a process spends on waking up, syncing and sending. Its sessions share those.
+/// The most cores that a process spends on waking up, syncing and sending. Its sessions share that cost.
 const ROUND_CORES: f64 = 0.62;
-/// It spends half of that when its copies get this many batches a second.
+/// A process spends half of [`ROUND_CORES`] when its copies together get this many batches a second.
 const HALF_BUSY_BATCHES: f64 = 5.0 * 1000.0;
-/// What each copy spends on an input however many share a round.
+/// The microseconds that each copy spends on an input, which batching does not reduce.
 const COPY_US: f64 = 4.5;
-/// Cutting, packing, sending and storing a base, for each MiB of it.
+/// Core-seconds per MiB for writing, compressing, sending and storing a base.
 pub(super) const BASE_CORE_S_PER_MIB: f64 = 0.011;
 
 pub(super) const IDLE_PROCESS_CORES: f64 = 0.00005;
 pub(super) const IDLE_PROCESS_MIB: f64 = 4.4;
 /// The program itself. A machine holds it once, but a report sums resident sizes and so counts it for each process.
 pub(super) const PROGRAM_MIB: f64 = 13.6;
-/// What a log with entries keeps for freeing itself.
+/// The space that a non-empty log reserves so that it can still be compacted on a full disk.
 pub(super) const LOG_RESERVE_MIB: f64 = 32.0;
-/// A copy's memory over its state.
+/// A copy's memory divided by the size of its state.
 pub(super) const COPY_MEMORY: f64 = 1.1;
 
-/// The lab's time for each input: on the ground besides the reference run, and beside each copy.
+/// The lab's microseconds per input: on a ground machine, excluding the reference run, and in the relay for each copy.
 const GROUND_US: f64 = 17.0;
 const RELAY_US: f64 = 5.0;
 /// What a machine's lab spends on being part of a fleet.
 pub(super) const FLEET_MACHINE_CORES: f64 = 0.3;
-/// What the disks and the network of a fleet's machine take outside our processes, over its hosts' time.
+/// The kernel's time for disks and network outside our processes, as a share of the hosts' time.
 pub(super) const SYSTEM_TIME: f64 = 0.35;
 
 pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
     load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT
 }
 
-/// A log is trimmed at this length, in a process with so many copies. Its files are then kept for the next one.
+/// The length at which a log is trimmed, in a process that holds `copies` copies. The trimmed files are kept for reuse.
 pub(crate) fn longest_log_mib(scenario: &Scenario, load: &Load, copies: usize) -> f64 {
     let tuning = &scenario.hosts.protocol;
     let [least_log_bytes, log_budget_bytes] =
@@ -56,17 +56,17 @@ pub(super) fn base_mib(load: &Load) -> f64 {
     f64::from(load.state_mib) * (load.incompressible + PACKED * (1.0 - load.incompressible))
 }
 
-/// Of one copy, for its turns alone.
+/// The cores that one copy needs for the app's turns alone.
 pub(crate) fn app_cores(load: &Load) -> f64 {
     load.input_rate() * load.compute_us * TURN_TIME / 1e6
 }
 
-/// A client sends whatever is due, but not more often than its library's interval.
+/// Batches per second. A client sends whatever is due, but at most once per batch interval.
 pub(super) fn batch_rate(scenario: &Scenario, load: &Load) -> f64 {
     load.input_rate().min(1e3 / scenario.clients.batch_ms)
 }
 
-/// Of one process, for all but turns, if its copies together get so many inputs and batches a second.
+/// The cores that one process needs for everything but turns, given its copies' total inputs and batches a second.
 pub(super) fn runtime_cores(inputs: f64, batches: f64) -> f64 {
     ROUND_CORES * batches / (batches + HALF_BUSY_BATCHES) + inputs * COPY_US / 1e6
 }
@@ -75,7 +75,7 @@ pub(super) fn relay_cores(rate: f64) -> f64 {
     rate * RELAY_US / 1e6
 }
 
-/// Offering one session's inputs, and checking them against a run that never moves.
+/// The cores needed to offer one session's inputs and check them against the reference run.
 pub(super) fn ground_cores(load: &Load) -> f64 {
     app_cores(load) + load.input_rate() * GROUND_US / 1e6
 }

@@ -6,11 +6,11 @@ use serde::Serialize;
 
 use super::Use;
 
-/// Threads wait for a core well before all are busy.
+/// The share of a machine's cores that is safe to use. Threads wait for a core well before all are busy.
 pub(super) const USABLE_CORES: f64 = 0.7;
-/// Of memory and disks. A forecast is of one likely run, and has no faults in it.
+/// The share of memory and disk that is safe to use. A forecast describes one likely run, without faults.
 const USABLE_SPACE: f64 = 0.85;
-/// Of a pair's network, for logs. Bases get the rest.
+/// The share of a pair's bandwidth that logs may use. Bases get the rest.
 const USABLE_NETWORK: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -25,7 +25,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// The resource of which `used` takes the most, and what part of the usable amount that is.
+    /// The most heavily used resource, and the share of its usable amount that `used` takes.
     pub(super) fn strain(&self, used: &Use) -> (&'static str, f64) {
         let space = |mib: f64, gib: f64| mib / (gib * 1024.0 * USABLE_SPACE);
         let beside_bases = if self.log_disk_gib.is_some() { 0.0 } else { used.log_mib };
@@ -38,7 +38,7 @@ impl Machine {
         .fold(("cores", used.cores() / (self.cores * USABLE_CORES)), |a, b| if b.1 > a.1 { b } else { a })
     }
 
-    /// What is left when threads that never sleep have taken cores for themselves.
+    /// This machine without the cores that polling threads take.
     pub(super) fn less_cores(&self, taken: f64) -> Self {
         Self { cores: self.cores - taken, ..*self }
     }

@@ -27,15 +27,15 @@ use crate::error::Error;
 
 use crate::scenario::Scenario;
 
-/// One event loop is full at about this many.
+/// The most sources in one process. Its event loop saturates at about this many.
 const MOST_SOURCES: f64 = 25.0;
-/// Of what is safe to use of a machine. The rest is for the lab, and for other processes.
+/// The largest share of a machine's usable resources for one process. The rest is for the lab and other processes.
 const LARGEST_PROCESS: f64 = 0.8;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sizing {
-    /// The fewest with which every process fits its event loop, and the machine if one was given.
-    /// `None` if no number does.
+    /// The fewest cells with which every process fits its event loop, and the machine if one was given. `None` if no
+    /// number does.
     pub least_cells: Option<u16>,
     /// The scenario's, or `least_cells` if that is more. All other figures are for this many.
     pub cells: u16,
@@ -51,12 +51,12 @@ pub struct Sizing {
 pub struct Run {
     pub machines: usize,
     pub ground_machines: usize,
-    /// Of those with hosts, with what the lab and the system use.
+    /// The busiest host machine, including what the lab and the kernel use.
     pub busiest_machine: Use,
     /// For 95% of its time, a copy is on a machine with no more cores busy than this.
     pub busy_cores_p95: f64,
     pub busiest_pair_mbit: Traffic,
-    /// For each minute of the load, from 0, the machine with the most copies and sources about then. An outage
+    /// For each minute of the load, from 0, the machine with the most copies and sources at about that time. An outage
     /// that is meant to hit many sessions should name it.
     pub fullest_by_minute: Vec<usize>,
     /// On one large machine the lab's threads poll, on cores that `busiest_machine` leaves out.
@@ -70,7 +70,8 @@ pub struct Run {
 }
 
 impl Sizing {
-    /// `forecast` is of the scenario as it stands. `machines` fixes their number instead of finding it.
+    /// Sizes a run from the `forecast` of the unmodified scenario. With `machines`, uses that number instead of finding
+    /// the fewest.
     pub fn of(
         scenario: &Scenario,
         sky: &Sky,
@@ -79,7 +80,8 @@ impl Sizing {
         machines: Option<usize>,
     ) -> Result<Self, Error> {
         let plans = scenario.session_plans(sky);
-        // Limits that bind in too few cells would hide part of the load.
+        // With too few cells, hosts' limits decline sessions and hide part of the load. So forecast again without
+        // limits.
         let unlimited = (forecast.declined > 0)
             .then(|| sky.forecast(&Demand { host_limit: Resources::UNLIMITED, ..demand(scenario, sky, 0) }));
         let timeline = |cells, forecast| {
@@ -129,7 +131,8 @@ impl Sizing {
 
 impl Run {
     fn strain(&self, machine: &Machine) -> (&'static str, f64) {
-        // Some machine is always unlucky for a moment. Its cores may then be all busy, but no more.
+        // Size for the 95th percentile, since some machine always has a brief peak. The peak may use all cores, but no
+        // more.
         let cores = self.busy_cores_p95.max(self.busiest_machine.cores() * USABLE_CORES);
         let used = Use { host_cores: cores, lab_cores: 0.0, system_cores: 0.0, ..self.busiest_machine };
         machine.less_cores(self.polling_cores as f64).strain(&used)

@@ -1,4 +1,4 @@
-//! Adding processes up by machine, and finding how many machines are enough.
+//! Sums the processes' use by machine, and finds how many machines are enough.
 
 use std::collections::BTreeMap;
 
@@ -37,7 +37,7 @@ impl Sizer<'_> {
             }
             _ => Err(Error::failed(
                 "size the run",
-                format!("{ground} of {machines} machines would be the ground"),
+                format!("{ground} of {machines} machines would be ground machines, leaving none for hosts"),
             )),
         }
     }
@@ -53,7 +53,7 @@ impl Sizer<'_> {
             (0..ground).all(|home| machine.holds(&self.ground_use(&homes, home, true)))
         };
         let ground = self.scenario.fleet.ground_machines.or_else(|| (1..MOST_MACHINES).find(ground_fits))?;
-        // One machine more does not always help, so each answer must hold for the next size tried too.
+        // Adding a machine does not always help, so a size is accepted only if the next size fits too.
         let sizes = std::iter::successors(Some(LEAST_HOST_MACHINES), |size| Some(size + 1 + size / 20));
         let needed_at_least = machine.strain(&Use::mean(&self.sum_of(|_| true))).1 as usize;
         let sizes = sizes
@@ -84,7 +84,8 @@ impl Sizer<'_> {
             let (mut hosts, mut lab) =
                 (self.hosts_use(layout, machine), self.ground_use(&layout.sessions, machine, machines > 1));
             if polling_cores > 0 {
-                // Only the reference runs are left, and the disk's core takes what it can of those.
+                // Relaying and load have their own cores. That leaves the reference runs, of which the disk's core
+                // takes one core's worth.
                 hosts.iter_mut().for_each(|used| used.lab_cores = 0.0);
                 let checking: f64 = self.plans.iter().map(|plan| costs::app_cores(&plan.load)).sum();
                 lab.lab_cores = (checking - 1.0).max(0.0);
@@ -115,7 +116,7 @@ impl Sizer<'_> {
         }
     }
 
-    /// A run never keeps exactly to its forecast, so a machine counts for the least that it holds near that time.
+    /// A run never follows its forecast exactly, so each machine is ranked by the least that it holds near that time.
     fn fullest_by_minute(&self, machines: &[(usize, Vec<Use>)]) -> Vec<usize> {
         const NEAR_S: f64 = 15.0;
         let step_s = self.scenario.duration.as_secs_f64() / self.timeline.steps() as f64;
@@ -130,7 +131,7 @@ impl Sizer<'_> {
         (0..self.scenario.duration.as_secs().div_ceil(60)).filter_map(fullest).collect()
     }
 
-    /// By step, of all a machine's processes, idle ones too.
+    /// The use of all of a machine's processes, idle ones included, at each step.
     fn hosts_use(&self, layout: &Layout, machine: usize) -> Vec<Use> {
         let count = layout.processes_on(machine).count() as f64;
         let idle = Use {
@@ -199,7 +200,7 @@ impl Sizer<'_> {
     }
 }
 
-/// Of a machine's busy cores, each step counting as often as there are copies on it then.
+/// The 95th percentile of busy cores, with each step weighted by the number of copies on the machine.
 fn p95_by_copies(mut steps: Vec<Use>) -> f64 {
     steps.sort_by(|a, b| b.cores().total_cmp(&a.cores()));
     let mut left = 0.05 * steps.iter().map(|used| used.copies).sum::<f64>();

@@ -1,4 +1,4 @@
-//! A sizing for people.
+//! A sizing as text.
 
 use std::fmt::{self, Display, Formatter};
 

@@ -11,10 +11,11 @@ use super::costs::{self, MIB};
 use crate::scenario::{Load, Scenario, SessionPlan};
 
 const STEPS: u32 = 300;
-/// Or the copies that begin just before the forecast ends would make a peak of their own.
+/// The least time over which a copy's seeding cost is spread. Otherwise copies that begin just before the forecast ends
+/// would make a false peak.
 const SHORTEST_LIFE_S: f64 = 10.0;
 
-/// Of a process, or of a machine.
+/// The resources that a process or a machine uses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Use {
     pub host_cores: f64,
@@ -50,7 +51,7 @@ impl Use {
         self.zip(other, |a, b| a + b)
     }
 
-    /// The most of each thing. The peaks need not fall together.
+    /// The maximum of each field. The peaks may be at different times.
     pub(super) fn peak(all: impl IntoIterator<Item = Self>) -> Self {
         all.into_iter().fold(Self::default(), |most, next| most.zip(next, f64::max))
     }
@@ -68,7 +69,7 @@ pub struct Traffic {
 }
 
 pub(super) struct Timeline {
-    /// Only those that hold a copy at some time, and without what an idle one takes.
+    /// The use at each step of every process that holds a copy at some time, excluding what an idle process takes.
     pub processes: BTreeMap<ProcessId, Vec<Use>>,
     /// By step, what each source sends to each member.
     pub flows: Vec<Vec<(ProcessId, ProcessId, Traffic)>>,
@@ -144,7 +145,7 @@ fn copy_at(at: SkyTime, placement: &Placement, load: &Load, longest_log: f64) ->
     let base_rate = if age_s < seeding_s { base_mib / seeding_s } else { 0.0 };
     // A session's first members store no base until their log is first trimmed.
     let has_base = seeding_s > 0.0 || logged_mib > longest_log;
-    // Work on a base gives way to clients, so it counts evenly over the copy's life, and makes no peak.
+    // Work on a base yields to clients' work, so its cost is spread evenly over the copy's life.
     let seeding_core_s = if seeding_s > 0.0 { base_mib * costs::BASE_CORE_S_PER_MIB } else { 0.0 };
     let life_s = (placement.until - placement.from).as_secs_f64().max(SHORTEST_LIFE_S);
     let copy = Use {

@@ -16,11 +16,11 @@ use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 
-/// An edited file beside the version in force.
+/// An edited cluster file, compared with the version in force.
 struct Review {
     file: ClusterFile,
     changes: Vec<String>,
-    /// These cannot be overruled.
+    /// Errors that `--force` does not override.
     mistakes: Vec<String>,
     stranded: Vec<String>,
 }

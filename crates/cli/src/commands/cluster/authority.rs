@@ -18,14 +18,14 @@ use crate::operator_args::OperatorArgs;
   statite keys renew --key new.key *.credential    # then give each host its own, and reload it
   statite cluster authority retire --key new.key && mv new.key cluster.key")]
 pub enum Step {
-    /// Have the cluster trust a second key as well
+    /// Make the cluster trust a second key as well
     Add {
-        /// It is made if it does not exist
+        /// The new key's file, which is created if it does not exist
         new_key: PathBuf,
     },
-    /// Stop trusting the first key, for good. --key names the second
+    /// Permanently stop trusting the first key. --key must name the second
     Retire {
-        /// Even if that cuts off hosts or clients, as it should if the key has leaked
+        /// Retire it even if that disconnects hosts or clients. Use this if the key has leaked
         #[arg(long)]
         force: bool,
     },
@@ -74,7 +74,7 @@ fn retire(change: &mut Change, force: bool) -> Result<Outcome> {
     change.commit(ClusterFile { authority: new, next_authority: None, ..file })
 }
 
-/// The hosts, and the clients and forwarders that are connected, that may not have a credential which `trust` accepts.
+/// Describes each host, connected client and forwarder that might be rejected if only `trust` were accepted.
 fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String> {
     let mut hosts = file.book.processes();
     hosts.retain(|&host| file.is_usable(host));

@@ -1,4 +1,4 @@
-//! What every change goes through: find the version in force, sign the next, and give it to the hosts.
+//! The steps of every configuration change: find the version in force, sign the next, and send it to the hosts.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -13,13 +13,13 @@ use crate::cluster_files::{load_cluster, signing_key};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
 
-/// How many processes are asked for the version in force. Asking thousands would hold up a revocation.
+/// How many processes are asked for the version in force. Asking thousands would delay a revocation.
 const ASKED: usize = 64;
-/// A host that is frozen must not hold one up either.
+/// The timeout for each host, so that a frozen host does not delay a revocation.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Change<'a> {
-    /// Its cluster is the version in force.
+    /// Its `cluster()` is the version in force.
     pub operator: Operator,
     pub key: ClusterKey,
     out: &'a OperatorArgs,
@@ -39,7 +39,7 @@ impl<'a> Change<'a> {
     pub fn begin(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
         let local = load_cluster(out.cluster_path())?;
         let key = signing_key(&local, out.cluster_path(), key)?;
-        // Whoever has the key can revoke the operators' credential too, and must still hear the answer.
+        // Use a fresh credential from the key, because this change may revoke the operator's usual one.
         let mut operator = Operator::new(&local, key.operator(), None).into_diagnostic()?;
         operator.timeout = TIMEOUT;
         catch_up(&mut operator)?;
@@ -52,7 +52,7 @@ impl<'a> Change<'a> {
         ClusterFile::clone(&self.operator.cluster().file)
     }
 
-    /// Signs `file` as the next version. It takes no revocation back.
+    /// Signs `file` as the next version and sends it to the hosts. All earlier revocations are kept.
     pub fn commit(&mut self, mut file: ClusterFile) -> Result<Outcome> {
         let old = self.operator.cluster().clone();
         file.version = old.file.version + 1;
@@ -68,7 +68,8 @@ impl<'a> Change<'a> {
             signed.save(self.out.cluster_path(), &old.file).into_diagnostic()?;
         }
 
-        // A host that is removed is told too, at its old address. One that has moved may be at either.
+        // Send it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
+        // address.
         let new = old.newest();
         let mut told = self.publish(&new.configuration, by_urgency(&old));
         self.operator.use_cluster(new.clone());
@@ -83,7 +84,7 @@ impl<'a> Change<'a> {
         let winner = &self.operator.cluster().configuration;
         if winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
             outcome.problems.push(
-                "another operator signed this version at the same time, and theirs stands. Revocations count all \
+                "another operator signed this version at the same time, and theirs won. Your revocations apply all \
                  the same; for anything else, run `statite cluster pull` and make the change again"
                     .into(),
             );
@@ -143,7 +144,7 @@ impl Outcome {
     }
 }
 
-/// Has the operator go by the newest signed version that hosts know, and not by edits to its own file.
+/// Switches the operator to the newest signed version that hosts know, ignoring any edits to its own file.
 pub fn catch_up(operator: &mut Operator) -> Result<()> {
     let mut hosts = by_urgency(operator.cluster());
     hosts.truncate(ASKED);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use statite_cluster::ClusterFile;
 use toml::Value;
 
-/// A catalogue of element sets is longer, and is only counted.
+/// A longer string, such as a catalogue of element sets, is shown as a line count and a hash.
 const LONGEST_SHOWN: usize = 200;
 
 /// Lines that begin with `+` or `-`. Versions and local settings are left out.

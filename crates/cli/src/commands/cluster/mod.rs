@@ -1,4 +1,4 @@
-//! `statite cluster`: see and change the configuration of a cluster that runs.
+//! `statite cluster`: see and change the configuration of a running cluster.
 
 mod apply;
 mod authority;
@@ -40,7 +40,7 @@ enum Action {
     Show,
     /// Replace the cluster file with the newest version that any host has
     Pull {
-        /// Even if that discards edits
+        /// Replace it even if that discards edits
         #[arg(long)]
         force: bool,
     },
@@ -53,11 +53,12 @@ enum Action {
     Apply {
         /// The edited file [default: the cluster file]
         file: Option<PathBuf>,
-        /// Even if it strands sessions. They are kept, and served again once the change is undone
+        /// Apply it even if that leaves sessions with no hosts to serve them. They are kept, and served again once the
+        /// change is undone
         #[arg(long)]
         force: bool,
     },
-    /// Refuse a client, a host or a credential for good
+    /// Permanently revoke a client, a host or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
     /// Replace the cluster's key

@@ -1,4 +1,4 @@
-//! Which version of the configuration each host goes by, and what else about it may need attention.
+//! Which version of the configuration each host uses, its build, and when its credential expires.
 
 use std::time::{Duration, SystemTime};
 
@@ -61,7 +61,7 @@ impl Versions {
         format!("HOST\tVERSION\tSTATE\tBUILD\tPROTOCOL\tCREDENTIAL\tEXPIRES\n{lines}")
     }
 
-    /// A line for each thing that is amiss.
+    /// One line for each problem.
     pub fn summary(&self) -> String {
         let line = |what: &str, is_one: fn(&Row) -> bool| {
             let hosts: Vec<_> = self.rows.iter().filter(|row| is_one(row)).map(Row::process).collect();

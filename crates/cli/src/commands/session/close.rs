@@ -15,10 +15,10 @@ use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
 
-/// How long a forced close waits for a source to log it, before each host is told by itself.
+/// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
 
-/// End a session for good. What it owes is delivered, its clients are told, and its state is deleted
+/// End a session permanently. Pending outputs and effects are delivered, its clients are told, and its state is deleted
 #[derive(clap::Args)]
 #[command(
     after_help = "It stops running turns at once. It is closed when the outside service has answered every effect,
@@ -30,7 +30,7 @@ Examples:
 )]
 pub struct Args {
     session: String,
-    /// Discard whatever is still owed. This works without a source too
+    /// Discard pending outputs and effects. This works even if the session has no source
     #[arg(long)]
     force: bool,
     /// How long to wait for it to close
@@ -118,8 +118,8 @@ fn caveat(unreached: &[HostId]) -> String {
     }
 }
 
-/// Returns the session as last seen, if it is not closed in time. A source that is lost between agreeing and
-/// committing forgets, so each new one is told again and only the log's word counts.
+/// Returns the session as last seen, if it is not closed in time. The request is lost if the source fails before
+/// committing it, so it is repeated to each new source until the close is committed.
 fn through_source(
     operator: &mut Operator,
     mut session: Sighting,
@@ -129,7 +129,7 @@ fn through_source(
     let id = session.id();
     let closed = within(wait, || {
         if let Some(source) = session.source().filter(|_| session.is_open()) {
-            // The next look shows what came of it.
+            // Ignore the reply: the next poll shows the outcome.
             let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
         }
         match operator.follow(&session) {

@@ -25,7 +25,7 @@ const STARTING_TIME: Duration = Duration::from_secs(10);
   statite session create turbine-7 --site north --app my-app
   statite session create turbine-8 --site north --app $HASH --args '{\"blade\": 2}' --json")]
 pub struct Args {
-    /// What operators will call it
+    /// The session's name
     name: String,
     /// One of the cluster file's sites; may be left out if there is only one
     #[arg(long)]
@@ -60,7 +60,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     };
     let spec = operator.create(&new).into_diagnostic()?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
-    // So that the next command finds it served.
+    // Wait for a source, so that the next command finds the session served.
     within(STARTING_TIME, || operator.source_of(id).ok());
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(

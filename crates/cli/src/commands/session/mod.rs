@@ -159,7 +159,7 @@ fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {
     operator.find(name).into_diagnostic()
 }
 
-/// Looks until something is found or the time is up.
+/// Polls `look` until it returns something or the time is up.
 fn within<T>(time: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
     let give_up = Instant::now() + time;
     loop {

@@ -36,7 +36,7 @@ Examples:
   statite session restore turbine-7 --from saved"
 )]
 pub struct Args {
-    /// What operators will call the new session
+    /// The new session's name
     name: String,
     /// A directory written by `statite session save`
     #[arg(long, value_name = "DIRECTORY")]
@@ -57,7 +57,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    // Replaying takes time, and the hosts' word should be as fresh as it can be.
+    // Replay first. It takes time, and the survey of hosts should be as recent as possible.
     let state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
     let (original, sky) = (&state.saved.spec, operator.cluster().sky.clone());
     let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
@@ -78,7 +78,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // Only a founder that has the base on disk takes part in a commit.
     let has_committed =
         || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);
-    // An owner that never came to exist could not give the state up again, so it is founded first.
+    // Take ownership only once the new session is durable. An owner that never came to exist could never give the state
+    // up again.
     let durable = within(args.wait, has_committed).is_some() && take_over(operator, &search, id)?;
 
     let saved = Progress::of(&state.ledger);
@@ -101,13 +102,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-/// Returns whether it is the owner and has started. A session that a rival has beaten is deleted.
+/// Returns whether the new session owns the state and has started. If another restore won the race, the new session is
+/// deleted.
 fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<bool> {
     match operator.take_ownership(search, id) {
         Ok(()) => Ok(true),
         Err(OwnerError::Undecided(_)) => Ok(false),
         Err(error) => {
-            // It has run nothing, and if this fails it is left `restoring`, which is as safe.
+            // The new session has run nothing. If this close fails it stays in `restoring`, which is equally safe.
             if let Ok((source, _)) = operator.source_of(id) {
                 let _ = operator.call(source, &Call::Node(Request::Close { session: id, force: true }));
             }
@@ -116,7 +118,7 @@ fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<
     }
 }
 
-/// `flag` is the one that gives the operator's word.
+/// `flag` is the option by which the operator asserts that the other session will never run.
 pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
     let OwnerError::CouldRun { session, silent } = error else { return miette!("{error}") };
     let doubt = if silent.is_empty() {
@@ -133,8 +135,8 @@ pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
     )
 }
 
-/// Restores can leave several sessions with one `origin`, and only one of them may run. Their hosts see to that,
-/// but cannot after old disks or an operator's word have misled them.
+/// Restores can leave several sessions with one `origin`, and only one of them may run. Hosts enforce that, but can be
+/// misled by old disks or by an operator's wrong assertion, so it is checked here too.
 pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: SessionId) -> Result<()> {
     for other in survey.sessions().iter().filter(|it| it.origin() == origin && it.id() != session) {
         ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));

@@ -32,10 +32,10 @@ pub struct Args {
     /// Accept that the recovered log may lack inputs that were acknowledged
     #[arg(long)]
     accept_loss: bool,
-    /// Refuse these clients for good. Each that has contradicted the recovered log must be named
+    /// Permanently refuse these clients. Every client that has contradicted the recovered log must be named
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
-    /// Do not ask the outside service how far it has got. New effects may then reuse keys that it has seen
+    /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
     /// Resume although a session that was restored from this state cannot be reached. If that ever runs again, both
@@ -166,7 +166,7 @@ fn risks_of(operator: &mut Operator, session: &Sighting, resume: &Resume) -> Vec
     risks
 }
 
-/// All the flags that resuming takes, if any of them was not given.
+/// The full set of flags needed to resume, or `None` if all were given.
 fn missing_flags(session: &Sighting, given: &Resume) -> Result<Option<String>> {
     let mut objectors = Vec::new();
     match session.state() {
@@ -185,8 +185,8 @@ fn missing_flags(session: &Sighting, given: &Resume) -> Result<Option<String>> {
     Ok((!is_accepted).then_some(flags))
 }
 
-/// The request dies with the source that took it, so it is repeated. But the operator's word covers only the
-/// halt that was seen, and must not lift one that follows it.
+/// Repeats the request, because it is lost if the source fails. It stops once the session's state changes: the operator
+/// accepted only the halt that was shown, and must not lift a later one.
 fn ask_until_changed(
     operator: &mut Operator,
     mut session: Sighting,
