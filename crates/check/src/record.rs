@@ -11,7 +11,7 @@ use crate::{Event, Subject};
 const FORMAT: &str = "statite-record/1";
 
 #[derive(Serialize, Deserialize)]
-struct Heading {
+struct Header {
     format: String,
     #[serde(flatten)]
     subject: Subject,
@@ -33,7 +33,7 @@ pub struct Writer<W> {
 impl<W: Write> Writer<W> {
     pub fn new(out: W, subject: Subject) -> io::Result<Self> {
         let mut writer = Self { out };
-        writer.line(&Heading { format: FORMAT.to_owned(), subject })?;
+        writer.line(&Header { format: FORMAT.to_owned(), subject })?;
         Ok(writer)
     }
 
@@ -58,11 +58,11 @@ pub fn read(
 ) -> io::Result<(Subject, impl Iterator<Item = io::Result<(SkyTime, Event)>>)> {
     let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidData, problem);
     let mut lines = input.lines();
-    let heading: Heading = serde_json::from_str(&lines.next().transpose()?.unwrap_or_default())?;
-    if heading.format != FORMAT {
+    let header: Header = serde_json::from_str(&lines.next().transpose()?.unwrap_or_default())?;
+    if header.format != FORMAT {
         return Err(invalid(format!(
             "the record's format is {}; this version reads {FORMAT}",
-            heading.format
+            header.format
         )));
     }
     let events = lines.zip(2u64..).map(move |(line, number)| {
@@ -70,5 +70,5 @@ pub fn read(
             serde_json::from_str(&line?).map_err(|e| invalid(format!("line {number}: {e}")))?;
         Ok((at, event))
     });
-    Ok((heading.subject, events))
+    Ok((header.subject, events))
 }

@@ -240,7 +240,7 @@ impl<O: Oracle> SessionCheck<O> {
         violations.note(
             Promise::Overhead,
             end,
-            overhead::judge(offered, self.served, self.refusals.stands() || self.containment.is_behind()),
+            overhead::judge(offered, self.served, self.refusals.is_refused() || self.containment.is_behind()),
         );
 
         let summary = SessionFindings {

@@ -5,12 +5,12 @@ mod commands;
 mod console;
 mod exit;
 mod lifetime;
+mod local_cluster;
 mod operator_args;
 mod output;
 mod progress;
 mod project;
 mod scenario_args;
-mod standing;
 mod story;
 
 use std::process::ExitCode;

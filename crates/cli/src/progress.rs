@@ -26,7 +26,7 @@ pub enum Detail {
     /// Every handover too.
     Handovers,
     /// Only incidents, without stages or figures, for a lab that runs until it is stopped.
-    Standing,
+    OpenEnded,
 }
 
 pub fn run(lab: Lab, detail: Detail) -> miette::Result<Report> {
@@ -81,7 +81,7 @@ impl<'a> Screen<'a> {
         let style =
             ProgressStyle::with_template("{bar:20} {pos}/{len} s  {wide_msg}").expect("it is well formed");
         let bar = ProgressBar::new(lab.scenario.duration.as_secs()).with_style(style);
-        let bar = if detail == Detail::Standing { ProgressBar::hidden() } else { bar };
+        let bar = if detail == Detail::OpenEnded { ProgressBar::hidden() } else { bar };
         Self { lab, detail, bar, seconds: 0, handovers: 0 }
     }
 
@@ -94,7 +94,7 @@ impl<'a> Screen<'a> {
     fn describe(&mut self, event: Event) -> Option<String> {
         let name = |session: u32| &self.lab.sessions[session as usize].name;
         Some(match event {
-            Event::Stage { .. } | Event::Second(_) if self.detail == Detail::Standing => return None,
+            Event::Stage { .. } | Event::Second(_) if self.detail == Detail::OpenEnded => return None,
             Event::Stage { stage: Stage::CreatingSessions } => {
                 let (hosts, sessions) = (self.lab.sky.host_count(), self.lab.sessions.len());
                 format!("{hosts} hosts are up; starting {sessions} sessions")

@@ -7,9 +7,9 @@ use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, 
 use statite_sim::Alarm;
 
 use crate::costs::zeros;
+use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
-use crate::outside::Outside;
 
 pub(crate) struct Terminal {
     number: usize,
@@ -32,16 +32,16 @@ impl Terminal {
         Self { number, session, client, start, alarm, owed: 0, due: 0, outgoing }
     }
 
-    pub fn open(&mut self, outside: &mut Outside, session: SessionId) {
-        let setup = outside.setup;
+    pub fn open(&mut self, env: &mut Environment, session: SessionId) {
+        let setup = env.setup;
         let settings =
             ClientSettings { buffer_bytes: setup.scenario.clients.buffer_kib << 10, ..<_>::default() };
-        self.client = Client::new(Start::Fresh, settings, outside.random.u64(..), outside.time());
-        (self.session, self.start) = (session, outside.now() + setup.scenario.warm_up);
-        let phase = setup.sessions[self.number].costs.step.mul_f64(outside.random.f64());
-        outside.agenda.at(self.start + phase, Event::Offer(self.number));
-        self.look(outside);
-        self.wake_at_deadline(outside);
+        self.client = Client::new(Start::Fresh, settings, env.random.u64(..), env.time());
+        (self.session, self.start) = (session, env.now() + setup.scenario.warm_up);
+        let phase = setup.sessions[self.number].costs.step.mul_f64(env.random.f64());
+        env.agenda.at(self.start + phase, Event::Offer(self.number));
+        self.look(env);
+        self.wake_at_deadline(env);
     }
 
     pub fn is_refused(&self) -> bool {
@@ -56,45 +56,45 @@ impl Terminal {
         self.due == self.client.acknowledged().0
     }
 
-    pub fn look(&mut self, outside: &Outside) {
-        let overhead = &outside.overhead[outside.setup.sessions[self.number].site.0 as usize];
+    pub fn look(&mut self, env: &Environment) {
+        let overhead = &env.overhead[env.setup.sessions[self.number].site.0 as usize];
         self.client.set_hosts_in_range(&overhead.iter().map(|&(host, _)| host).collect::<Vec<_>>());
     }
 
-    pub fn offer(&mut self, outside: &mut Outside) {
-        let (session, now) = (&outside.setup.sessions[self.number], outside.now());
+    pub fn offer(&mut self, env: &mut Environment) {
+        let (session, now) = (&env.setup.sessions[self.number], env.now());
         let costs = &session.costs;
-        if now < outside.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
+        if now < env.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
-            outside.watch.on_wait(outside.now(), self.number, costs.step.mul_f64(waiting as f64));
+            env.recorder.on_wait(env.now(), self.number, costs.step.mul_f64(waiting as f64));
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
         }
         while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {
             self.owed -= 1;
         }
-        outside.agenda.after(costs.step, Event::Offer(self.number));
+        env.agenda.after(costs.step, Event::Offer(self.number));
     }
 
-    pub fn receive(&mut self, outside: &Outside, from: HostId, message: HostMessage) {
-        self.client.handle(outside.time(), from, message);
+    pub fn receive(&mut self, env: &Environment, from: HostId, message: HostMessage) {
+        self.client.handle(env.time(), from, message);
     }
 
-    pub fn poll(&mut self, outside: &mut Outside) {
-        let session = &outside.setup.sessions[self.number];
-        self.client.poll(outside.time(), &mut self.outgoing);
+    pub fn poll(&mut self, env: &mut Environment) {
+        let session = &env.setup.sessions[self.number];
+        self.client.poll(env.time(), &mut self.outgoing);
         for (host, message) in self.outgoing.drain(..) {
-            let Some(delay) = outside.ground_delay(session.site, host) else { continue };
+            let Some(delay) = env.ground_delay(session.site, host) else { continue };
             let event =
                 HostEvent::Input(Input::Client { session: self.session, client: ClientId(1), message });
-            outside.agenda.after(delay, Event::Host { to: host.in_cell(session.cell), life: None, event });
+            env.agenda.after(delay, Event::Host { to: host.in_cell(session.cell), life: None, event });
         }
-        self.wake_at_deadline(outside);
+        self.wake_at_deadline(env);
     }
 
-    fn wake_at_deadline(&mut self, outside: &mut Outside) {
-        let at = self.client.deadline().since(Time::ZERO).max(outside.now() + Duration::from_micros(1));
+    fn wake_at_deadline(&mut self, env: &mut Environment) {
+        let at = self.client.deadline().since(Time::ZERO).max(env.now() + Duration::from_micros(1));
         if self.client.deadline() != Time::NEVER && self.alarm.set(at) {
-            outside.agenda.at(at, Event::WakeClient(self.number));
+            env.agenda.at(at, Event::WakeClient(self.number));
         }
     }
 }

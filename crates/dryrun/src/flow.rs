@@ -15,7 +15,7 @@ impl<N: Copy + Ord> Graph<N> {
         *left = left.saturating_add(capacity);
     }
 
-    pub fn greatest_flow(&mut self, source: N, sink: N) -> u64 {
+    pub fn max_flow(&mut self, source: N, sink: N) -> u64 {
         let mut flow = 0;
         while let Some(path) = self.path(source, sink) {
             let more = path.iter().map(|&(from, to)| *self.left(from, to)).min().unwrap_or_default();
@@ -63,6 +63,6 @@ mod tests {
         let shortcut = [(0, 1), (1, 2), (2, 9)];
         let others = [(1, 3), (3, 4), (4, 9), (0, 5), (5, 6), (6, 2)];
         shortcut.into_iter().chain(others).for_each(|(from, to)| graph.add(from, to, 7));
-        assert_eq!(graph.greatest_flow(0, 9), 14);
+        assert_eq!(graph.max_flow(0, 9), 14);
     }
 }

@@ -195,7 +195,7 @@ fn least_seconds(sky: &statite_sky::Sky, down: &[[HostId; 2]], pass: &[Crossing]
             graph.add(Node::Group(group), Node::Sink, rate);
             needed += rate;
         }
-        graph.greatest_flow(Node::Source, Node::Sink) == needed
+        graph.max_flow(Node::Source, Node::Sink) == needed
     };
     if !fits(LONGEST_S) {
         return f64::INFINITY;

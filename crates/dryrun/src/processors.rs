@@ -104,7 +104,7 @@ fn short_of_time(setup: &Setup, at: SkyTime, scale: f64) -> BTreeSet<u32> {
         let turns = scale * cores / hosts.least_turn_time(process.host).as_secs_f64();
         graph.add(Node::Process(process), Node::Sink, (turns / UNIT) as u64);
     }
-    graph.greatest_flow(Node::Source, Node::Sink);
+    graph.max_flow(Node::Source, Node::Sink);
     let is_short = |&number: &usize| graph.reaches(Node::Source, Node::Session(number));
     (0..setup.sessions.len()).filter(is_short).map(|number| number as u32).collect()
 }

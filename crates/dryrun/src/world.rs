@@ -10,14 +10,14 @@ use statite_sky::ProcessId;
 
 use crate::client::Terminal;
 use crate::containment::Containment;
+use crate::environment::Environment;
 use crate::event::Event;
 use crate::host::Process;
 use crate::load::Load;
 use crate::network::Network;
-use crate::outside::Outside;
+use crate::recorder::Recorder;
 use crate::report::Report;
 use crate::setup::{Change, Error, Setup};
-use crate::watch::Watch;
 
 /// How often the hosts in range of each site are looked up.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REOPEN_WITHIN: Duration = Duration::from_secs(60);
 
 pub(crate) struct World<'a> {
-    pub outside: Outside<'a>,
+    pub env: Environment<'a>,
     /// By [`ProcessId::index`]. A process is started when it is first needed.
     processes: Vec<Option<Box<Process>>>,
     pub is_down: Vec<bool>,
@@ -34,11 +34,11 @@ pub(crate) struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
-        let outside = Outside {
+        let env = Environment {
             setup,
             agenda: Agenda::new(),
             network: Network::new(setup),
-            watch: Watch::new(setup, trace),
+            recorder: Recorder::new(setup, trace),
             random: fastrand::Rng::with_seed(setup.scenario.seed),
             numbers: BTreeMap::new(),
             recordings: vec![BTreeMap::new(); setup.sessions.len()],
@@ -48,25 +48,24 @@ impl<'a> World<'a> {
         };
         let hosts = setup.sky.host_count() as usize;
         let processes = (0..hosts * usize::from(setup.scenario.hosts.cells)).map(|_| None).collect();
-        Self { outside, processes, is_down: vec![false; hosts], terminals: Vec::new() }
+        Self { env, processes, is_down: vec![false; hosts], terminals: Vec::new() }
     }
 
     pub fn run(mut self) -> Result<Report, Error> {
-        let setup = self.outside.setup;
+        let setup = self.env.setup;
         self.look();
         self.create_sessions()?;
-        setup.changes.iter().for_each(|&(at, change)| self.outside.agenda.at(at, Event::Change(change)));
-        while self.outside.now() < setup.end() {
+        setup.changes.iter().for_each(|&(at, change)| self.env.agenda.at(at, Event::Change(change)));
+        while self.env.now() < setup.end() {
             self.step();
         }
-        let (links, [live_bytes, bulk_bytes]) = (self.outside.network.carried(), self.outside.network.sent);
-        while self.outside.now() < setup.end() + REOPEN_WITHIN
-            && self.terminals.iter().any(Terminal::is_refused)
+        let (links, [live_bytes, bulk_bytes]) = (self.env.network.carried(), self.env.network.sent);
+        while self.env.now() < setup.end() + REOPEN_WITHIN && self.terminals.iter().any(Terminal::is_refused)
         {
             self.step();
         }
         (0..setup.sessions.len()).for_each(|session| self.note_ending(session));
-        let sessions = self.outside.watch.into_reports();
+        let sessions = self.env.recorder.into_reports();
         Ok(Report {
             load: Load::of(setup),
             containment: Containment::of(setup, &sessions),
@@ -78,66 +77,66 @@ impl<'a> World<'a> {
     }
 
     fn step(&mut self) {
-        match self.outside.agenda.advance().expect("the next look at the sky is always due") {
+        match self.env.agenda.advance().expect("the next look at the sky is always due") {
             Event::Host { to, life, event } => {
                 if life.is_none() || self.process(to).map(|process| process.life) == life {
-                    self.with_process(to, |process, outside| process.handle(outside, event));
+                    self.with_process(to, |process, env| process.handle(env, event));
                 }
             }
             Event::Reply { session, from, message } => {
-                self.terminals[session].receive(&self.outside, from, message);
+                self.terminals[session].receive(&self.env, from, message);
                 self.poll_client(session);
             }
             Event::Open(session) => self.open(session),
             Event::Close(session) => self.close(session),
             Event::Offer(session) => {
-                self.terminals[session].offer(&mut self.outside);
+                self.terminals[session].offer(&mut self.env);
                 self.poll_client(session);
             }
             Event::WakeClient(session) => {
-                if self.terminals[session].alarm.rings(self.outside.now()) {
+                if self.terminals[session].alarm.rings(self.env.now()) {
                     self.poll_client(session);
                 }
             }
-            Event::Retry(stream) => self.outside.network.retry(&mut self.outside.agenda, stream),
+            Event::Retry(stream) => self.env.network.retry(&mut self.env.agenda, stream),
             Event::Change(change) => self.change(change),
             Event::Look => self.look(),
         }
     }
 
     pub fn process(&self, id: ProcessId) -> Option<&Process> {
-        self.processes[id.index(self.outside.setup.sky.host_count())].as_deref()
+        self.processes[id.index(self.env.setup.sky.host_count())].as_deref()
     }
 
     /// `None` if the host is down.
     pub fn with_process<T>(
         &mut self,
         id: ProcessId,
-        act: impl FnOnce(&mut Process, &mut Outside) -> T,
+        act: impl FnOnce(&mut Process, &mut Environment) -> T,
     ) -> Option<T> {
-        let (index, outside) = (id.index(self.outside.setup.sky.host_count()), &mut self.outside);
-        let start = || Box::new(Process::new(id, outside));
+        let (index, env) = (id.index(self.env.setup.sky.host_count()), &mut self.env);
+        let start = || Box::new(Process::new(id, env));
         let process =
             (!self.is_down[id.host.0 as usize]).then(|| self.processes[index].get_or_insert_with(start))?;
-        Some(act(process, outside))
+        Some(act(process, env))
     }
 
     fn look(&mut self) {
-        let (sky, now) = (&self.outside.setup.sky, self.outside.now());
+        let (sky, now) = (&self.env.setup.sky, self.env.now());
         let windows: Vec<_> = sky.sites().map(|site| sky.in_range(site, now)).collect();
         let overhead = sky.sites().zip(&windows).map(|(site, windows)| {
             windows.iter().filter_map(|it| Some((it.host, sky.ground_delay(it.host, site, now)?))).collect()
         });
-        self.outside.overhead = overhead.collect();
-        self.terminals.iter_mut().for_each(|terminal| terminal.look(&self.outside));
-        self.outside.watch.look(now, &windows);
-        self.outside.agenda.after(LOOK_EVERY, Event::Look);
+        self.env.overhead = overhead.collect();
+        self.terminals.iter_mut().for_each(|terminal| terminal.look(&self.env));
+        self.env.recorder.look(now, &windows);
+        self.env.agenda.after(LOOK_EVERY, Event::Look);
     }
 
     fn change(&mut self, change: Change) {
-        let (setup, now) = (self.outside.setup, self.outside.now());
+        let (setup, now) = (self.env.setup, self.env.now());
         let cells = setup.scenario.hosts.cells;
-        self.outside.watch.on_change(now, change);
+        self.env.recorder.on_change(now, change);
         match change {
             Change::Kill(host) => {
                 self.is_down[host.0 as usize] = true;
@@ -148,17 +147,15 @@ impl<'a> World<'a> {
             Change::Speed(..) => {}
             Change::Drain(host, drains) => {
                 for id in host.processes(cells) {
-                    self.with_process(id, |process, outside| {
-                        process.operate(outside, Request::Drain(drains))
-                    });
+                    self.with_process(id, |process, env| process.operate(env, Request::Drain(drains)));
                 }
             }
             Change::DrainPlane(session, lasts) => {
-                let plane = self.outside.watch.source(session).and_then(|source| setup.sky.plane(source));
+                let plane = self.env.recorder.source(session).and_then(|source| setup.sky.plane(source));
                 for host in setup.sky.hosts().filter(|&host| setup.sky.plane(host) == plane) {
                     self.change(Change::Drain(host, true));
                     let heal =
-                        |lasts| self.outside.agenda.after(lasts, Event::Change(Change::Drain(host, false)));
+                        |lasts| self.env.agenda.after(lasts, Event::Change(Change::Drain(host, false)));
                     lasts.into_iter().for_each(heal);
                 }
             }
@@ -166,11 +163,11 @@ impl<'a> World<'a> {
     }
 
     fn poll_client(&mut self, session: usize) {
-        self.terminals[session].poll(&mut self.outside);
+        self.terminals[session].poll(&mut self.env);
         while let Some(event) = self.terminals[session].client.next_event() {
             match event {
                 ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
-                ClientEvent::Reopened => self.outside.watch.on_reopened(self.outside.now(), session),
+                ClientEvent::Reopened => self.env.recorder.on_reopened(self.env.now(), session),
                 _ => {}
             }
         }

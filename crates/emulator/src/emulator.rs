@@ -18,7 +18,7 @@ use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
 use crate::sampler::{self};
-use crate::shared::{Shared, Whereabouts};
+use crate::shared::{NatEntry, Shared};
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
 use crate::{Addresses, Error, IdleTimes, Lane, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId};
@@ -55,10 +55,10 @@ impl Emulator {
                 .map(|fleet| Trunks::new(settings.seed, fleet, &settings.terminals))
                 .transpose()?,
             record: Mutex::default(),
-            watches: Mutex::default(),
+            link_usages: Mutex::default(),
             idle_times: IdleTimes::default(),
             stopping: AtomicBool::new(false),
-            terminals: settings.terminals.iter().map(|_| Whereabouts::default()).collect(),
+            terminals: settings.terminals.iter().map(|_| NatEntry::default()).collect(),
             gateways,
             settings,
         });
@@ -115,8 +115,8 @@ impl Emulator {
     /// Hosts see the terminal at a new address from now on, and what they send to the old one is lost.
     /// The terminal is not told. This acts only on the machine where it lives.
     pub fn readdress(&self, terminal: TerminalId) {
-        if let Some(whereabouts) = self.shared.terminals.get(terminal.0 as usize) {
-            whereabouts.moves.fetch_add(1, Relaxed);
+        if let Some(nat_entry) = self.shared.terminals.get(terminal.0 as usize) {
+            nat_entry.moves.fetch_add(1, Relaxed);
         }
     }
 
@@ -160,10 +160,10 @@ impl Emulator {
     pub fn record(&self) -> Record {
         let mut record = self.shared.record.lock().clone();
         let second = self.shared.second(self.shared.clock.now());
-        let mut watches = self.shared.watches.lock();
+        let mut link_usages = self.shared.link_usages.lock();
         let links = self.shared.links.all();
         record.links =
-            links.iter().map(|link| watches.entry(link.id).or_default().record(link, second)).collect();
+            links.iter().map(|link| link_usages.entry(link.id).or_default().record(link, second)).collect();
         record.links.sort_by_key(|link| link.link);
         record.trunk = self.shared.trunks.as_ref().map(Trunks::record).unwrap_or_default();
         record.drops.overload += port::overflows(&self.ports);

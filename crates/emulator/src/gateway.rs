@@ -14,7 +14,7 @@ pub(crate) struct Gateways {
     /// The number of the first pooled terminal. The pools follow the ordinary terminals.
     first: usize,
     /// For each gateway, each port with its index in the pool, least recently used first.
-    loans: Vec<Mutex<Vec<(u16, usize)>>>,
+    assignments: Vec<Mutex<Vec<(u16, usize)>>>,
 }
 
 impl Gateways {
@@ -24,7 +24,7 @@ impl Gateways {
         settings
             .terminals
             .extend(settings.gateways.iter().flat_map(|&site| [Terminal { site, machine }; WIDTH]));
-        Self { first, loans: settings.gateways.iter().map(|_| Mutex::default()).collect() }
+        Self { first, assignments: settings.gateways.iter().map(|_| Mutex::default()).collect() }
     }
 
     /// The terminal whose address is the gateway's.
@@ -35,13 +35,13 @@ impl Gateways {
     /// The terminal that a packet from this address and port counts as.
     pub fn admit(&self, bound: TerminalId, port: u16) -> TerminalId {
         let Some(gateway) = self.gateway_of(bound) else { return bound };
-        let mut loans = self.loans[gateway].lock();
-        let place = match loans.iter().rposition(|&(borrower, _)| borrower == port) {
-            Some(loan) => loans.remove(loan).1,
-            None if loans.len() < WIDTH => loans.len(),
-            None => loans.remove(0).1,
+        let mut assignments = self.assignments[gateway].lock();
+        let place = match assignments.iter().rposition(|&(assigned, _)| assigned == port) {
+            Some(found) => assignments.remove(found).1,
+            None if assignments.len() < WIDTH => assignments.len(),
+            None => assignments.remove(0).1,
         };
-        loans.push((port, place));
+        assignments.push((port, place));
         TerminalId(self.entrance(gateway).0 + place as u32)
     }
 

@@ -75,7 +75,7 @@ impl Impairments {
             return 1.0;
         }
         let bursts = self.of(path).and_then(|it| it.bursts);
-        let burst = bursts.filter(|bursts| links().any(|id| bursts.strikes(key(id, seed), now())));
+        let burst = bursts.filter(|bursts| links().any(|id| bursts.is_active(key(id, seed), now())));
         burst.map_or(path.loss, |burst| burst.loss.max(path.loss))
     }
 
@@ -104,7 +104,7 @@ impl Impairment {
 }
 
 impl Bursts {
-    fn strikes(&self, key: u64, at: SkyTime) -> bool {
+    fn is_active(&self, key: u64, at: SkyTime) -> bool {
         let (every, at) = (nanos(self.every).max(1), nanos(at));
         let mut random = SmallRng::seed_from_u64(key ^ (at / every));
         let lasts = random.random_range(0..=2 * nanos(self.lasts)).min(every);
@@ -135,7 +135,7 @@ mod tests {
         let bursts = Bursts { every: MS(1000), lasts: MS(50), loss: 1.0 };
         let struck = |a, b| {
             let key = key(LinkId::Laser(HostId(a), HostId(b)), 1);
-            Vec::from_iter((0..200_000).filter(|&ms| bursts.strikes(key, MS(ms))))
+            Vec::from_iter((0..200_000).filter(|&ms| bursts.is_active(key, MS(ms))))
         };
         let times = struck(0, 1);
         assert!((9_000..11_000).contains(&times.len()), "{}", times.len());

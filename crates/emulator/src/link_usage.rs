@@ -11,16 +11,16 @@ const BUSY: u64 = 20;
 
 /// One link's use over time.
 #[derive(Default)]
-pub(crate) struct Watch {
+pub(crate) struct LinkUsage {
     pub at_last_period: u64,
     at_last_second: Bytes,
     busiest: (u32, Bytes),
     busy_seconds: BTreeMap<u32, Bytes>,
 }
 
-pub(crate) type Watches = BTreeMap<LinkId, Watch>;
+pub(crate) type LinkUsages = BTreeMap<LinkId, LinkUsage>;
 
-impl Watch {
+impl LinkUsage {
     pub fn close_second(&mut self, second: u32, link: &Link) {
         let carried = link.carried();
         let bytes = carried - std::mem::replace(&mut self.at_last_second, carried);

@@ -8,7 +8,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
 /// The requested socket buffer size. The kernel caps it at `net.core.rmem_max`.
-const BUFFER_WISH: usize = 64 << 20;
+const REQUESTED_BUFFER: usize = 64 << 20;
 const LARGEST_DATAGRAM: usize = 1 << 16;
 
 /// A socket that reports each datagram's destination and time, and can send from any local address.
@@ -88,8 +88,8 @@ impl AsFd for Port {
 
 pub(crate) fn roomy_socket() -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-    socket.set_recv_buffer_size(BUFFER_WISH)?;
-    socket.set_send_buffer_size(BUFFER_WISH)?;
+    socket.set_recv_buffer_size(REQUESTED_BUFFER)?;
+    socket.set_send_buffer_size(REQUESTED_BUFFER)?;
     Ok(socket)
 }
 

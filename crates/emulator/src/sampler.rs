@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::clock::{Clock, Nanos, SECOND};
 use crate::link::Link;
-use crate::link_usage::Watches;
+use crate::link_usage::LinkUsages;
 use crate::shared::Shared;
 use crate::trunk::{Load, PERIOD, Trunks};
 
@@ -19,15 +19,15 @@ pub(crate) fn run(shared: &Shared) {
         std::thread::sleep(Duration::from_nanos(PERIOD - shared.clock.phase(shared.clock.now(), PERIOD)));
         let now = shared.clock.now();
         let links = shared.links.all();
-        let mut watches = shared.watches.lock();
-        let loads = loads(&links, &mut watches, now - last, &shared.clock);
+        let mut link_usages = shared.link_usages.lock();
+        let loads = loads(&links, &mut link_usages, now - last, &shared.clock);
         // Seconds are closed on the sky's schedule, so that they are the same seconds on every machine.
         if shared.clock.phase(last, SECOND) + (now - last) >= SECOND {
             for link in &links {
-                watches.entry(link.id).or_default().close_second(shared.second(last), link);
+                link_usages.entry(link.id).or_default().close_second(shared.second(last), link);
             }
         }
-        drop(watches);
+        drop(link_usages);
         if let Some(trunks) = &shared.trunks {
             share(&links, trunks, now);
             announce(&loads, trunks, now, &shared.clock);
@@ -37,10 +37,15 @@ pub(crate) fn run(shared: &Shared) {
 }
 
 /// This machine's load on each link in use, and whether it is [`NOTICEABLE`].
-fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clock) -> Vec<(Load, bool)> {
+fn loads(
+    links: &[Arc<Link>],
+    link_usages: &mut LinkUsages,
+    elapsed: Nanos,
+    clock: &Clock,
+) -> Vec<(Load, bool)> {
     let load = |link: &Arc<Link>| {
         let carried = link.carried().total();
-        let before = std::mem::replace(&mut watches.entry(link.id).or_default().at_last_period, carried);
+        let before = std::mem::replace(&mut link_usages.entry(link.id).or_default().at_last_period, carried);
         let bytes_per_second = ((carried - before) as f64 * SECOND as f64 / elapsed as f64) as u64;
         let load = Load { link: link.id, bytes_per_second, backlog: link.backlog(|| clock.now()) };
         (carried > before).then_some((load, bytes_per_second * NOTICEABLE >= link.bytes_per_second))
@@ -51,9 +56,9 @@ fn loads(links: &[Arc<Link>], watches: &mut Watches, elapsed: Nanos, clock: &Clo
 fn announce(loads: &[(Load, bool)], trunks: &Trunks, began: Nanos, clock: &Clock) {
     let noticeable = loads.iter().filter(|(_, is_noticeable)| *is_noticeable).map(|(load, _)| load.link);
     let all: Vec<Load> = loads.iter().map(|&(load, _)| load).collect();
-    for call in trunks.calls(&noticeable.collect(), began) {
-        std::thread::sleep(Duration::from_nanos((began + call.after).saturating_sub(clock.now())));
-        trunks.call(call, &all, clock);
+    for beacon in trunks.due_beacons(&noticeable.collect(), began) {
+        std::thread::sleep(Duration::from_nanos((began + beacon.after).saturating_sub(clock.now())));
+        trunks.send_beacon(beacon, &all, clock);
     }
 }
 

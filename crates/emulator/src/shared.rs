@@ -13,7 +13,7 @@ use crate::clock::{Clock, Nanos};
 use crate::departures::Departures;
 use crate::gateway::Gateways;
 use crate::link::Links;
-use crate::link_usage::Watches;
+use crate::link_usage::LinkUsages;
 use crate::routes::Routes;
 use crate::rule::Rules;
 use crate::train::Train;
@@ -32,16 +32,16 @@ pub(crate) struct Shared {
     pub rules: Rules,
     pub trunks: Option<Trunks>,
     pub record: Mutex<Record>,
-    pub watches: Mutex<Watches>,
+    pub link_usages: Mutex<LinkUsages>,
     pub idle_times: IdleTimes,
     pub stopping: AtomicBool,
-    pub terminals: Vec<Whereabouts>,
+    pub terminals: Vec<NatEntry>,
     pub gateways: Gateways,
 }
 
 /// The relay's NAT entry for one terminal.
 #[derive(Default)]
-pub(crate) struct Whereabouts {
+pub(crate) struct NatEntry {
     /// The port it last sent from, or zero.
     port: AtomicU16,
     pub moves: AtomicU32,
@@ -71,18 +71,18 @@ impl Shared {
             Party::Host(_) => Some((from, to)),
             Party::Terminal(terminal) => {
                 let terminal = self.gateways.admit(terminal, meta.addr.port());
-                let whereabouts = &self.terminals[terminal.0 as usize];
-                whereabouts.port.store(meta.addr.port(), Relaxed);
-                Some((whereabouts.endpoint(terminal), to))
+                let nat_entry = &self.terminals[terminal.0 as usize];
+                nat_entry.port.store(meta.addr.port(), Relaxed);
+                Some((nat_entry.endpoint(terminal), to))
             }
         }
     }
 
     pub fn note_departure(&self, train: &Train) {
         if let Party::Terminal(terminal) = self.party(train.to)
-            && let Some(whereabouts) = self.terminals.get(terminal.0 as usize)
+            && let Some(nat_entry) = self.terminals.get(terminal.0 as usize)
         {
-            whereabouts.departures.note(train.from, train.departure);
+            nat_entry.departures.note(train.from, train.departure);
         }
     }
 
@@ -91,17 +91,17 @@ impl Shared {
         match self.party(endpoint) {
             Party::Host(host) => Some(self.addresses.bind_host(host, lane)),
             Party::Terminal(terminal) => {
-                let whereabouts = self.terminals.get(terminal.0 as usize)?;
-                let port = whereabouts.port.load(Relaxed);
+                let nat_entry = self.terminals.get(terminal.0 as usize)?;
+                let port = nat_entry.port.load(Relaxed);
                 let bound = self.addresses.bind_terminal(self.gateways.bound_by(terminal));
                 let socket = SocketAddr::new(bound.ip(), port);
-                (port != 0 && endpoint == whereabouts.endpoint(terminal)).then_some(socket)
+                (port != 0 && endpoint == nat_entry.endpoint(terminal)).then_some(socket)
             }
         }
     }
 }
 
-impl Whereabouts {
+impl NatEntry {
     fn endpoint(&self, terminal: TerminalId) -> Endpoint {
         Endpoint::terminal(terminal, (self.moves.load(Relaxed) % u32::from(ALIASES)) as u8)
     }

@@ -46,7 +46,7 @@ impl Train {
         lost
     }
 
-    pub fn uncouple(&self) -> impl Iterator<Item = Train> {
+    pub fn split(&self) -> impl Iterator<Item = Train> {
         self.bytes.chunks(self.stride).map(|packet| Train { bytes: packet.to_vec(), ..*self })
     }
 }

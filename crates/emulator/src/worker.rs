@@ -24,16 +24,16 @@ use crate::schedule::Schedule;
 use crate::shared::Shared;
 use crate::tally::Tally;
 use crate::train::{HEADERS, Train};
-use crate::trunk::Consignment;
+use crate::trunk::DueTrain;
 
 /// If the next step is due within this time, a thread sleeps without watching its sockets. A new packet loses nothing
 /// by waiting, since the kernel timestamps it and it has milliseconds of light time ahead. Its sender is spared the
 /// cost of waking the thread.
-const NAP: Nanos = 250 * MICROSECOND;
+const BLIND_SLEEP: Nanos = 250 * MICROSECOND;
 /// The shortest sleep. Deliveries closer together than this share one wake-up.
-const SHORTEST_NAP: Nanos = 30 * MICROSECOND;
+const SHORTEST_SLEEP: Nanos = 30 * MICROSECOND;
 /// How often a thread publishes its tally and checks whether it should stop.
-const CHORES: Nanos = 50 * MILLISECOND;
+const HOUSEKEEPING: Nanos = 50 * MILLISECOND;
 /// The most that one thread keeps in flight: 0.8 s of a 2.5 Gbit/s link.
 const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
 /// Roughly what a scheduled train costs beyond its bytes.
@@ -42,7 +42,7 @@ const TRAIN_OVERHEAD: usize = 160;
 enum Step {
     Cross(Journey),
     Deliver(Train),
-    Ship { machine: usize, consignment: Consignment },
+    Ship { machine: usize, due_train: DueTrain },
     Flush { machine: usize, datagram: u64 },
 }
 
@@ -102,15 +102,15 @@ impl Worker {
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
         let mut inbox = Inbox::new();
-        let mut next_chores = 0;
+        let mut next_housekeeping = 0;
         while !self.shared.stopping.load(Relaxed) {
             let mut worked = self.take_due_steps();
             let received = self.receive(&mut inbox);
             worked |= self.take_due_steps() || received > 0;
             let now = self.shared.clock.now();
-            if now >= next_chores {
-                next_chores = now + CHORES;
-                self.do_chores(now);
+            if now >= next_housekeeping {
+                next_housekeeping = now + HOUSEKEEPING;
+                self.do_housekeeping(now);
             }
             match &mut polling {
                 Some(meter) => meter.end_round(worked),
@@ -122,8 +122,8 @@ impl Worker {
         self.tally.publish(second, &mut self.shared.record.lock());
     }
 
-    fn do_chores(&mut self, now: Nanos) {
-        self.last_due.retain(|_, due| *due + CHORES > now);
+    fn do_housekeeping(&mut self, now: Nanos) {
+        self.last_due.retain(|_, due| *due + HOUSEKEEPING > now);
         self.paths.forget_stale(now);
         if let Some(mut record) = self.shared.record.try_lock() {
             self.tally.publish(self.shared.second(now), &mut record);
@@ -132,14 +132,14 @@ impl Worker {
 
     fn wait(&self) {
         let now = self.shared.clock.now();
-        match self.schedule.next().map_or(CHORES, |next| next.saturating_sub(now).min(CHORES)) {
+        match self.schedule.next().map_or(HOUSEKEEPING, |next| next.saturating_sub(now).min(HOUSEKEEPING)) {
             0 => {}
-            span @ ..=NAP => std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_NAP))),
+            span @ ..=BLIND_SLEEP => std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_SLEEP))),
             span => {
                 let ports = [&self.local, self.trunk.as_ref().unwrap_or(&self.local)];
                 let mut watched = ports.map(|port| PollFd::new(port.as_fd(), PollFlags::POLLIN));
                 // The kernel lets a poll overrun by a thousandth, so end a long poll early and sleep for the rest.
-                let span = if span > 20 * NAP { span - NAP } else { span };
+                let span = if span > 20 * BLIND_SLEEP { span - BLIND_SLEEP } else { span };
                 _ = ppoll(&mut watched, Some(Duration::from_nanos(span).into()), None);
             }
         }
@@ -174,7 +174,7 @@ impl Worker {
             match step {
                 Step::Cross(journey) => self.cross(journey, at),
                 Step::Deliver(train) => self.deliver(&train, at),
-                Step::Ship { machine, consignment } => self.ship(&consignment, machine),
+                Step::Ship { machine, due_train } => self.ship(&due_train, machine),
                 Step::Flush { machine, datagram } => {
                     if let Some(trunks) = &self.shared.trunks {
                         trunks.flush(machine, self.lane, datagram, &self.shared.clock);
@@ -214,7 +214,7 @@ impl Worker {
             drops.lost += train.thin(|| self.random.random_bool(loss));
         }
         if self.shared.rules.cover(sender, receiver) {
-            for train in train.uncouple() {
+            for train in train.split() {
                 if let Some(fate) = self.judge(&train, false) {
                     let journey =
                         Journey { train, path: path.clone(), crossed: 0, cleared: sent, fate: Some(fate) };
@@ -235,7 +235,9 @@ impl Worker {
     }
 
     fn cross(&mut self, mut journey: Journey, at: Nanos) {
-        let Some(link) = journey.path.links.get(journey.crossed) else { return self.set_out(journey) };
+        let Some(link) = journey.path.links.get(journey.crossed) else {
+            return self.add_flight_time(journey);
+        };
         let queue = nanos(self.shared.settings.queue);
         match link.cross(self.lane, journey.train.wire_bytes(), at, || self.shared.clock.now(), queue) {
             Some(crossing) => {
@@ -243,7 +245,7 @@ impl Worker {
                 journey.cleared += crossing.took;
                 // After the last queue its time of arrival is known, so it need not wait here.
                 if journey.crossed == journey.path.links.len() {
-                    self.set_out(journey);
+                    self.add_flight_time(journey);
                 } else {
                     self.plan(crossing.leaves, Step::Cross(journey));
                 }
@@ -253,71 +255,71 @@ impl Worker {
     }
 
     /// Adds light time and jitter to a train that has entered its last queue, and dispatches it.
-    fn set_out(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
+    fn add_flight_time(&mut self, Journey { train, path, cleared, fate, .. }: Journey) {
         self.tally.carried(&path, train.wire_bytes());
         let Shared { settings, clock, .. } = &*self.shared;
         let traced = settings.impairments.delay(&path, settings.seed, || clock.sky_time(cleared));
         let due = cleared + path.delay + traced + self.random.random_range(0..=path.jitter);
-        let consignment = Consignment { train, due, in_order: true, judged: fate.is_some() };
+        let due_train = DueTrain { train, due, in_order: true, judged: fate.is_some() };
         let fate = settings.impairments.disturb(&path, fate.unwrap_or_default(), &mut self.random);
-        self.dispatch(consignment, fate, path.machine);
+        self.dispatch(due_train, fate, path.machine);
     }
 
     /// Takes in what another machine's relay has sent.
     fn unload(&mut self, datagram: &[u8], arrived: Nanos) {
         let unpacked =
             self.shared.trunks.as_ref().and_then(|trunks| trunks.unpack(self.lane, datagram, arrived));
-        let Some(consignments) = unpacked else { return self.tally.drops.stray += 1 };
+        let Some(due_trains) = unpacked else { return self.tally.drops.stray += 1 };
         let here = self.shared.settings.this_machine();
-        for consignment in consignments {
-            let train = &consignment.train;
+        for due_train in due_trains {
+            let train = &due_train.train;
             if self.bytes_in_flight > MAX_BYTES_IN_FLIGHT {
                 self.tally.drops.overload += train.packets();
             } else if self.shared.rules.cover(self.shared.party(train.from), self.shared.party(train.to)) {
-                for train in train.uncouple() {
-                    if let Some(fate) = self.judge(&train, consignment.judged) {
-                        self.dispatch(Consignment { train, ..consignment }, fate, here);
+                for train in train.split() {
+                    if let Some(fate) = self.judge(&train, due_train.judged) {
+                        self.dispatch(DueTrain { train, ..due_train }, fate, here);
                     }
                 }
             } else {
-                self.dispatch(consignment, Fate::default(), here);
+                self.dispatch(due_train, Fate::default(), here);
             }
         }
     }
 
-    fn dispatch(&mut self, mut consignment: Consignment, fate: Fate, machine: usize) {
+    fn dispatch(&mut self, mut due_train: DueTrain, fate: Fate, machine: usize) {
         if fate.late_by > 0 {
-            consignment.due = consignment.due.saturating_add(fate.late_by);
-            consignment.in_order = false;
-        } else if consignment.in_order {
-            let last_due = self.last_due.entry((consignment.train.from, consignment.train.to)).or_default();
-            consignment.due = consignment.due.max(*last_due);
-            *last_due = consignment.due;
+            due_train.due = due_train.due.saturating_add(fate.late_by);
+            due_train.in_order = false;
+        } else if due_train.in_order {
+            let last_due = self.last_due.entry((due_train.train.from, due_train.train.to)).or_default();
+            due_train.due = due_train.due.max(*last_due);
+            *last_due = due_train.due;
         }
         if let Some(after) = fate.echo {
-            let (train, due) = (consignment.train.clone(), consignment.due.saturating_add(after));
-            self.forward(Consignment { train, due, in_order: false, judged: true }, machine);
+            let (train, due) = (due_train.train.clone(), due_train.due.saturating_add(after));
+            self.forward(DueTrain { train, due, in_order: false, judged: true }, machine);
         }
-        self.forward(consignment, machine);
+        self.forward(due_train, machine);
     }
 
-    fn forward(&mut self, consignment: Consignment, machine: usize) {
+    fn forward(&mut self, due_train: DueTrain, machine: usize) {
         let Shared { trunks, settings, clock, .. } = &*self.shared;
         match trunks.as_ref().filter(|_| machine != settings.this_machine()) {
-            None => self.plan(consignment.due, Step::Deliver(consignment.train)),
+            None => self.plan(due_train.due, Step::Deliver(due_train.train)),
             Some(trunks) => {
-                match (trunks.book(machine, self.lane, &consignment.train, clock.now()), self.lane) {
-                    (Some(_), Lane::Live) => self.ship(&consignment, machine),
-                    (Some(at), Lane::Bulk) => self.plan(at, Step::Ship { machine, consignment }),
-                    (None, _) => self.tally.drops.overload += consignment.train.packets(),
+                match (trunks.book(machine, self.lane, &due_train.train, clock.now()), self.lane) {
+                    (Some(_), Lane::Live) => self.ship(&due_train, machine),
+                    (Some(at), Lane::Bulk) => self.plan(at, Step::Ship { machine, due_train }),
+                    (None, _) => self.tally.drops.overload += due_train.train.packets(),
                 }
             }
         }
     }
 
-    fn ship(&mut self, consignment: &Consignment, machine: usize) {
+    fn ship(&mut self, due_train: &DueTrain, machine: usize) {
         let Shared { trunks: Some(trunks), clock, .. } = &*self.shared else { return };
-        if let Some(datagram) = trunks.ship(machine, self.lane, consignment, clock) {
+        if let Some(datagram) = trunks.ship(machine, self.lane, due_train, clock) {
             self.plan(clock.now() + trunks.linger(), Step::Flush { machine, datagram });
         }
     }
@@ -340,7 +342,7 @@ impl Step {
         match self {
             Step::Cross(Journey { train, .. })
             | Step::Deliver(train)
-            | Step::Ship { consignment: Consignment { train, .. }, .. } => train.bytes.len() + TRAIN_OVERHEAD,
+            | Step::Ship { due_train: DueTrain { train, .. }, .. } => train.bytes.len() + TRAIN_OVERHEAD,
             Step::Flush { .. } => 0,
         }
     }

@@ -20,13 +20,13 @@ const SOURCES_KEPT: usize = 16;
 pub(crate) struct HostReports {
     clock: Clock,
     feed: Arc<Feed>,
-    sessions: Mutex<BTreeMap<SessionId, Story>>,
-    pub traps: Mutex<Vec<(Trap, Sender<Sprung>)>>,
+    sessions: Mutex<BTreeMap<SessionId, SessionHistory>>,
+    pub traps: Mutex<Vec<(Trap, Sender<TrapHit>)>>,
     pub crashes: Mutex<Vec<String>>,
 }
 
 #[derive(Default)]
-pub(crate) struct Story {
+pub(crate) struct SessionHistory {
     pub cell: CellId,
     pub roles: Roles,
     pub seedings: Seedings,
@@ -34,7 +34,7 @@ pub(crate) struct Story {
 }
 
 /// A host that a trap is blocking, and the notice that triggered the trap.
-pub(crate) struct Sprung {
+pub(crate) struct TrapHit {
     pub host: HostId,
     pub session: SessionId,
     pub notice: Notice,
@@ -45,7 +45,7 @@ impl HostReports {
         Self { clock, feed, sessions: Mutex::default(), traps: Mutex::default(), crashes: Mutex::default() }
     }
 
-    pub fn story<T>(&self, session: SessionId, read: impl FnOnce(&mut Story) -> T) -> T {
+    pub fn history<T>(&self, session: SessionId, read: impl FnOnce(&mut SessionHistory) -> T) -> T {
         read(self.sessions.lock().entry(session).or_default())
     }
 
@@ -56,22 +56,22 @@ impl HostReports {
         session: SessionId,
         notice: &Notice,
     ) {
-        self.story(session, |story| {
-            story.cell = cell;
-            story.roles.note(host, notice);
-            story.seedings.note(at, host, notice);
+        self.history(session, |history| {
+            history.cell = cell;
+            history.roles.note(host, notice);
+            history.seedings.note(at, host, notice);
             if let Notice::TookOver { term, .. } = *notice {
-                story.took_over(term, host);
+                history.took_over(term, host);
             }
         });
     }
 
     pub fn roles(&self, session: SessionId) -> Roles {
-        self.story(session, |story| story.roles.clone())
+        self.history(session, |history| history.roles.clone())
     }
 
     pub fn cell(&self, session: SessionId) -> CellId {
-        self.story(session, |story| story.cell)
+        self.history(session, |history| history.cell)
     }
 
     /// Every session that a host has reported, including those that the lab did not create.
@@ -80,7 +80,7 @@ impl HostReports {
     }
 }
 
-impl Story {
+impl SessionHistory {
     fn took_over(&mut self, term: Term, host: HostId) {
         self.sources.insert(term, host);
         if self.sources.len() > SOURCES_KEPT {
@@ -100,7 +100,7 @@ impl Watcher for HostReports {
             Report::Sprung(id, session, notice) => {
                 if let Some((_, waiting)) = self.traps.lock().iter().find(|(trap, _)| trap.id == id) {
                     // Only the first host to trigger a trap counts.
-                    let _ = waiting.try_send(Sprung { host, session, notice });
+                    let _ = waiting.try_send(TrapHit { host, session, notice });
                 }
             }
             Report::Explained(id, what) => self.feed.publish(Event::Explained { host, id, what }),

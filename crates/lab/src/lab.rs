@@ -19,7 +19,7 @@ use crate::clock::Clock;
 use crate::cluster::{ClusterSpec, Testbed};
 use crate::error::{Doing, Error};
 use crate::feed::{EVENTS_FILE, Event, Feed, Stage, Stamped};
-use crate::fleet::{Fleet, Layout, Meeting, Milestone, Place};
+use crate::fleet::{Fleet, Layout, Milestone, Place, Rendezvous};
 use crate::host_reports::HostReports;
 use crate::period::Period;
 use crate::report::{Evidence, Report, Share};
@@ -109,12 +109,12 @@ impl Lab {
         let plans = scenario.session_plans(&sky);
         let place = options.place.clone().unwrap_or_else(Place::alone);
         let (out, records) = (&options.out, options.prepare_out()?);
-        let meeting = meet(place, &scenario, &sky, &plans)?;
-        let rejoins = meeting.missed.is_some();
-        let (clock, period) = (meeting.clock, Arc::new(Period::new()));
+        let rendezvous = rendezvous_with_fleet(place, &scenario, &sky, &plans)?;
+        let rejoins = rendezvous.missed.is_some();
+        let (clock, period) = (rendezvous.clock, Arc::new(Period::new()));
         let feed = Arc::new(Feed::new(clock, &out.join(EVENTS_FILE), rejoins).doing(options.writing())?);
         let host_reports = Arc::new(HostReports::new(clock, feed.clone()));
-        let fleet = Fleet::start(meeting, host_reports.clone(), period.clone())?;
+        let fleet = Fleet::start(rendezvous, host_reports.clone(), period.clone())?;
         let probe = Probe::start(&fleet, &scenario)?;
         if !rejoins {
             fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
@@ -271,21 +271,26 @@ impl Handle {
 }
 
 /// The first machine decides when the sky begins to move, and the others adopt that time and its layout.
-fn meet(place: Place, scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Result<Meeting, Error> {
+fn rendezvous_with_fleet(
+    place: Place,
+    scenario: &Scenario,
+    sky: &Sky,
+    plans: &[SessionPlan],
+) -> Result<Rendezvous, Error> {
     let (ground, this) = (place.ground(scenario)?, place.this);
     if this != 0 {
-        let meeting = Meeting::attend(place, scenario)?;
+        let rendezvous = Rendezvous::join(place, scenario)?;
         // A machine that rejoins has been checked, and its hosts' data now takes part of the space.
-        if meeting.missed.is_none() {
-            preflight::check(scenario, plans, &meeting.layout, this)?;
+        if rendezvous.missed.is_none() {
+            preflight::check(scenario, plans, &rendezvous.layout, this)?;
         }
-        return Ok(meeting);
+        return Ok(rendezvous);
     }
     let layout = Layout::new(place.machines.len(), ground, scenario, sky);
     preflight::check(scenario, plans, &layout, this)?;
     let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(plans, &layout, &place));
     let lead = Probe::lead(&layout, scenario);
-    Meeting::call(place, scenario, layout, lead + setup + scenario.warm_up)
+    Rendezvous::lead(place, scenario, layout, lead + setup + scenario.warm_up)
 }
 
 /// The emulator's terminals: first one for each machine's operator, then every session's clients.

@@ -39,10 +39,10 @@ impl Wait {
 /// Opens and closes the session on schedule. Returns when that is done, or its clients have given up.
 pub(crate) fn operate(world: &World, session: &Session) -> LifetimeRecord {
     let (gauges, lifetime) = (&session.gauges, session.plan.lifetime);
-    let operator = Operator { world, session };
+    let requester = Requester { world, session };
     let mut record = LifetimeRecord { session: session.number, ..LifetimeRecord::default() };
     if let Some(opens) = lifetime.opens {
-        operator.wait_until(|now| world.period.start().is_some_and(|start| now >= start + opens));
+        requester.wait_until(|now| world.period.start().is_some_and(|start| now >= start + opens));
         let create = || {
             if session.home().is_none()
                 && world.testbed.clock.now() < world.period.end()
@@ -51,25 +51,25 @@ pub(crate) fn operate(world: &World, session: &Session) -> LifetimeRecord {
                 record.declined.get_or_insert(error.to_string());
             }
         };
-        record.opening = Some(operator.ask(create, || gauges.welcomed.load(Relaxed)));
+        record.opening = Some(requester.ask(create, || gauges.welcomed.load(Relaxed)));
     }
     if lifetime.closes.is_some()
-        && operator.wait_until(|_| gauges.audited.load(Relaxed))
+        && requester.wait_until(|_| gauges.audited.load(Relaxed))
         && let Some((id, _)) = session.home()
     {
         // The reply is ignored: the close counts only once the clients have seen it.
         let close = || _ = world.operator.lock().close(id);
-        record.closing = Some(operator.ask(close, || gauges.closed.load(Relaxed)));
+        record.closing = Some(requester.ask(close, || gauges.closed.load(Relaxed)));
     }
     record
 }
 
-struct Operator<'a> {
+struct Requester<'a> {
     world: &'a World,
     session: &'a Session,
 }
 
-impl Operator<'_> {
+impl Requester<'_> {
     /// False if the session's clients end first.
     fn wait_until(&self, holds: impl Fn(SkyTime) -> bool) -> bool {
         loop {

@@ -11,16 +11,16 @@ pub(crate) struct Period {
     start: OnceLock<SkyTime>,
     end_us: AtomicU64,
     /// The run was stopped, and should not wait long for anything.
-    hurried: AtomicBool,
+    stopped: AtomicBool,
 }
 
 impl Period {
     /// Enough for a whole crew to be recovered from its disks, and a backlog worked off.
     const TIMEOUT: Duration = Duration::from_secs(45);
-    const HURRIED_TIMEOUT: Duration = Duration::from_secs(3);
+    const STOPPED_TIMEOUT: Duration = Duration::from_secs(3);
 
     pub fn new() -> Self {
-        Self { start: OnceLock::new(), end_us: AtomicU64::new(u64::MAX), hurried: AtomicBool::new(false) }
+        Self { start: OnceLock::new(), end_us: AtomicU64::new(u64::MAX), stopped: AtomicBool::new(false) }
     }
 
     pub fn begin(&self, start: SkyTime, duration: Duration) {
@@ -30,7 +30,7 @@ impl Period {
 
     pub fn stop(&self, now: SkyTime) {
         self.end_us.fetch_min(now.as_micros() as u64, Relaxed);
-        self.hurried.store(true, Relaxed);
+        self.stopped.store(true, Relaxed);
     }
 
     pub fn start(&self) -> Option<SkyTime> {
@@ -42,12 +42,12 @@ impl Period {
     }
 
     pub fn was_stopped(&self) -> bool {
-        self.hurried.load(Relaxed)
+        self.stopped.load(Relaxed)
     }
 
     /// Whether it is time to stop waiting for answers.
-    pub fn is_past_hope(&self, now: SkyTime) -> bool {
-        let timeout = if self.was_stopped() { Self::HURRIED_TIMEOUT } else { Self::TIMEOUT };
+    pub fn should_give_up(&self, now: SkyTime) -> bool {
+        let timeout = if self.was_stopped() { Self::STOPPED_TIMEOUT } else { Self::TIMEOUT };
         (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout
     }
 }

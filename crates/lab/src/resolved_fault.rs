@@ -36,14 +36,14 @@ impl Victim {
 
 /// A fault whose target has been resolved. Each machine of a fleet applies the part that concerns its own processes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Strike {
+pub(crate) struct ResolvedFault {
     pub number: usize,
     pub fault: Fault,
     pub aim: Aim,
     pub seed: u64,
 }
 
-impl Strike {
+impl ResolvedFault {
     /// The remainder of the fault, for a machine that learns of it `elapsed` late. `None` if it is over.
     pub fn rest_after(&self, elapsed: Duration) -> Option<Self> {
         let mut rest = self.clone();

@@ -14,7 +14,7 @@ use statite_sky::SkyTime;
 use crate::clock::Latch;
 use crate::cluster::usage;
 use crate::error::{Doing, Error};
-use crate::faults::Director;
+use crate::faults::FaultRunner;
 use crate::feed::{Event, Stage};
 use crate::fleet::Milestone;
 use crate::lifetime::{self, LifetimeRecord};
@@ -50,10 +50,10 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
             .map(|start| {
                 let period = (start, world.period.end());
                 let over = &over;
-                let director = scope.spawn(move || Director::run(world, period, over, injected));
+                let fault_runner = scope.spawn(move || FaultRunner::run(world, period, over, injected));
                 offer_load(world, start, &mut evidence);
                 over.raise();
-                evidence.faults = joined(director);
+                evidence.faults = joined(fault_runner);
             });
         match loaded {
             Ok(()) => world.feed.publish(Event::Stage { stage: Stage::Draining }),
@@ -120,7 +120,7 @@ impl<'scope> SessionThreads<'scope> {
         checkers: &'scope [SharedChecker<'world>],
     ) -> Result<(), Error> {
         let (named, doing) = (|name| thread::Builder::new().name(name), "start the sessions' threads");
-        for (index, sessions) in load::share_out(world).into_iter().enumerate() {
+        for (index, sessions) in load::divide_sessions(world).into_iter().enumerate() {
             let core = world.testbed.cores.load.get(index).copied();
             let offer = move || load::offer(world, &sessions, core);
             self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);

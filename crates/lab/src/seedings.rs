@@ -8,20 +8,20 @@ use statite_protocol::{HostId, MoveCause, Notice, SiteId};
 use statite_sky::{Sky, SkyTime};
 
 /// A base whose deadline is at most this far away is sent as fast as the link allows.
-const HURRIED: Duration = Duration::from_secs(2);
+const URGENT: Duration = Duration::from_secs(2);
 
 /// The seedings of one session.
 #[derive(Default)]
 pub(crate) struct Seedings {
     /// Each host's latest seeding.
-    open: BTreeMap<HostId, Progress>,
-    done: Vec<(HostId, Progress)>,
+    open: BTreeMap<HostId, SeedingTimes>,
+    done: Vec<(HostId, SeedingTimes)>,
 }
 
 #[derive(Clone, Copy)]
-struct Progress {
+struct SeedingTimes {
     began: SkyTime,
-    hurried: bool,
+    urgent: bool,
     /// When it was first hot, and how long after having its base.
     hot: Option<(SkyTime, Duration)>,
     /// The first planned fence to this host: from whom, and when.
@@ -32,7 +32,7 @@ impl Seedings {
     pub fn note(&mut self, at: SkyTime, host: HostId, notice: &Notice) {
         match *notice {
             Notice::Seeding { within, .. } => {
-                let new = Progress { began: at, hurried: within <= HURRIED, hot: None, fence: None };
+                let new = SeedingTimes { began: at, urgent: within <= URGENT, hot: None, fence: None };
                 self.done.extend(self.open.insert(host, new).map(|old| (host, old)));
             }
             Notice::Hot { catch_up } => {
@@ -55,9 +55,9 @@ impl Seedings {
         disturbed: impl Fn(SkyTime, SkyTime) -> bool,
     ) -> Vec<Seeding> {
         let all = self.done.iter().copied().chain(self.open.iter().map(|(&host, &it)| (host, it)));
-        let seeding = |(host, Progress { began, hurried, hot, fence }): (HostId, Progress)| {
+        let seeding = |(host, SeedingTimes { began, urgent, hot, fence }): (HostId, SeedingTimes)| {
             let ended = hot.map(|(at, _)| at).or(fence.map(|(_, at)| at))?;
-            let window = fence.filter(|_| !hurried).and_then(|(source, at)| sky.window(source, site, at));
+            let window = fence.filter(|_| !urgent).and_then(|(source, at)| sky.window(source, site, at));
             (!disturbed(began, ended)).then(|| Seeding {
                 session,
                 host,

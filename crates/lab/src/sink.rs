@@ -22,7 +22,7 @@ use crate::journal::Journal;
 const MAX_CONNECTIONS: usize = 8192;
 
 pub(crate) struct Sink {
-    books: Arc<SinkState>,
+    state: Arc<SinkState>,
     port: u16,
     stopper: Stopper,
 }
@@ -30,12 +30,12 @@ pub(crate) struct Sink {
 struct SinkState {
     clock: Clock,
     host_reports: Arc<HostReports>,
-    accounts: Mutex<BTreeMap<SessionId, Account>>,
+    sessions: Mutex<BTreeMap<SessionId, SessionEffects>>,
     /// The active partitions by fault number, each with the number of requests that it has affected.
     cuts: Mutex<BTreeMap<usize, (Cut, u64)>>,
 }
 
-struct Account {
+struct SessionEffects {
     journal: Arc<Journal>,
     applied: Seq,
     digest: Digest,
@@ -53,13 +53,13 @@ pub(crate) struct Cut {
 
 impl Sink {
     pub fn start(address: SocketAddr, clock: Clock, host_reports: Arc<HostReports>) -> io::Result<Self> {
-        let books =
-            Arc::new(SinkState { clock, host_reports, accounts: Mutex::default(), cuts: Mutex::default() });
+        let state =
+            Arc::new(SinkState { clock, host_reports, sessions: Mutex::default(), cuts: Mutex::default() });
         let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
-        let sink = Self { books: books.clone(), port: server.address().port(), stopper: server.stopper() };
+        let sink = Self { state: state.clone(), port: server.address().port(), stopper: server.stopper() };
         thread::Builder::new()
             .name("sink".into())
-            .spawn(move || server.serve(move |first| books.converse(first)))?;
+            .spawn(move || server.serve(move |first| state.serve_connection(first)))?;
         Ok(sink)
     }
 
@@ -68,18 +68,18 @@ impl Sink {
         format!("http://{}", SocketAddr::new(ip, self.port))
     }
 
-    pub fn open_account(&self, session: SessionId, journal: Arc<Journal>) {
-        let account = Account { journal, applied: Seq(0), digest: Digest::default(), term: Term(0) };
-        self.books.accounts.lock().insert(session, account);
+    pub fn register(&self, session: SessionId, journal: Arc<Journal>) {
+        let effects = SessionEffects { journal, applied: Seq(0), digest: Digest::default(), term: Term(0) };
+        self.state.sessions.lock().insert(session, effects);
     }
 
     pub fn cut(&self, fault: usize, cut: Cut) {
-        self.books.cuts.lock().insert(fault, (cut, 0));
+        self.state.cuts.lock().insert(fault, (cut, 0));
     }
 
     /// Heals the partition, and returns how many requests it affected.
-    pub fn mend(&self, fault: usize) -> u64 {
-        self.books.cuts.lock().remove(&fault).map_or(0, |(_, harmed)| harmed)
+    pub fn heal(&self, fault: usize) -> u64 {
+        self.state.cuts.lock().remove(&fault).map_or(0, |(_, harmed)| harmed)
     }
 }
 
@@ -90,7 +90,7 @@ impl Drop for Sink {
 }
 
 impl SinkState {
-    fn converse(&self, first: Request) -> io::Result<()> {
+    fn serve_connection(&self, first: Request) -> io::Result<()> {
         let mut next = Some(first);
         while let Some(request) = next.take() {
             let (request, body) = request.read_body(MAX_PAYLOAD)?;
@@ -109,9 +109,9 @@ impl SinkState {
         };
         let term = header(request, "statite-term").map(Term);
         // Every host calls from the same address, but a term has only one source.
-        let caller = self.host_reports.story(session, |story| {
-            let source = term.and_then(|term| story.sources.get(&term).copied()).or(story.roles.source);
-            source.map(|host| host.in_cell(story.cell))
+        let caller = self.host_reports.history(session, |history| {
+            let source = term.and_then(|term| history.sources.get(&term).copied()).or(history.roles.source);
+            source.map(|host| host.in_cell(history.cell))
         });
         let (mut arrives, mut answered) = (true, true);
         for (cut, harmed) in self.cuts.lock().values_mut() {
@@ -124,13 +124,13 @@ impl SinkState {
     }
 
     fn answer(&self, session: SessionId, term: Option<Term>, request: &Request, body: Bytes) -> Response {
-        let mut accounts = self.accounts.lock();
-        let Some(account) = accounts.get_mut(&session) else {
+        let mut sessions = self.sessions.lock();
+        let Some(effects) = sessions.get_mut(&session) else {
             return Response::text(StatusCode::SERVICE_UNAVAILABLE, "the lab has no such session");
         };
         if request.path() == "/.statite/position" {
-            account.term = account.term.max(term.unwrap_or_default());
-            let Account { applied, digest, term, .. } = account;
+            effects.term = effects.term.max(term.unwrap_or_default());
+            let SessionEffects { applied, digest, term, .. } = effects;
             return Response::text(
                 StatusCode::OK,
                 format!(r#"{{"effects":{applied},"digest":"{digest}","term":{term}}}"#),
@@ -144,13 +144,13 @@ impl SinkState {
                 "an effect needs the headers Idempotency-Key and Statite-Term",
             );
         };
-        let (applied, response) = account.take(effect, term, &body);
-        account.journal.add(self.clock.now(), Event::Effect { term, effect, body, applied });
+        let (applied, response) = effects.take(effect, term, &body);
+        effects.journal.add(self.clock.now(), Event::Effect { term, effect, body, applied });
         response
     }
 }
 
-impl Account {
+impl SessionEffects {
     /// Returns whether the effect was applied. An effect that skips a number is applied, so that the checker sees the
     /// gap.
     fn take(&mut self, effect: Seq, term: Term, body: &Bytes) -> (bool, Response) {

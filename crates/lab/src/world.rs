@@ -118,7 +118,7 @@ impl World {
 
         let (id, cell) = (spec.id(), operator.cell());
         self.fleet.created(number, id, cell, spec.founders);
-        self.sink.open_account(id, session.journal.clone());
+        self.sink.register(id, session.journal.clone());
         self.feed.publish(Event::Created { session: number, name: plan.name.clone(), id });
         session.home.get_or_init(|| (id, cell));
         Ok(())

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use statite_protocol::{ClientId, Seq};
 
-use super::standing::Standing;
+use super::end_state::EndState;
 use crate::violation::{Check, require};
 use crate::{Coverage, Event, Promise};
 
@@ -72,15 +72,15 @@ impl<O: Oracle> Divergence<O> {
         self.0.as_ref().map_or(Seq(0), O::effects_expected)
     }
 
-    pub fn finish(&mut self, standing: Standing, coverage: &mut Coverage) -> Check {
+    pub fn finish(&mut self, end_state: EndState, coverage: &mut Coverage) -> Check {
         let Some(oracle) = &mut self.0 else { return Ok(()) };
         let Comparison { equal, left_over, final_state } = oracle.finish()?;
         coverage.sampled(Promise::NoDivergence, equal);
         require!(
-            final_state || standing != Standing::Served,
+            final_state || end_state != EndState::Served,
             "the session never showed its final state; {equal} outputs and effects were compared"
         );
-        standing.owes(Promise::NoDivergence, left_over, coverage, || {
+        end_state.judge_missing(Promise::NoDivergence, left_over, coverage, || {
             format!("{left_over} outputs and effects could not be compared")
         })
     }

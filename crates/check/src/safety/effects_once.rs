@@ -2,7 +2,7 @@
 
 use statite_protocol::{Seq, Term};
 
-use super::standing::Standing;
+use super::end_state::EndState;
 use crate::violation::{Check, require};
 use crate::{Coverage, Promise};
 
@@ -31,10 +31,10 @@ impl EffectsOnce {
         Ok(())
     }
 
-    pub fn finish(&self, expected: Seq, standing: Standing, coverage: &mut Coverage) -> Check {
+    pub fn finish(&self, expected: Seq, end_state: EndState, coverage: &mut Coverage) -> Check {
         let (applied, caused) = (self.applied, self.sent.max(expected));
         coverage.sampled(Promise::EffectsOnce, applied.0);
-        standing.owes(Promise::EffectsOnce, caused.beyond(applied), coverage, || {
+        end_state.judge_missing(Promise::EffectsOnce, caused.beyond(applied), coverage, || {
             format!("the app caused {caused} effects, but the sink applied {applied}")
         })
     }

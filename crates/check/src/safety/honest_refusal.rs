@@ -3,7 +3,7 @@
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal, Seq};
 
-use super::standing::Standing;
+use super::end_state::EndState;
 use crate::violation::{Check, require};
 
 /// Whether the reason says that acknowledged inputs may have been lost.
@@ -16,16 +16,16 @@ pub(super) struct HonestRefusal {
     acknowledged: Seq,
     receipts: Seq,
     /// The refusal in force. It is cleared when a new input is served.
-    standing: Option<Refusal>,
+    in_force: Option<Refusal>,
 }
 
 impl HonestRefusal {
-    pub fn standing(&self) -> Standing {
-        Standing::after(self.standing.as_ref())
+    pub fn end_state(&self) -> EndState {
+        EndState::after(self.in_force.as_ref())
     }
 
     pub fn refused(&mut self, refusal: &Refusal, offered: Seq) -> Check {
-        let earlier = self.standing.replace(refusal.clone());
+        let earlier = self.in_force.replace(refusal.clone());
         let (saved, acknowledged) = (refusal.saved_through, self.acknowledged);
         require!(
             saved <= offered,
@@ -57,7 +57,7 @@ impl HonestRefusal {
     }
 
     fn served(&mut self, input: Seq) -> Check {
-        match &self.standing {
+        match &self.in_force {
             // What was saved before a final refusal may still be reported after it.
             Some(refusal) if !refusal.can_reopen() => {
                 require!(
@@ -66,7 +66,7 @@ impl HonestRefusal {
                     refusal.reason
                 );
             }
-            _ => self.standing = None,
+            _ => self.in_force = None,
         }
         Ok(())
     }

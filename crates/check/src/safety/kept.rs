@@ -7,7 +7,7 @@ use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal, Seq};
 use statite_sky::SkyTime;
 
-use super::standing::Standing;
+use super::end_state::EndState;
 use crate::violation::{Check, require};
 use crate::{Coverage, Promise};
 
@@ -60,10 +60,10 @@ impl Kept {
 
     /// An acknowledgement can overtake its receipts, so a record that ends during a backlog fails here too. The message
     /// includes the figures that distinguish a backlog from receipts that had stopped.
-    pub fn finish(&self, end: SkyTime, standing: Standing, coverage: &mut Coverage) -> Check {
+    pub fn finish(&self, end: SkyTime, end_state: EndState, coverage: &mut Coverage) -> Check {
         let Self { acknowledged, receipts, .. } = *self;
         coverage.sampled(Promise::AcknowledgedMeansKept, acknowledged.min(receipts).0);
-        standing.owes(Promise::AcknowledgedMeansKept, acknowledged.beyond(receipts), coverage, || {
+        end_state.judge_missing(Promise::AcknowledgedMeansKept, acknowledged.beyond(receipts), coverage, || {
             format!(
                 "inputs were acknowledged to {acknowledged}, but receipts end at {receipts}, {:.1?} before the \
                  record does; {} more inputs were waiting for acknowledgement",

@@ -3,12 +3,12 @@
 mod complete;
 mod divergence;
 mod effects_once;
+mod end_state;
 mod honest_refusal;
 mod kept;
 mod one_emitter;
 mod one_value;
 mod order;
-mod standing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,12 +20,12 @@ use self::complete::Complete;
 use self::divergence::Divergence;
 pub use self::divergence::{Comparison, Oracle};
 use self::effects_once::EffectsOnce;
+use self::end_state::EndState;
 use self::honest_refusal::HonestRefusal;
 use self::kept::Kept;
 use self::one_emitter::OneEmitter;
 use self::one_value::OneValue;
 use self::order::Order;
-use self::standing::Standing;
 use crate::faults::Faults;
 use crate::violation::Violations;
 use crate::{Coverage, Event, Promise, Violation};
@@ -133,16 +133,19 @@ impl<O: Oracle> Safety<O> {
         note(Promise::CompleteRecord, self.complete.finish());
         // A truncated record has already failed. Do not also blame the session for what is missing.
         let cut = !self.complete.ended();
-        let standing = |client: &Client| if cut { Standing::Refused } else { client.refusal.standing() };
+        let end_state = |client: &Client| if cut { EndState::Refused } else { client.refusal.end_state() };
         let coverage = &mut self.coverage;
         for client in self.clients.values() {
             coverage.sampled(Promise::Order, client.order.count());
-            note(Promise::AcknowledgedMeansKept, client.kept.finish(self.latest, standing(client), coverage));
+            note(
+                Promise::AcknowledgedMeansKept,
+                client.kept.finish(self.latest, end_state(client), coverage),
+            );
         }
         // If any client is not refused, the session was able to send all its effects. The comparison with the reference
         // run, however, is complete only if no client is refused.
-        let standings = || self.clients.values().map(standing);
-        let [best, worst] = [standings().min(), standings().max()].map(|it| it.unwrap_or(Standing::Refused));
+        let standings = || self.clients.values().map(end_state);
+        let [best, worst] = [standings().min(), standings().max()].map(|it| it.unwrap_or(EndState::Refused));
         note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected(), best, coverage));
         note(Promise::NoDivergence, self.divergence.finish(worst, coverage));
         (self.violations.kept, self.coverage)

@@ -18,7 +18,7 @@ const IN_FLIGHT: Duration = Duration::from_millis(100);
 /// If no input falls due for this long after a fault, the time to resume counts from the first that does.
 const QUIET: Duration = Duration::from_secs(2);
 
-struct Watch {
+struct PendingResume {
     hit: Hit,
     /// When the time to resume starts counting.
     owed: SkyTime,
@@ -30,7 +30,7 @@ struct Watch {
 
 #[derive(Default)]
 pub(crate) struct AbruptLoss {
-    watches: Vec<Watch>,
+    resumes: Vec<PendingResume>,
     /// The index of the first watch that may be unanswered.
     open: usize,
     /// Times in which inputs waited and the clients were told nothing.
@@ -50,7 +50,7 @@ impl AbruptLoss {
     ) {
         let behind =
             fault.severity == Severity::Absence || waiting_since.is_some_and(|due| due + IN_FLIGHT < at);
-        self.watches.push(Watch {
+        self.resumes.push(PendingResume {
             hit: Hit::new(at, fault),
             owed: at,
             answered: self.refused.then_some(at).or(answered),
@@ -61,7 +61,7 @@ impl AbruptLoss {
     /// `oldest` is when the oldest input of any client that still waits was due.
     pub fn served(&mut self, at: SkyTime, due: SkyTime, oldest: Option<SkyTime>) {
         let owed_since = oldest.map_or(due, |oldest| oldest.min(due));
-        self.answer(at, Some((due, owed_since)), |watch| watch.behind || due >= watch.hit.began);
+        self.answer(at, Some((due, owed_since)), |pending| pending.behind || due >= pending.hit.began);
         self.refused = false;
     }
 
@@ -71,18 +71,24 @@ impl AbruptLoss {
     }
 
     /// `due` holds the due times of the input that is answered and of the oldest input that was waiting.
-    fn answer(&mut self, at: SkyTime, due: Option<(SkyTime, SkyTime)>, answers: impl Fn(&Watch) -> bool) {
+    fn answer(
+        &mut self,
+        at: SkyTime,
+        due: Option<(SkyTime, SkyTime)>,
+        answers: impl Fn(&PendingResume) -> bool,
+    ) {
         let (waiting_since, oldest) = due.unzip();
         let since = waiting_since.map(|due| due.max(self.last_answer)).filter(|_| !self.refused);
         self.silences.extend(since.filter(|&since| since + IN_FLIGHT < at).map(|since| (since, at)));
         self.last_answer = self.last_answer.max(at);
-        for watch in &mut self.watches[self.open..] {
-            if watch.answered.is_none() && at >= watch.hit.began && answers(watch) {
-                watch.answered = Some(at);
-                watch.owed = oldest.filter(|&due| due > watch.owed + QUIET).unwrap_or(watch.owed);
+        for pending in &mut self.resumes[self.open..] {
+            if pending.answered.is_none() && at >= pending.hit.began && answers(pending) {
+                pending.answered = Some(at);
+                pending.owed = oldest.filter(|&due| due > pending.owed + QUIET).unwrap_or(pending.owed);
             }
         }
-        self.open += self.watches[self.open..].iter().take_while(|watch| watch.answered.is_some()).count();
+        self.open +=
+            self.resumes[self.open..].iter().take_while(|pending| pending.answered.is_some()).count();
     }
 
     pub fn end(&mut self, end: SkyTime, waiting_since: Option<SkyTime>) {
@@ -96,20 +102,20 @@ impl AbruptLoss {
 
     /// Returns each fault with the time that the session took to resume, if any input depended on it.
     pub fn finish(self) -> Vec<(Hit, Duration)> {
-        let resumed = |watch: &Watch| {
-            let (began, answered) = (watch.hit.began, watch.answered?);
-            let silences = self.silences.iter().filter(|&&(from, until)| watch.hit.touches(from, until));
+        let resumed = |pending: &PendingResume| {
+            let (began, answered) = (pending.hit.began, pending.answered?);
+            let silences = self.silences.iter().filter(|&&(from, until)| pending.hit.touches(from, until));
             let silences =
                 silences.map(|&(from, until)| (if from < began + IN_FLIGHT { began } else { from }, until));
-            silences.chain([(watch.owed, answered)]).map(|span| self.present_during(span)).max()
+            silences.chain([(pending.owed, answered)]).map(|span| self.present_during(span)).max()
         };
-        let times: Vec<_> = self.watches.iter().map(resumed).collect();
-        self.watches.into_iter().zip(times).filter_map(|(watch, time)| Some((watch.hit, time?))).collect()
+        let times: Vec<_> = self.resumes.iter().map(resumed).collect();
+        self.resumes.into_iter().zip(times).filter_map(|(pending, time)| Some((pending.hit, time?))).collect()
     }
 
     /// The length of a span, counted from the end of the last client absence in it.
     fn present_during(&self, (from, until): (SkyTime, SkyTime)) -> Duration {
-        let hits = self.watches.iter().map(|watch| &watch.hit);
+        let hits = self.resumes.iter().map(|pending| &pending.hit);
         let absences = hits.filter(|hit| hit.fault.severity == Severity::Absence && hit.began <= until);
         until.saturating_sub(absences.map(|hit| hit.ended).fold(from, SkyTime::max))
     }

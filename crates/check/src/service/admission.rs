@@ -14,9 +14,9 @@ pub(crate) fn judge(number: usize, overload: &Overload, sessions: &[SessionFindi
     for new in new {
         let Some(served_s) = new.first_served_s else { continue };
         // Once the new session has itself been refused, it takes no capacity from the others.
-        let gave_way_s = refusals(new).into_iter().find(|&at| at > served_s).unwrap_or(f64::INFINITY);
+        let new_refused_s = refusals(new).into_iter().find(|&at| at > served_s).unwrap_or(f64::INFINITY);
         let suffers =
-            |it: &&&SessionFindings| refusals(it).iter().any(|at| (served_s..gave_way_s).contains(at));
+            |it: &&&SessionFindings| refusals(it).iter().any(|at| (served_s..new_refused_s).contains(at));
         if let Some(running) = running.iter().find(suffers) {
             return Err(format!(
                 "session {} opened under overload and was being served when session {} was refused",

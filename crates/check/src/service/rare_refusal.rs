@@ -25,28 +25,28 @@ pub(crate) struct Episode {
 
 #[derive(Default)]
 pub(crate) struct RareRefusal {
-    standing: BTreeMap<ClientId, Episode>,
+    in_force: BTreeMap<ClientId, Episode>,
     past: Vec<Episode>,
 }
 
 impl RareRefusal {
     pub fn refused(&mut self, at: SkyTime, client: ClientId, refusal: &Refusal) {
-        let began = self.standing.get(&client).map_or(at, |episode| episode.began);
-        self.standing.insert(client, Episode { began, reopened: None, refusal: refusal.clone() });
+        let began = self.in_force.get(&client).map_or(at, |episode| episode.began);
+        self.in_force.insert(client, Episode { began, reopened: None, refusal: refusal.clone() });
     }
 
     pub fn served(&mut self, at: SkyTime, client: ClientId) {
-        if self.standing.get(&client).is_some_and(|episode| episode.refusal.can_reopen()) {
-            self.past.extend(self.standing.remove(&client).map(|it| Episode { reopened: Some(at), ..it }));
+        if self.in_force.get(&client).is_some_and(|episode| episode.refusal.can_reopen()) {
+            self.past.extend(self.in_force.remove(&client).map(|it| Episode { reopened: Some(at), ..it }));
         }
     }
 
-    pub fn stands(&self) -> bool {
-        !self.standing.is_empty()
+    pub fn is_refused(&self) -> bool {
+        !self.in_force.is_empty()
     }
 
     pub fn episodes(&self) -> impl Iterator<Item = &Episode> {
-        self.past.iter().chain(self.standing.values())
+        self.past.iter().chain(self.in_force.values())
     }
 }
 
@@ -55,10 +55,10 @@ impl Episode {
         let (began, until, reason) = (self.began, self.reopened.unwrap_or(end), &self.refusal.reason);
         let in_range = |at| sky.in_range(site, at).len();
         let hits: Vec<&Hit> = faults.touching(began, began).collect();
-        let grave = |hit: &Hit| hit.fault.severity > Severity::Single || in_range(hit.began) < 2;
+        let is_severe = |hit: &Hit| hit.fault.severity > Severity::Single || in_range(hit.began) < 2;
         let gap = backwards(began.saturating_sub(DETECTION), began + STEP).any(|at| in_range(at) == 0);
         require!(
-            gap || hits.len() > 1 || hits.iter().any(|hit| grave(hit)),
+            gap || hits.len() > 1 || hits.iter().any(|hit| is_severe(hit)),
             "\"{reason}\", {}",
             if hits.is_empty() {
                 "with no fault"

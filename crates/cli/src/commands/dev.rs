@@ -16,10 +16,10 @@ use statite_protocol::{Notice, SiteId};
 use super::deploy::movable_bundle;
 use crate::cluster_files::CLUSTER_FILE;
 use crate::console::ConsoleArgs;
+use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::output::{print, printable};
 use crate::project;
 use crate::scenario_args::Overrides;
-use crate::standing::{Standing, UNTIL_STOPPED};
 
 const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
 /// Longer outputs are cut short.
@@ -64,20 +64,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (home, manifest) = Bundle::read_manifest(&args.project).into_diagnostic()?;
     let (name, directory) = (&manifest.name, args.dir.unwrap_or_else(|| home.join(".statite")));
 
-    let standing = Standing::start(scenario, name, &directory, console)?;
-    let (lab, site) = (standing.lab.handle(), SiteId(0));
+    let local_cluster = LocalCluster::start(scenario, name, &directory, console)?;
+    let (lab, site) = (local_cluster.lab.handle(), SiteId(0));
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
-    let mut operator = standing.operator()?;
+    let mut operator = local_cluster.operator()?;
     let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
-    let token = standing.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
-    let session = Session::open(&standing.cluster, token, Options::default()).into_diagnostic()?;
+    let token = local_cluster.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
+    let session = Session::open(&local_cluster.cluster, token, Options::default()).into_diagnostic()?;
     println!(
         "{name} is session {id}. The console is at {}\n\
          Other commands reach it with --cluster {}\n\
          Type a line to send it as an input. Ctrl-C ends the session.\n",
-        standing.console_url,
+        local_cluster.console_url,
         directory.join(CLUSTER_FILE).display(),
     );
 
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         show_clients_side(session, is_command);
         lab.stop();
     });
-    let code = standing.run()?;
+    let code = local_cluster.run()?;
     match session.refusal().filter(|refusal| !refusal.can_reopen()) {
         Some(refusal) => Err(miette!("{name} has ended: {}", printable(&refusal.reason.to_string()))),
         None => Ok(code),

@@ -7,8 +7,8 @@ use miette::{IntoDiagnostic, Result};
 
 use crate::cluster_files::CLUSTER_FILE;
 use crate::console::ConsoleArgs;
+use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::scenario_args::ScenarioArgs;
-use crate::standing::{Standing, UNTIL_STOPPED};
 
 /// Start a scenario's hosts under its sky, and leave them running for real clients until Ctrl-C
 #[derive(clap::Args)]
@@ -40,9 +40,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (scenario.sessions, scenario.faults, scenario.description) = Default::default();
     }
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
-    let standing = Standing::start(scenario, &name, &args.dir, args.console.bind()?)?;
+    let local_cluster = LocalCluster::start(scenario, &name, &args.dir, args.console.bind()?)?;
 
-    let sky = &standing.cluster.sky;
+    let sky = &local_cluster.cluster.sky;
     let site = sky.sites().find_map(|site| sky.site_name(site)).unwrap_or_default();
     let file = path::absolute(args.dir.join(CLUSTER_FILE)).into_diagnostic()?;
     println!(
@@ -59,8 +59,8 @@ A headset then opens http://127.0.0.1:7300/#token=TOKEN
 
 Ctrl-C stops the hosts and removes their data.",
         hosts = sky.host_count(),
-        console = standing.console_url,
+        console = local_cluster.console_url,
         file = file.display(),
     );
-    standing.run()
+    local_cluster.run()
 }

@@ -12,9 +12,9 @@ use statite_protocol::{
 
 use super::Process;
 use crate::costs::zeros;
+use crate::environment::Environment;
 use crate::event::HostEvent;
 use crate::event::Snapshot;
-use crate::outside::Outside;
 
 /// What any job takes, however few turns it has.
 const LEAST_JOB: Duration = Duration::from_micros(5);
@@ -71,7 +71,7 @@ impl Process {
         self.disk.bases.keys().any(|&(of, _)| of == session)
     }
 
-    pub(super) fn build(&mut self, outside: &mut Outside, CopySpec { session, copy, from, .. }: CopySpec) {
+    pub(super) fn build(&mut self, env: &mut Environment, CopySpec { session, copy, from, .. }: CopySpec) {
         let live = LiveCopy {
             id: copy,
             runner: Runner::new(session, copy),
@@ -87,17 +87,17 @@ impl Process {
             Origin::Fetch => (None, Duration::ZERO),
             Origin::Genesis => (Some(Snapshot::default()), Duration::ZERO),
             Origin::Base(position) => {
-                let costs = &outside.setup.sessions[outside.numbers[&session]].costs;
+                let costs = &env.setup.sessions[env.numbers[&session]].costs;
                 (self.disk.bases.get(&(session, position)).cloned(), costs.copy_time())
             }
         };
-        self.later(outside, takes, HostEvent::Built { session, copy, from: from.map(Box::new) });
+        self.later(env, takes, HostEvent::Built { session, copy, from: from.map(Box::new) });
     }
 
     /// Ends a build or a delta sync.
     pub(super) fn on_built(
         &mut self,
-        outside: &mut Outside,
+        env: &mut Environment,
         session: SessionId,
         id: CopyId,
         from: Option<Snapshot>,
@@ -107,25 +107,25 @@ impl Process {
         copy.awaits_fetch = false;
         let machine = from.map(|from| Machine::new(Counter(from.turns), from.base_metadata));
         let report = copy.runner.install(job, machine.ok_or_else(|| "its state did not arrive".into()));
-        self.report(outside, report);
-        self.work(outside, session);
+        self.report(env, report);
+        self.work(env, session);
     }
 
-    pub(super) fn drop_copy(&mut self, outside: &mut Outside, session: SessionId) {
+    pub(super) fn drop_copy(&mut self, env: &mut Environment, session: SessionId) {
         self.copies.remove(&session);
-        outside.watch.on_copy_dropped(outside.numbers[&session], self.id.host);
+        env.recorder.on_copy_dropped(env.numbers[&session], self.id.host);
     }
 
-    pub(super) fn order(&mut self, outside: &mut Outside, session: SessionId, job: Job) {
+    pub(super) fn order(&mut self, env: &mut Environment, session: SessionId, job: Job) {
         self.copies.get_mut(&session).expect("only a live copy is given jobs").jobs.push_back(job);
-        self.work(outside, session);
+        self.work(env, session);
     }
 
     /// Jobs are done at once, and reported when the copy's thread would have finished them.
-    fn work(&mut self, outside: &mut Outside, session: SessionId) {
-        let (setup, number) = (outside.setup, outside.numbers[&session]);
+    fn work(&mut self, env: &mut Environment, session: SessionId) {
+        let (setup, number) = (env.setup, env.numbers[&session]);
         let costs = &setup.sessions[number].costs;
-        let turn = costs.step.mul_f64(setup.busy_share(&setup.sessions[number], self.id.host, outside.now()));
+        let turn = costs.step.mul_f64(setup.busy_share(&setup.sessions[number], self.id.host, env.now()));
         // The turns that start a session and admit its client stand for no inputs.
         let usage = |app: &Counter, turns: u32| {
             let turns = if app.0 <= 2 { 0 } else { turns };
@@ -135,7 +135,7 @@ impl Process {
         while let Some(copy) = self.copies.get_mut(&session).filter(|copy| copy.waits_in.is_none())
             && let Some(Job { number: job, order }) = copy.jobs.pop_front()
         {
-            let recordings = &mut outside.recordings[number];
+            let recordings = &mut env.recordings[number];
             let report = match order {
                 Order::Run(mut batch) => {
                     set_payloads(&mut batch.events, Bytes::new());
@@ -159,27 +159,27 @@ impl Process {
                     let Some(turns) = copy.runner.machine().map(|machine| machine.app.0) else { continue };
                     copy.waits_in = Some(job);
                     let copy = copy.id;
-                    return self.fetch_pages(outside, session, donor, copy, turns);
+                    return self.fetch_pages(env, session, donor, copy, turns);
                 }
             };
-            report.into_iter().for_each(|report| self.report(outside, report));
+            report.into_iter().for_each(|report| self.report(env, report));
         }
     }
 
-    fn report(&mut self, outside: &mut Outside, mut report: JobReport) {
+    fn report(&mut self, env: &mut Environment, mut report: JobReport) {
         let busy = match &mut report.report {
             CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => &mut usage.busy,
             CopyReport::Ready { .. } | CopyReport::Failed(_) => &mut { LEAST_JOB },
             CopyReport::Diverged(divergence) => panic!("a copy that only counts its turns {divergence}"),
         };
         let Some(copy) = self.copies.get_mut(&report.session) else { return };
-        let began = copy.busy_until.max(outside.now());
-        let done = self.processor.as_mut().map(|processor| processor.queue(outside.now(), *busy));
+        let began = copy.busy_until.max(env.now());
+        let done = self.processor.as_mut().map(|processor| processor.queue(env.now(), *busy));
         copy.busy_until = (began + *busy).max(done.unwrap_or_default());
         // A real host measures a job on the clock, so its wait for a core counts.
         *busy = copy.busy_until - began;
-        let wait = copy.busy_until - outside.now();
-        self.answer(outside, wait, Input::Copy(report));
+        let wait = copy.busy_until - env.now();
+        self.answer(env, wait, Input::Copy(report));
     }
 }
 

@@ -19,9 +19,9 @@ use statite_transfer::donating::{
 use super::Process;
 use super::copy::LiveCopy;
 use crate::costs::{BULK_OVERHEAD, HEADERS, zeros};
+use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::{HostEvent, StreamId};
-use crate::outside::Outside;
 
 pub(super) struct Donor {
     shipments: Shipments<Packer>,
@@ -45,43 +45,43 @@ struct Pacer {
 }
 
 impl Process {
-    pub(super) fn on_request(&mut self, outside: &mut Outside, from: HostId, request: ToDonor) {
-        let now = outside.instant();
-        let (shipments, mut socket) = self.socket(outside);
+    pub(super) fn on_request(&mut self, env: &mut Environment, from: HostId, request: ToDonor) {
+        let now = env.instant();
+        let (shipments, mut socket) = self.socket(env);
         shipments.handle(from, request, Bytes::new(), &mut socket, now);
-        self.tend(outside);
+        self.tend(env);
     }
 
-    pub(super) fn pass_on(&mut self, outside: &mut Outside, stripe: Stripe, piece: Bytes) {
-        let now = outside.instant();
-        let (shipments, mut socket) = self.socket(outside);
+    pub(super) fn pass_on(&mut self, env: &mut Environment, stripe: Stripe, piece: Bytes) {
+        let now = env.instant();
+        let (shipments, mut socket) = self.socket(env);
         shipments.pass_on(stripe, piece, &mut socket, now);
-        self.tend(outside);
+        self.tend(env);
     }
 
-    pub(super) fn tend(&mut self, outside: &mut Outside) {
-        let now = outside.instant();
-        let (shipments, mut socket) = self.socket(outside);
+    pub(super) fn tend(&mut self, env: &mut Environment) {
+        let now = env.instant();
+        let (shipments, mut socket) = self.socket(env);
         let Some(next) = shipments.tend(&mut socket, now) else { return };
         let wait = next.saturating_duration_since(now).max(Duration::from_micros(1));
-        if self.donor.alarm.set(outside.now() + wait) {
-            self.later(outside, wait, HostEvent::Tend);
+        if self.donor.alarm.set(env.now() + wait) {
+            self.later(env, wait, HostEvent::Tend);
         }
     }
 
     fn socket<'a, 'w>(
         &'a mut self,
-        outside: &'a mut Outside<'w>,
+        env: &'a mut Environment<'w>,
     ) -> (&'a mut Shipments<Packer>, Socket<'a, 'w>) {
         let Donor { shipments, pacers, .. } = &mut self.donor;
-        (shipments, Socket { id: self.id, life: self.life, copies: &self.copies, pacers, outside })
+        (shipments, Socket { id: self.id, life: self.life, copies: &self.copies, pacers, env })
     }
 }
 
-pub(super) fn send(outside: &mut Outside, from: ProcessId, to: HostId, message: Message) {
+pub(super) fn send(env: &mut Environment, from: ProcessId, to: HostId, message: Message) {
     let event =
         Event::Host { to: to.in_cell(from.cell), life: None, event: HostEvent::Transfer(from.host, message) };
-    outside.network.send_alone(&mut outside.agenda, from, to, HEADERS, event);
+    env.network.send_alone(&mut env.agenda, from, to, HEADERS, event);
 }
 
 struct Socket<'a, 'w> {
@@ -89,18 +89,18 @@ struct Socket<'a, 'w> {
     life: u64,
     copies: &'a BTreeMap<SessionId, LiveCopy>,
     pacers: &'a mut BTreeMap<HostId, Pacer>,
-    outside: &'a mut Outside<'w>,
+    env: &'a mut Environment<'w>,
 }
 
 impl Socket<'_, '_> {
     fn send_paced(&mut self, to: HostId, bytes: usize, event: HostEvent) {
-        let (pacer, now) = (self.pacers.entry(to).or_default(), self.outside.now());
+        let (pacer, now) = (self.pacers.entry(to).or_default(), self.env.now());
         pacer.busy_until =
             pacer.busy_until.max(now) + Duration::from_secs_f64(bytes as f64 / pacer.rate.max(1.0));
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
         let (stream, bytes) =
             (StreamId { from: self.id, to, lane: None }, (bytes as f64 * BULK_OVERHEAD) as u64);
-        self.outside.network.send(&mut self.outside.agenda, stream, bytes, pacer.busy_until - now, event);
+        self.env.network.send(&mut self.env.agenda, stream, bytes, pacer.busy_until - now, event);
     }
 }
 
@@ -112,19 +112,19 @@ impl Transport for Socket<'_, '_> {
     }
 
     fn deadline(&self, within: Duration) -> Instant {
-        self.outside.instant() + within
+        self.env.instant() + within
     }
 
     fn size(&self, session: SessionId) -> u64 {
-        self.outside.setup.sessions[self.outside.numbers[&session]].costs.state_bytes()
+        self.env.setup.sessions[self.env.numbers[&session]].costs.state_bytes()
     }
 
     fn route(&self, to: HostId) -> Option<Route> {
-        self.outside.setup.sky.route(self.id.host, to, self.outside.now())
+        self.env.setup.sky.route(self.id.host, to, self.env.now())
     }
 
     fn parallel_links(&self, to: HostId) -> Vec<Link> {
-        self.outside.setup.sky.parallel_links(self.id.host, to, self.outside.now())
+        self.env.setup.sky.parallel_links(self.id.host, to, self.env.now())
     }
 
     fn start(&mut self, id: TransferId, want: Want, _: Receiver<Bytes>) -> Result<Packer, String> {
@@ -132,8 +132,8 @@ impl Transport for Socket<'_, '_> {
             return Err("it has no bundles".into());
         };
         let cut = self.copies.get(&session).and_then(LiveCopy::cut).ok_or("it has no live copy")?;
-        let costs = &self.outside.setup.sessions[self.outside.numbers[&session]].costs;
-        let payload = self.outside.payloads.get_mut(&id).ok_or("the receiver has given up")?;
+        let costs = &self.env.setup.sessions[self.env.numbers[&session]].costs;
+        let payload = self.env.payloads.get_mut(&id).ok_or("the receiver has given up")?;
         let changed = payload.receiver_turns.map(|theirs| costs.changed_bytes(cut.turns.abs_diff(theirs)));
         let state_bytes = costs.state_bytes_after(cut.turns);
         let bytes = changed.unwrap_or(costs.base_bytes_after(cut.turns)).max(1);
@@ -142,12 +142,12 @@ impl Transport for Socket<'_, '_> {
         let has_cut = Rc::<Cell<bool>>::default();
         let event =
             Event::Host { to: self.id, life: Some(self.life), event: HostEvent::Cut(has_cut.clone()) };
-        self.outside.agenda.after(costs.copy_time(), event);
+        self.env.agenda.after(costs.copy_time(), event);
         Ok(Packer { has_cut, state_bytes, bytes, packed: 0 })
     }
 
     fn send(&mut self, to: HostId, message: Message) {
-        send(self.outside, self.id, to, message);
+        send(self.env, self.id, to, message);
     }
 
     fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, _: bool) -> Result<(), String> {
@@ -161,8 +161,8 @@ impl Transport for Socket<'_, '_> {
 
     fn queued(&mut self, to: HostId) -> usize {
         let pacer = self.pacers.entry(to).or_default();
-        let unsent = pacer.busy_until.saturating_sub(self.outside.now()).as_secs_f64() * pacer.rate;
-        unsent as usize + self.outside.network.held_bytes(StreamId { from: self.id, to, lane: None }) as usize
+        let unsent = pacer.busy_until.saturating_sub(self.env.now()).as_secs_f64() * pacer.rate;
+        unsent as usize + self.env.network.held_bytes(StreamId { from: self.id, to, lane: None }) as usize
     }
 
     fn set_rate(&mut self, to: HostId, rate: u64) {

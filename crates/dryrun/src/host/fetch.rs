@@ -9,8 +9,8 @@ use statite_transfer::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToRec
 use super::Process;
 use super::copy::LiveCopy;
 use super::donor::send;
+use crate::environment::Environment;
 use crate::event::{HostEvent, Payload, Snapshot};
-use crate::outside::Outside;
 
 /// Besides the periodic heartbeats, the donor is told each time that this much more has arrived.
 const CREDIT_STEP: u64 = 2 << 20;
@@ -45,34 +45,29 @@ impl Process {
 
     pub(super) fn fetch_base(
         &mut self,
-        outside: &mut Outside,
+        env: &mut Environment,
         transfer: statite_protocol::TransferId,
         fetch: Fetch,
     ) {
-        self.ask(outside, fetch, Purpose::Base(transfer), Payload::default());
+        self.ask(env, fetch, Purpose::Base(transfer), Payload::default());
     }
 
     pub(super) fn fetch_pages(
         &mut self,
-        outside: &mut Outside,
+        env: &mut Environment,
         session: SessionId,
         donor: HostId,
         copy: CopyId,
         turns: u64,
     ) {
         let fetch = Fetch { session, donor, within: Duration::ZERO, vital: false };
-        self.ask(
-            outside,
-            fetch,
-            Purpose::DeltaSync(copy),
-            Payload { receiver_turns: Some(turns), cut: None },
-        );
+        self.ask(env, fetch, Purpose::DeltaSync(copy), Payload { receiver_turns: Some(turns), cut: None });
     }
 
-    fn ask(&mut self, outside: &mut Outside, fetch: Fetch, purpose: Purpose, payload: Payload) {
-        let (Fetch { session, donor, within, vital }, now) = (fetch, outside.now());
-        let id = TransferId(outside.random.u64(..));
-        outside.payloads.insert(id, payload);
+    fn ask(&mut self, env: &mut Environment, fetch: Fetch, purpose: Purpose, payload: Payload) {
+        let (Fetch { session, donor, within, vital }, now) = (fetch, env.now());
+        let id = TransferId(env.random.u64(..));
+        env.payloads.insert(id, payload);
         self.fetches.insert(
             id,
             Incoming {
@@ -88,120 +83,118 @@ impl Process {
         );
         let want =
             if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::DeltaSync(session) };
-        send(outside, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
-        self.later(outside, PULSE, HostEvent::Pulse(id));
+        send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
+        self.later(env, PULSE, HostEvent::Pulse(id));
     }
 
-    pub(super) fn hurry(&mut self, outside: &mut Outside, Fetch { session, within, vital, .. }: Fetch) {
+    pub(super) fn hurry(&mut self, env: &mut Environment, Fetch { session, within, vital, .. }: Fetch) {
         let Some(id) = self.base_fetch(session) else { return };
         self.fetches
             .entry(id)
-            .and_modify(|it| (it.due, it.vital) = (it.due.min(outside.now() + within), it.vital || vital));
-        self.say_waiting(outside, id);
+            .and_modify(|it| (it.due, it.vital) = (it.due.min(env.now() + within), it.vital || vital));
+        self.say_waiting(env, id);
     }
 
-    pub(super) fn end_fetch(&mut self, outside: &mut Outside, session: SessionId) {
-        self.base_fetch(session).into_iter().for_each(|id| self.finish(outside, id, false));
+    pub(super) fn end_fetch(&mut self, env: &mut Environment, session: SessionId) {
+        self.base_fetch(session).into_iter().for_each(|id| self.finish(env, id, false));
     }
 
-    pub(super) fn pulse(&mut self, outside: &mut Outside, id: TransferId) {
+    pub(super) fn pulse(&mut self, env: &mut Environment, id: TransferId) {
         match self.fetches.get(&id) {
-            Some(fetch) if outside.now() >= fetch.heard + SILENCE => self.finish(outside, id, false),
+            Some(fetch) if env.now() >= fetch.heard + SILENCE => self.finish(env, id, false),
             Some(&Incoming { session, purpose, received, .. }) => {
-                if let (Purpose::Base(_), Some(whole)) = (purpose, whole_bytes(outside, id)) {
-                    let state_bytes = outside.setup.sessions[outside.numbers[&session]].costs.state_bytes();
+                if let (Purpose::Base(_), Some(whole)) = (purpose, whole_bytes(env, id)) {
+                    let state_bytes = env.setup.sessions[env.numbers[&session]].costs.state_bytes();
                     let bytes_left = (state_bytes as f64 * (1.0 - received as f64 / whole as f64)) as u64;
-                    self.answer(outside, Duration::ZERO, Input::FetchProgress { session, bytes_left });
+                    self.answer(env, Duration::ZERO, Input::FetchProgress { session, bytes_left });
                 }
-                self.say_waiting(outside, id);
-                self.later(outside, PULSE, HostEvent::Pulse(id));
+                self.say_waiting(env, id);
+                self.later(env, PULSE, HostEvent::Pulse(id));
             }
             None => {}
         }
     }
 
-    fn say_waiting(&self, outside: &mut Outside, id: TransferId) {
+    fn say_waiting(&self, env: &mut Environment, id: TransferId) {
         let Incoming { donor, due, vital, received, .. } = self.fetches[&id];
         let waiting =
-            ToDonor::Waiting { id, consumed: received, within: due.saturating_sub(outside.now()), vital };
-        send(outside, self.id, donor, Message::Donor(waiting));
+            ToDonor::Waiting { id, consumed: received, within: due.saturating_sub(env.now()), vital };
+        send(env, self.id, donor, Message::Donor(waiting));
     }
 
-    pub(super) fn on_transfer_message(&mut self, outside: &mut Outside, from: HostId, message: Message) {
+    pub(super) fn on_transfer_message(&mut self, env: &mut Environment, from: HostId, message: Message) {
         match message {
-            Message::Donor(request) => self.on_request(outside, from, request),
-            Message::Probe(number) => send(outside, self.id, from, Message::Donor(ToDonor::Echo(number))),
-            Message::LinkProbe(number) => {
-                send(outside, self.id, from, Message::Donor(ToDonor::LinkEcho(number)))
-            }
+            Message::Donor(request) => self.on_request(env, from, request),
+            Message::Probe(number) => send(env, self.id, from, Message::Donor(ToDonor::Echo(number))),
+            Message::LinkProbe(number) => send(env, self.id, from, Message::Donor(ToDonor::LinkEcho(number))),
             Message::Stripe(_) => unreachable!("stripes are events of their own"),
-            Message::Receiver(id, ToReceiver::Refused(_)) => self.finish(outside, id, false),
+            Message::Receiver(id, ToReceiver::Refused(_)) => self.finish(env, id, false),
             Message::Receiver(id, _) => {
-                _ = self.fetches.entry(id).and_modify(|fetch| fetch.heard = outside.now())
+                _ = self.fetches.entry(id).and_modify(|fetch| fetch.heard = env.now())
             }
         }
     }
 
-    pub(super) fn on_stripe(&mut self, outside: &mut Outside, stripe: Stripe, bytes: u64) {
-        send(outside, self.id, stripe.donor, stripe.arrived());
+    pub(super) fn on_stripe(&mut self, env: &mut Environment, stripe: Stripe, bytes: u64) {
+        send(env, self.id, stripe.donor, stripe.arrived());
         if self.fetches.get_mut(&stripe.id).is_some_and(|fetch| fetch.stripes.insert(stripe.number)) {
-            self.on_piece(outside, stripe.id, bytes);
+            self.on_piece(env, stripe.id, bytes);
         }
     }
 
-    pub(super) fn on_piece(&mut self, outside: &mut Outside, id: TransferId, bytes: u64) {
+    pub(super) fn on_piece(&mut self, env: &mut Environment, id: TransferId, bytes: u64) {
         let Some(fetch) = self.fetches.get_mut(&id) else { return };
-        (fetch.received, fetch.heard) = (fetch.received + bytes, outside.now());
-        if Some(fetch.received) == whole_bytes(outside, id) {
-            self.finish(outside, id, true);
+        (fetch.received, fetch.heard) = (fetch.received + bytes, env.now());
+        if Some(fetch.received) == whole_bytes(env, id) {
+            self.finish(env, id, true);
         } else if fetch.received % CREDIT_STEP == 0 {
-            self.say_waiting(outside, id);
+            self.say_waiting(env, id);
         }
     }
 
-    fn finish(&mut self, outside: &mut Outside, id: TransferId, is_whole: bool) {
+    fn finish(&mut self, env: &mut Environment, id: TransferId, is_whole: bool) {
         let Some(Incoming { session, donor, purpose, received, .. }) = self.fetches.remove(&id) else {
             return;
         };
-        send(outside, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
-        let cut = outside.payloads.remove(&id).and_then(|payload| payload.cut);
+        send(env, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
+        let cut = env.payloads.remove(&id).and_then(|payload| payload.cut);
         let arrived = cut.filter(|_| is_whole).map(|(state, _)| state);
         let copy = self.copies.get(&session);
         match purpose {
             Purpose::Base(transfer) => {
                 let waiting = copy.filter(|copy| copy.awaits_fetch).map(|copy| copy.id);
-                outside.watch.on_fetch_ended(
-                    outside.now(),
-                    outside.numbers[&session],
+                env.recorder.on_fetch_ended(
+                    env.now(),
+                    env.numbers[&session],
                     self.id.host,
                     received,
                     arrived.is_some(),
                 );
-                self.store(outside, session, transfer, arrived.clone());
-                waiting.into_iter().for_each(|copy| self.on_built(outside, session, copy, arrived.clone()));
+                self.store(env, session, transfer, arrived.clone());
+                waiting.into_iter().for_each(|copy| self.on_built(env, session, copy, arrived.clone()));
             }
             // A delta sync that fails part of the way leaves the copy half patched.
             Purpose::DeltaSync(id) => {
                 let state = arrived.or_else(|| copy.filter(|_| received == 0).and_then(LiveCopy::state));
-                self.on_built(outside, session, id, state);
+                self.on_built(env, session, id, state);
             }
         }
     }
 
     pub(super) fn store(
         &mut self,
-        outside: &mut Outside,
+        env: &mut Environment,
         session: SessionId,
         transfer: statite_protocol::TransferId,
         base: Option<Snapshot>,
     ) {
         let position = base.as_ref().map(|base| base.base_metadata.position);
         self.disk.bases.extend(base.map(|base| ((session, base.base_metadata.position), base)));
-        self.answer(outside, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
+        self.answer(env, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
     }
 }
 
 /// The size of a transfer, once its donor has cut it.
-fn whole_bytes(outside: &Outside, id: TransferId) -> Option<u64> {
-    Some(outside.payloads.get(&id)?.cut.as_ref()?.1)
+fn whole_bytes(env: &Environment, id: TransferId) -> Option<u64> {
+    Some(env.payloads.get(&id)?.cut.as_ref()?.1)
 }

@@ -21,10 +21,10 @@ use self::disk::Disk;
 use self::donor::Donor;
 use self::fetch::Incoming;
 use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
+use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
 use crate::event::StreamId;
-use crate::outside::Outside;
 
 /// As on a real host, sessions share this many streams to each peer.
 const LANES: u8 = 16;
@@ -51,8 +51,8 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn new(id: ProcessId, outside: &mut Outside) -> Self {
-        let (hosts, life) = (&outside.setup.scenario.hosts, outside.random.u64(..));
+    pub fn new(id: ProcessId, env: &mut Environment) -> Self {
+        let (hosts, life) = (&env.setup.scenario.hosts, env.random.u64(..));
         Self {
             id,
             life,
@@ -61,7 +61,7 @@ impl Process {
                 hosts.protocol.settings(&hosts.limits),
                 life,
                 Vec::new(),
-                outside.time(),
+                env.time(),
             ),
             alarm: Alarm::default(),
             next_round: Duration::ZERO,
@@ -70,139 +70,133 @@ impl Process {
             disk: Disk::default(),
             copies: BTreeMap::new(),
             processor: hosts.cores(id.host).map(Processor::new),
-            donor: Donor::new(&outside.setup.scenario),
+            donor: Donor::new(&env.setup.scenario),
             fetches: BTreeMap::new(),
         }
     }
 
-    pub fn handle(&mut self, outside: &mut Outside, event: HostEvent) {
+    pub fn handle(&mut self, env: &mut Environment, event: HostEvent) {
         match event {
-            HostEvent::Wake if self.alarm.rings(outside.now()) => self.poll(outside),
+            HostEvent::Wake if self.alarm.rings(env.now()) => self.poll(env),
             HostEvent::Wake => {}
             HostEvent::Input(input) => {
-                self.driver.handle(outside.time(), input);
-                if outside.now() >= self.next_round {
-                    self.poll(outside)
-                } else {
-                    self.wake_at(outside, self.next_round)
-                }
+                self.driver.handle(env.time(), input);
+                if env.now() >= self.next_round { self.poll(env) } else { self.wake_at(env, self.next_round) }
             }
 
-            HostEvent::Built { session, copy, from } => {
-                self.on_built(outside, session, copy, from.map(|it| *it))
-            }
+            HostEvent::Built { session, copy, from } => self.on_built(env, session, copy, from.map(|it| *it)),
             HostEvent::Saved { session, transfer, base } => {
-                self.store(outside, session, transfer, base.map(|it| *it))
+                self.store(env, session, transfer, base.map(|it| *it))
             }
-            HostEvent::Transfer(from, message) => self.on_transfer_message(outside, from, message),
-            HostEvent::Piece { id, bytes } => self.on_piece(outside, id, bytes),
+            HostEvent::Transfer(from, message) => self.on_transfer_message(env, from, message),
+            HostEvent::Piece { id, bytes } => self.on_piece(env, id, bytes),
             HostEvent::Stripe(stripe, piece) if stripe.receiver != self.id.host => {
-                self.pass_on(outside, stripe, piece)
+                self.pass_on(env, stripe, piece)
             }
-            HostEvent::Stripe(stripe, piece) => self.on_stripe(outside, stripe, piece.len() as u64),
-            HostEvent::Pulse(id) => self.pulse(outside, id),
+            HostEvent::Stripe(stripe, piece) => self.on_stripe(env, stripe, piece.len() as u64),
+            HostEvent::Pulse(id) => self.pulse(env, id),
             HostEvent::Cut(is_done) => {
                 is_done.set(true);
-                self.tend(outside);
+                self.tend(env);
             }
-            HostEvent::Tend if self.donor.alarm.rings(outside.now()) => self.tend(outside),
+            HostEvent::Tend if self.donor.alarm.rings(env.now()) => self.tend(env),
             HostEvent::Tend => {}
         }
     }
 
-    pub fn operate(&mut self, outside: &mut Outside, request: Request) -> Response {
-        let response = self.driver.operate(outside.time(), request);
-        self.poll(outside);
+    pub fn operate(&mut self, env: &mut Environment, request: Request) -> Response {
+        let response = self.driver.operate(env.time(), request);
+        self.poll(env);
         response
     }
 
-    fn later(&self, outside: &mut Outside, delay: Duration, event: HostEvent) {
-        outside.agenda.after(delay, Event::Host { to: self.id, life: Some(self.life), event });
+    fn later(&self, env: &mut Environment, delay: Duration, event: HostEvent) {
+        env.agenda.after(delay, Event::Host { to: self.id, life: Some(self.life), event });
     }
 
-    fn answer(&self, outside: &mut Outside, delay: Duration, input: Input) {
-        self.later(outside, delay, HostEvent::Input(input));
+    fn answer(&self, env: &mut Environment, delay: Duration, input: Input) {
+        self.later(env, delay, HostEvent::Input(input));
     }
 
-    fn poll(&mut self, outside: &mut Outside) {
+    fn poll(&mut self, env: &mut Environment) {
         let mut actions = std::mem::take(&mut self.actions);
-        self.driver.poll(outside.time(), &mut actions);
-        actions.drain(..).for_each(|action| self.act(outside, action));
+        self.driver.poll(env.time(), &mut actions);
+        actions.drain(..).for_each(|action| self.act(env, action));
         self.actions = actions;
 
-        self.next_round = outside.now() + ROUND;
+        self.next_round = env.now() + ROUND;
         let deadline = self.driver.deadline();
         if deadline != Time::NEVER {
-            self.wake_at(outside, deadline.since(Time::ZERO).max(self.next_round));
+            self.wake_at(env, deadline.since(Time::ZERO).max(self.next_round));
         }
     }
 
-    fn wake_at(&mut self, outside: &mut Outside, at: Duration) {
+    fn wake_at(&mut self, env: &mut Environment, at: Duration) {
         if self.alarm.set(at) {
-            self.later(outside, at - outside.now(), HostEvent::Wake);
+            self.later(env, at - env.now(), HostEvent::Wake);
         }
     }
 
-    fn act(&mut self, outside: &mut Outside, action: Action) {
+    fn act(&mut self, env: &mut Environment, action: Action) {
         match action {
             // A forwarder only shortens the pause, which is not measured here.
             Action::Send { to, message } | Action::SendViaSite { to, message, .. } => {
-                self.send(outside, to, message)
+                self.send(env, to, message)
             }
             Action::Reply { session, message, .. } => {
-                let (session, from) = (outside.numbers[&session], self.id.host);
-                if let Some(delay) = outside.ground_delay(outside.setup.sessions[session].site, from) {
-                    outside.agenda.after(delay, Event::Reply { session, from, message });
+                let (session, from) = (env.numbers[&session], self.id.host);
+                if let Some(delay) = env.ground_delay(env.setup.sessions[session].site, from) {
+                    env.agenda.after(delay, Event::Reply { session, from, message });
                 }
             }
             Action::Write { ticket, writes, .. } => {
                 writes.into_iter().for_each(|(session, write)| self.disk.write(session, write));
                 // Every write is synced at once, as on a host that some client is always waiting for.
-                self.answer(outside, SYNC, Input::Synced(ticket));
+                self.answer(env, SYNC, Input::Synced(ticket));
             }
             Action::ReadLog { session, from, max_bytes } => {
                 let entries = self.disk.read(session, from, max_bytes);
-                self.answer(outside, SYNC, Input::LogRead { session, from, entries });
+                self.answer(env, SYNC, Input::LogRead { session, from, entries });
             }
-            Action::Build(copy_spec) => self.build(outside, copy_spec),
-            Action::Order { session, job } => self.order(outside, session, job),
-            Action::DropCopy { session } => self.drop_copy(outside, session),
-            Action::FetchBase(transfer, fetch) => self.fetch_base(outside, transfer, fetch),
-            Action::HurryFetch(fetch) => self.hurry(outside, fetch),
-            Action::EndFetch { session } => self.end_fetch(outside, session),
+            Action::Build(copy_spec) => self.build(env, copy_spec),
+            Action::Order { session, job } => self.order(env, session, job),
+            Action::DropCopy { session } => self.drop_copy(env, session),
+            Action::FetchBase(transfer, fetch) => self.fetch_base(env, transfer, fetch),
+            Action::HurryFetch(fetch) => self.hurry(env, fetch),
+            Action::EndFetch { session } => self.end_fetch(env, session),
             Action::SaveBase { session, transfer } => {
                 let base = self.copies.get(&session).and_then(LiveCopy::cut).map(Box::new);
-                let takes = outside.setup.sessions[outside.numbers[&session]].costs.copy_time();
-                self.later(outside, takes, HostEvent::Saved { session, transfer, base });
+                let takes = env.setup.sessions[env.numbers[&session]].costs.copy_time();
+                self.later(env, takes, HostEvent::Saved { session, transfer, base });
             }
             Action::DropBase { session, base } => _ = self.disk.bases.remove(&(session, base)),
             Action::PrepareBundle { .. } => unreachable!("no scenario upgrades an app"),
             Action::Forget { .. } => {}
-            Action::Greet(_) => self.tell_siblings(outside),
+            Action::Greet(_) => self.tell_siblings(env),
             Action::Call { session, term, call, .. } => {
                 assert!(call == Call::Position, "the app has no effects");
                 self.answer(
-                    outside,
+                    env,
                     SYNC,
                     Input::Service { session, term, answer: ServiceAnswer::Position(None) },
                 );
             }
-            Action::Plan { session, situation } => self.plan(outside, session, situation),
+            Action::Plan { session, situation } => self.plan(env, session, situation),
             Action::Trial => {
-                let cores = outside.setup.scenario.hosts.cores(self.id.host);
+                let cores = env.setup.scenario.hosts.cores(self.id.host);
                 // The machine is large, and nothing else runs on it.
                 let cores =
                     Cores { total: cores.map_or(f32::INFINITY, |it| it.get() as f32), ..Cores::UNLIMITED };
-                let speed = outside.setup.trial(self.id.host, outside.now());
-                self.answer(outside, TRIAL, Input::Trial(speed, cores));
+                let speed = env.setup.trial(self.id.host, env.now());
+                self.answer(env, TRIAL, Input::Trial(speed, cores));
             }
             Action::Notice { session, notice } => {
-                outside.watch.on_notice(outside.now(), outside.numbers[&session], self.id.host, &notice)
+                env.recorder.on_notice(env.now(), env.numbers[&session], self.id.host, &notice)
             }
         }
     }
 
-    fn send(&self, outside: &mut Outside, to: HostId, message: PeerMessage) {
+    fn send(&self, env: &mut Environment, to: HostId, message: PeerMessage) {
         let bytes =
             postcard::experimental::serialized_size(&message).expect("every message can be encoded") as u64;
         let entries = match &message.body {
@@ -210,29 +204,29 @@ impl Process {
             PeerBody::Forwarded(forwarded) => forwarded.append.entries.len(),
             _ => 0,
         };
-        let step = || outside.setup.sessions[outside.numbers[&message.session]].costs.step.min(STEP);
+        let step = || env.setup.sessions[env.numbers[&message.session]].costs.step.min(STEP);
         let spread = if (1..=STEADY_ENTRIES).contains(&entries) { step() } else { Duration::ZERO };
         let stream = StreamId { from: self.id, to, lane: Some(message.session.0[0] % LANES) };
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
-        outside.network.send(&mut outside.agenda, stream, bytes + HEADERS, spread, event);
+        env.network.send(&mut env.agenda, stream, bytes + HEADERS, spread, event);
     }
 
-    fn plan(&mut self, outside: &mut Outside, session: SessionId, mut situation: Situation) {
-        situation.salt = outside.setup.sessions[outside.numbers[&session]].salt.unwrap_or(situation.salt);
-        self.tell_siblings(outside);
-        let advice = outside.setup.sky.advise(&situation, outside.now());
-        self.answer(outside, Duration::ZERO, Input::Advice { session, advice: Box::new(advice) });
+    fn plan(&mut self, env: &mut Environment, session: SessionId, mut situation: Situation) {
+        situation.salt = env.setup.sessions[env.numbers[&session]].salt.unwrap_or(situation.salt);
+        self.tell_siblings(env);
+        let advice = env.setup.sky.advise(&situation, env.now());
+        self.answer(env, Duration::ZERO, Input::Advice { session, advice: Box::new(advice) });
     }
 
-    fn tell_siblings(&mut self, outside: &mut Outside) {
-        if !self.siblings.is_due(outside.instant()) {
+    fn tell_siblings(&mut self, env: &mut Environment) {
+        if !self.siblings.is_due(env.instant()) {
             return;
         }
-        let bookings = self.driver.bookings_for_other_cells(outside.time());
+        let bookings = self.driver.bookings_for_other_cells(env.time());
         for &to in &self.siblings.processes {
             let event = HostEvent::Input(Input::OtherCell(bookings.clone()));
-            outside.agenda.after(Duration::ZERO, Event::Host { to, life: None, event });
+            env.agenda.after(Duration::ZERO, Event::Host { to, life: None, event });
         }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) struct Load {
 
 /// One beacon to send. A beacon on the bulk lane carries our loads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Call {
+pub(crate) struct Beacon {
     /// From the start of the period.
     pub after: Nanos,
     pub machine: usize,
@@ -66,7 +66,7 @@ impl Beacons {
     }
 
     /// This period's beacons, in order of time. `loaded` has the links on which our load is noticeable.
-    pub fn calls(&mut self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Call> {
+    pub fn due_beacons(&mut self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Beacon> {
         let machines = self.watchers.len();
         let three_rounds = 3 * PERIOD * machines.div_ceil(TURNS) as Nanos;
         self.loads.retain(|_, (_, heard)| *heard + three_rounds > now);
@@ -78,11 +78,11 @@ impl Beacons {
             (0..machines).filter(|&machine| self.watchers[machine]).map(|machine| (machine, Lane::Live));
         let sharers = self.loads.keys().filter(|(link, _)| loaded.contains(link));
         let all = turns.chain(watchers).chain(sharers.map(|&(_, machine)| (machine, Lane::Bulk)));
-        let call = |(machine, lane): (usize, Lane)| {
+        let beacon = |(machine, lane): (usize, Lane)| {
             let slot = ((self.this + machine) % SLOTS) as Nanos;
-            Call { after: slot * PERIOD / (SLOTS as Nanos + 2), machine, lane: lane as usize }
+            Beacon { after: slot * PERIOD / (SLOTS as Nanos + 2), machine, lane: lane as usize }
         };
-        all.filter(|&(machine, _)| machine != self.this).map(call).collect()
+        all.filter(|&(machine, _)| machine != self.this).map(beacon).collect()
     }
 }
 
@@ -101,9 +101,9 @@ mod tests {
         }
         let mut times = [[0; 2]; 200];
         for period in 0..25 {
-            let calls = beacons.calls(&FxHashSet::from_iter([shared]), period * PERIOD);
-            assert!(calls.len() <= 2 * TURNS + 11);
-            calls.iter().for_each(|call| times[call.machine][call.lane] += 1);
+            let due_beacons = beacons.due_beacons(&FxHashSet::from_iter([shared]), period * PERIOD);
+            assert!(due_beacons.len() <= 2 * TURNS + 11);
+            due_beacons.iter().for_each(|beacon| times[beacon.machine][beacon.lane] += 1);
         }
         assert_eq!(
             [3, 50, 60, 100, 199].map(|machine| times[machine]),

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::beacon::Beacons;
-pub(crate) use self::beacon::{Call, Load, PERIOD};
+pub(crate) use self::beacon::{Beacon, Load, PERIOD};
 use self::offset::Offset;
 use self::pacer::TrunkPacer;
 use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
@@ -36,7 +36,7 @@ use crate::{Fleet, Lane, LinkId, PeerTraffic, Terminal, TrunkRecord};
 const OUTAGE: Nanos = SECOND;
 
 /// A train with the time at which it must reach its destination.
-pub(crate) struct Consignment {
+pub(crate) struct DueTrain {
     pub train: Train,
     pub due: Nanos,
     /// False if it has been deliberately delayed, so that it may be reordered within its flow.
@@ -111,8 +111,8 @@ impl Trunks {
 
     /// Adds a train to the outgoing datagram. If that starts a new datagram, returns its number, and the caller must
     /// [`flush`](Self::flush) it in time.
-    pub fn ship(&self, machine: usize, lane: Lane, consignment: &Consignment, clock: &Clock) -> Option<u64> {
-        let Consignment { ref train, due, in_order, judged } = *consignment;
+    pub fn ship(&self, machine: usize, lane: Lane, due_train: &DueTrain, clock: &Clock) -> Option<u64> {
+        let DueTrain { ref train, due, in_order, judged } = *due_train;
         let mut outbound = self.trunks[machine][lane as usize].outbound.lock();
         let taken = train.departure.expect("only packets from this machine are shipped").latest;
         let mut opened = None;
@@ -143,11 +143,11 @@ impl Trunks {
         }
     }
 
-    pub fn calls(&self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Call> {
-        self.beacons.lock().calls(loaded, now)
+    pub fn due_beacons(&self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Beacon> {
+        self.beacons.lock().due_beacons(loaded, now)
     }
 
-    pub fn call(&self, Call { machine, lane, .. }: Call, loads: &[Load], clock: &Clock) {
+    pub fn send_beacon(&self, Beacon { machine, lane, .. }: Beacon, loads: &[Load], clock: &Clock) {
         let (mut outbound, lane) = (self.trunks[machine][lane].outbound.lock(), Lane::ALL[lane]);
         for &Load { link, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
             self.make_room(machine, lane, &mut outbound, 0, clock);
@@ -196,18 +196,18 @@ impl Trunks {
     }
 
     /// Returns the trains in a datagram with their times on our clock, or `None` if it is not of this run.
-    pub fn unpack(&self, lane: Lane, datagram: &[u8], arrived: Nanos) -> Option<Vec<Consignment>> {
+    pub fn unpack(&self, lane: Lane, datagram: &[u8], arrived: Nanos) -> Option<Vec<DueTrain>> {
         let datagram = wire::unseal(datagram, &self.fleet.key)?;
         let (header, items) = wire::parse(datagram).filter(|(header, _)| header.seed == self.seed)?;
         let offset = self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);
-        let mut consignments = Vec::new();
+        let mut due_trains = Vec::new();
         for item in items {
             match item {
                 Item::Train { stride: 0, .. } => return None,
                 Item::Train { from, to, due, taken, in_order, judged, stride, bytes } => {
                     let departure = offset.departure(taken);
                     let train = Train { from, to, stride: stride.into(), bytes: bytes.to_vec(), departure };
-                    consignments.push(Consignment { train, due: offset.to_local(due), in_order, judged });
+                    due_trains.push(DueTrain { train, due: offset.to_local(due), in_order, judged });
                 }
                 Item::Load { link, bytes_per_second, backlog } => {
                     self.beacons.lock().hear(
@@ -218,7 +218,7 @@ impl Trunks {
                 }
             }
         }
-        Some(consignments)
+        Some(due_trains)
     }
 
     pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {

@@ -24,7 +24,7 @@ impl HostDisk {
 
     /// Keeps a copy for [`DiskAfterKill::Older`], as a backup of a running host would. Hard links are enough for bases,
     /// because a host never overwrites a base that has a second link.
-    pub fn remember(&self) -> io::Result<()> {
+    pub fn keep_older_copy(&self) -> io::Result<()> {
         let older = self.older();
         older.empty()?;
         mirror(&self.bases, &older.bases, |from, to| fs::hard_link(from, to))?;
@@ -36,7 +36,7 @@ impl HostDisk {
     }
 
     /// Returns whether there was anything to damage.
-    pub fn suffer(&self, aftermath: DiskAfterKill, random: &mut impl Rng) -> io::Result<bool> {
+    pub fn damage(&self, aftermath: DiskAfterKill, random: &mut impl Rng) -> io::Result<bool> {
         let (mut logs, bases) = (files(&self.log), files(&self.bases));
         // Files of up to 4,096 bytes cannot be bases. The app's module may be larger, and is then damaged too.
         let bases: Vec<_> = bases.into_iter().filter(|(_, file)| file.len() > 4096).collect();

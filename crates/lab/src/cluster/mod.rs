@@ -121,7 +121,7 @@ impl Testbed {
         launched?;
         let deadline = Instant::now() + START_TIMEOUT;
         match testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
-            Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.last_words())),
+            Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.log_tail())),
             None => Ok(testbed),
         }
     }

@@ -45,23 +45,23 @@ pub(crate) struct HostProcess {
 
 struct State {
     /// Cleared before the process is reaped, so that a signal never reaches a reused pid.
-    life: Option<Life>,
+    running: Option<RunningChild>,
     conditions: Conditions,
     /// The processor time of earlier processes, which have been killed.
     spent: Duration,
-    disk_felt: u64,
+    disk_fault_hits: u64,
 }
 
-struct Life {
+struct RunningChild {
     pid: Pid,
     orders: UnixStream,
     listening: bool,
-    doomed: bool,
+    killed: bool,
     /// The sessions of which the host reports that it has a copy.
     copies: BTreeSet<SessionId>,
 }
 
-impl Life {
+impl RunningChild {
     fn note(&mut self, session: SessionId, notice: &Notice) {
         match notice {
             Notice::Seeding { .. } | Notice::Duty(_) | Notice::Hot { .. } | Notice::TookOver { .. } => {
@@ -75,7 +75,8 @@ impl Life {
 
 impl HostProcess {
     pub fn new(id: ProcessId, disk: HostDisk, conditions: Conditions, launch: Launch) -> Arc<Self> {
-        let state = Mutex::new(State { life: None, conditions, spent: Duration::ZERO, disk_felt: 0 });
+        let state =
+            Mutex::new(State { running: None, conditions, spent: Duration::ZERO, disk_fault_hits: 0 });
         Arc::new(Self { id, disk, launch, state, changed: Condvar::new() })
     }
 
@@ -83,7 +84,7 @@ impl HostProcess {
     pub fn start(self: &Arc<Self>) -> io::Result<()> {
         let Launch { program, config, output, process_group, volatile, watcher } = &self.launch;
         let mut state = self.state.lock();
-        if state.life.is_some() {
+        if state.running.is_some() {
             return Ok(());
         }
         let (orders, theirs) = UnixStream::pair()?;
@@ -104,11 +105,11 @@ impl HostProcess {
             .stderr(output)
             .process_group(*process_group)
             .spawn()?;
-        state.life = Some(Life {
+        state.running = Some(RunningChild {
             pid: Pid::from_raw(child.id() as i32),
             orders,
             listening: false,
-            doomed: false,
+            killed: false,
             copies: BTreeSet::new(),
         });
         let this = self.clone();
@@ -122,12 +123,12 @@ impl HostProcess {
         while let Some(report) = wire::receive(&mut reports) {
             match report {
                 Report::Listening => {
-                    self.state.lock().life.iter_mut().for_each(|life| life.listening = true);
+                    self.state.lock().running.iter_mut().for_each(|running| running.listening = true);
                     self.changed.notify_all();
                 }
-                Report::DiskFelt => self.state.lock().disk_felt += 1,
+                Report::DiskFelt => self.state.lock().disk_fault_hits += 1,
                 Report::Notice(session, ref notice) => {
-                    self.state.lock().life.iter_mut().for_each(|life| life.note(session, notice));
+                    self.state.lock().running.iter_mut().for_each(|running| running.note(session, notice));
                 }
                 _ => {}
             }
@@ -137,18 +138,18 @@ impl HostProcess {
         let _ = waitid(Id::Pid(pid), WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
         let mut state = self.state.lock();
         state.spent += usage::cpu(pid);
-        let doomed = state.life.take().is_some_and(|life| life.doomed);
+        let killed = state.running.take().is_some_and(|running| running.killed);
         let status = child.wait();
         drop(state);
-        if !doomed {
+        if !killed {
             let how = status.map_or_else(|error| error.to_string(), |status| status.to_string());
-            self.launch.watcher.crashed(self.id, format!("{how}; {}", self.last_words()));
+            self.launch.watcher.crashed(self.id, format!("{how}; {}", self.log_tail()));
         }
         self.changed.notify_all();
     }
 
     /// The last lines of the host's log, for an error message.
-    pub fn last_words(&self) -> String {
+    pub fn log_tail(&self) -> String {
         let output = std::fs::read_to_string(&self.launch.output).unwrap_or_default();
         let lines: Vec<_> = output.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
         // Show a panic's message rather than the end of its backtrace.
@@ -161,26 +162,26 @@ impl HostProcess {
     /// Returns false if the process ended first, or the deadline passed.
     pub fn await_listening(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
-        let starting = |state: &mut State| state.life.as_ref().is_some_and(|life| !life.listening);
+        let starting = |state: &mut State| state.running.as_ref().is_some_and(|running| !running.listening);
         self.changed.wait_while_until(&mut state, starting, deadline);
-        state.life.as_ref().is_some_and(|life| life.listening)
+        state.running.as_ref().is_some_and(|running| running.listening)
     }
 
     pub fn is_up(&self) -> bool {
-        self.state.lock().life.as_ref().is_some_and(|life| !life.doomed)
+        self.state.lock().running.as_ref().is_some_and(|running| !running.killed)
     }
 
     pub fn signal(&self, signal: Signal) {
-        if let Some(life) = &mut self.state.lock().life {
-            life.doomed |= signal == Signal::SIGKILL;
-            let _ = kill(life.pid, signal);
+        if let Some(running) = &mut self.state.lock().running {
+            running.killed |= signal == Signal::SIGKILL;
+            let _ = kill(running.pid, signal);
         }
     }
 
     pub fn order(&self, order: &Order) {
-        if let Some(life) = &mut self.state.lock().life {
-            life.doomed |= matches!(order, Order::LosePower);
-            let _ = wire::send(&life.orders, order);
+        if let Some(running) = &mut self.state.lock().running {
+            running.killed |= matches!(order, Order::LosePower);
+            let _ = wire::send(&running.orders, order);
         }
     }
 
@@ -189,32 +190,32 @@ impl HostProcess {
         let mut state = self.state.lock();
         self.changed.wait_while_for(
             &mut state,
-            |state| state.life.as_ref().is_some_and(|l| l.doomed),
+            |state| state.running.as_ref().is_some_and(|l| l.killed),
             timeout,
         );
-        state.life.is_none()
+        state.running.is_none()
     }
 
     pub fn change_conditions(&self, change: impl FnOnce(&mut Conditions)) {
         let mut state = self.state.lock();
         change(&mut state.conditions);
-        if let Some(life) = &state.life {
-            let _ = wire::send(&life.orders, &Order::Conditions(state.conditions));
+        if let Some(running) = &state.running {
+            let _ = wire::send(&running.orders, &Order::Conditions(state.conditions));
         }
     }
 
     /// How many full-disk or slow-disk faults have affected one of its disk operations.
-    pub fn disk_felt(&self) -> u64 {
-        self.state.lock().disk_felt
+    pub fn disk_fault_hits(&self) -> u64 {
+        self.state.lock().disk_fault_hits
     }
 
     pub fn copies(&self) -> usize {
-        self.state.lock().life.as_ref().map_or(0, |life| life.copies.len())
+        self.state.lock().running.as_ref().map_or(0, |running| running.copies.len())
     }
 
     pub fn usage(&self) -> Usage {
         let state = self.state.lock();
-        let pid = state.life.as_ref().map(|life| life.pid);
+        let pid = state.running.as_ref().map(|running| running.pid);
         let cpu = state.spent + pid.map_or(Duration::ZERO, usage::cpu);
         drop(state);
         Usage {

@@ -20,8 +20,8 @@ pub(super) struct FaultyDisk(Arc<Shared>);
 struct Shared {
     volatile: bool,
     conditions: Mutex<Conditions>,
-    felt: AtomicBool,
-    on_felt: Box<dyn Fn() + Send + Sync>,
+    was_hit: AtomicBool,
+    on_first_hit: Box<dyn Fn() + Send + Sync>,
     /// Every change to the real disk holds this for reading. A power loss takes it for writing.
     power: RwLock<()>,
     caches: Mutex<Vec<Weak<Cache>>>,
@@ -47,12 +47,12 @@ struct FaultyFile {
 }
 
 impl FaultyDisk {
-    pub fn new(volatile: bool, on_felt: impl Fn() + Send + Sync + 'static) -> Self {
+    pub fn new(volatile: bool, on_first_hit: impl Fn() + Send + Sync + 'static) -> Self {
         Self(Arc::new(Shared {
             volatile,
             conditions: Mutex::default(),
-            felt: AtomicBool::new(false),
-            on_felt: Box::new(on_felt),
+            was_hit: AtomicBool::new(false),
+            on_first_hit: Box::new(on_first_hit),
             power: RwLock::new(()),
             caches: Mutex::default(),
             unsynced_names: Mutex::default(),
@@ -61,7 +61,7 @@ impl FaultyDisk {
 
     pub fn set(&self, conditions: &Conditions) {
         *self.0.conditions.lock() = *conditions;
-        self.0.felt.store(false, Relaxed);
+        self.0.was_hit.store(false, Relaxed);
     }
 
     /// Leaves the real disk as a power cut might, and calls `die` before anything else can change it.
@@ -111,25 +111,25 @@ impl FaultyDisk {
 }
 
 impl Shared {
-    fn demand_space(&self) -> io::Result<()> {
+    fn require_space(&self) -> io::Result<()> {
         if !self.conditions.lock().disk_full {
             return Ok(());
         }
-        self.feel();
+        self.note_hit();
         Err(ErrorKind::StorageFull.into())
     }
 
     fn delay(&self) {
         let delay = self.conditions.lock().sync_delay;
         if !delay.is_zero() {
-            self.feel();
+            self.note_hit();
             thread::sleep(delay);
         }
     }
 
-    fn feel(&self) {
-        if !self.felt.swap(true, Relaxed) {
-            (self.on_felt)();
+    fn note_hit(&self) {
+        if !self.was_hit.swap(true, Relaxed) {
+            (self.on_first_hit)();
         }
     }
 }
@@ -152,7 +152,7 @@ impl Disk for FaultyDisk {
     }
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        self.0.demand_space()?;
+        self.0.require_space()?;
         Ok(self.wrap(self.name(None, path, || RealDisk.create(path))?))
     }
 
@@ -197,7 +197,7 @@ impl File for FaultyFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.disk.demand_space()?;
+        self.disk.require_space()?;
         if !self.disk.volatile {
             return self.cache.real.write_at(offset, bytes);
         }
@@ -206,7 +206,7 @@ impl File for FaultyFile {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        self.disk.demand_space()?;
+        self.disk.require_space()?;
         let _on = self.disk.power.read();
         self.cache.real.allocate(size)
     }

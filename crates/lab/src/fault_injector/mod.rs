@@ -32,7 +32,7 @@ use crate::scenario::Phase;
 const LONGEST_HOLD: Duration = Duration::from_millis(250);
 
 pub struct FaultInjector {
-    line: Arc<Line>,
+    line: Arc<LabSocket>,
     disk: Arc<FaultyDisk>,
     conditions: Mutex<Conditions>,
     processor: Option<SharedProcessor>,
@@ -41,9 +41,9 @@ pub struct FaultInjector {
 }
 
 /// The socket on which the injector reports to the lab.
-struct Line(Mutex<UnixStream>);
+struct LabSocket(Mutex<UnixStream>);
 
-impl Line {
+impl LabSocket {
     fn report(&self, report: &Report) {
         // If the lab has gone, the thread that reads orders ends the process.
         let _ = wire::send(&self.0.lock(), report);
@@ -58,19 +58,19 @@ impl FaultInjector {
         let mut orders = BufReader::new(socket.try_clone()?);
         let Setup { volatile, conditions, traps } =
             wire::receive(&mut orders).ok_or_else(|| io::Error::other("no lab is at standard input"))?;
-        let line = Arc::new(Line(Mutex::new(socket)));
-        let felt = line.clone();
-        let disk = Arc::new(FaultyDisk::new(volatile, move || felt.report(&Report::DiskFelt)));
+        let line = Arc::new(LabSocket(Mutex::new(socket)));
+        let reporter = line.clone();
+        let disk = Arc::new(FaultyDisk::new(volatile, move || reporter.report(&Report::DiskFelt)));
         disk.set(&conditions);
         let processor = conditions.cores.map(SharedProcessor::new);
         let (conditions, traps) = (Mutex::new(conditions), Mutex::new(traps));
         let fault_injector =
             Arc::new(Self { line, disk, conditions, processor, traps, disarmed: Condvar::new() });
 
-        let obeying = fault_injector.clone();
+        let injector = fault_injector.clone();
         thread::Builder::new().name("fault-injector".into()).spawn(move || {
             while let Some(order) = wire::receive(&mut orders) {
-                obeying.obey(order);
+                injector.execute(order);
             }
             die();
         })?;
@@ -82,7 +82,7 @@ impl FaultInjector {
         self.line.report(&Report::Listening);
     }
 
-    fn obey(&self, order: Order) {
+    fn execute(&self, order: Order) {
         match order {
             Order::Conditions(conditions) => {
                 self.disk.set(&conditions);
@@ -143,9 +143,9 @@ impl Environment for FaultInjector {
     fn observe(&self, session: SessionId, notice: &Notice) {
         self.line.report(&Report::Notice(session, notice.clone()));
         let mut traps = self.traps.lock();
-        let springs =
+        let triggers =
             |trap: &&Trap| Some(trap.phase) == phase_of(notice) && trap.session.is_none_or(|s| s == session);
-        if let Some(&Trap { id, .. }) = traps.iter().find(springs) {
+        if let Some(&Trap { id, .. }) = traps.iter().find(triggers) {
             self.line.report(&Report::Sprung(id, session, notice.clone()));
             self.disarmed.wait_while_for(&mut traps, |traps| traps.iter().any(|t| t.id == id), LONGEST_HOLD);
         }

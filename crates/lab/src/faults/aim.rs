@@ -9,9 +9,9 @@ use rand::seq::IndexedRandom;
 use statite_protocol::{HostId, Notice, SessionId};
 use statite_sky::{CellId, ProcessId};
 
-use super::Director;
+use super::FaultRunner;
 use crate::fault_injector::wire::{Order, Trap, TrapId};
-use crate::host_reports::Sprung;
+use crate::host_reports::TrapHit;
 use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{Cells, Fault, Phase, Role, Target};
 
@@ -20,19 +20,19 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Keeps the host that entered the phase blocked until this is dropped.
 pub(super) struct Hold<'a> {
-    director: &'a Director<'a>,
+    fault_runner: &'a FaultRunner<'a>,
     trap: TrapId,
 }
 
 impl Drop for Hold<'_> {
     fn drop(&mut self) {
-        let world = &self.director.world;
+        let world = &self.fault_runner.world;
         world.host_reports.traps.lock().retain(|(trap, _)| trap.id != self.trap);
         world.testbed.hosts.values().for_each(|host| host.order(&Order::Disarm(self.trap)));
     }
 }
 
-impl Director<'_> {
+impl FaultRunner<'_> {
     /// Waits for the fault's phase and for its target to exist. `None` if the load ends first.
     pub(super) fn aim(&self, fault: &Fault, random: &mut impl Rng) -> Option<(Aim, Option<Hold<'_>>)> {
         let plans = self.world.scenario.session_plans(&self.world.testbed.cluster.sky);
@@ -48,10 +48,10 @@ impl Director<'_> {
                 self.over.sleep(LOOK_EVERY).then_some(())?;
                 continue;
             }
-            let (session, sprung, hold) = match fault.phase {
+            let (session, trap_hit, hold) = match fault.phase {
                 Some(phase) => {
-                    let (sprung, hold) = self.await_phase(phase, named, TrapId(random.random()))?;
-                    (Some(sprung.session), Some(sprung), Some(hold))
+                    let (trap_hit, hold) = self.await_phase(phase, named, TrapId(random.random()))?;
+                    (Some(trap_hit.session), Some(trap_hit), Some(hold))
                 }
                 None => {
                     let drawn = sessions.choose(random).copied();
@@ -59,7 +59,7 @@ impl Director<'_> {
                     (named.or(drawn).or_else(any), None, None)
                 }
             };
-            if let Some(aim) = self.resolve(fault, session, sprung.as_ref(), random) {
+            if let Some(aim) = self.resolve(fault, session, trap_hit.as_ref(), random) {
                 return Some((aim, hold));
             }
             drop(hold);
@@ -72,14 +72,14 @@ impl Director<'_> {
         phase: Phase,
         session: Option<SessionId>,
         id: TrapId,
-    ) -> Option<(Sprung, Hold<'_>)> {
-        let (trap, (sender, sprung)) = (Trap { id, session, phase }, bounded(1));
-        let hold = Hold { director: self, trap: id };
+    ) -> Option<(TrapHit, Hold<'_>)> {
+        let (trap, (sender, trap_hit)) = (Trap { id, session, phase }, bounded(1));
+        let hold = Hold { fault_runner: self, trap: id };
         self.world.host_reports.traps.lock().push((trap, sender));
         self.world.testbed.hosts.values().for_each(|host| host.order(&Order::Arm(trap)));
         while !self.over.is_raised() {
-            if let Ok(sprung) = sprung.recv_timeout(LOOK_EVERY) {
-                return Some((sprung, hold));
+            if let Ok(trap_hit) = trap_hit.recv_timeout(LOOK_EVERY) {
+                return Some((trap_hit, hold));
             }
         }
         None
@@ -89,12 +89,12 @@ impl Director<'_> {
         &self,
         fault: &Fault,
         session: Option<SessionId>,
-        sprung: Option<&Sprung>,
+        trap_hit: Option<&TrapHit>,
         random: &mut impl Rng,
     ) -> Option<Aim> {
         let (world, sky) = (&self.world, &self.world.testbed.cluster.sky);
         let roles = session.map(|id| world.host_reports.roles(id)).unwrap_or_default();
-        let (source, successor) = match sprung.map(|sprung| (sprung.host, &sprung.notice)) {
+        let (source, successor) = match trap_hit.map(|trap_hit| (trap_hit.host, &trap_hit.notice)) {
             Some((host, Notice::Seeding { .. })) => (roles.source, Some(host)),
             Some((host, &Notice::Fencing { to, .. })) => (Some(host), Some(to)),
             Some((host, &Notice::TookOver { fenced_from, .. })) => (fenced_from, Some(host)),

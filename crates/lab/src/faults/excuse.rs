@@ -72,7 +72,7 @@ pub(super) fn acts_for(kind: Kind, severity: Severity, left: Duration) -> Durati
 }
 
 /// Whether the fault also hits a session that adds the victim to its crew while the fault lasts.
-pub(super) fn is_catching(kind: Kind) -> bool {
+pub(super) fn spreads_to_new_members(kind: Kind) -> bool {
     !matches!(kind, Kind::Kill { .. } | Kind::PowerLoss {})
 }
 

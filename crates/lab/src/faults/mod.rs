@@ -2,10 +2,10 @@
 //! applies it, records it for the checkers, and later heals it.
 
 mod aim;
+mod apply;
 mod excuse;
 mod outage;
 mod plan;
-mod strike;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -21,12 +21,12 @@ use statite_protocol::HostId;
 use statite_sky::{CellId, SkyTime};
 
 use self::aim::Hold;
+use self::apply::Outcome;
 use self::excuse::Exposure;
 use self::plan::{Firing, Plan};
-use self::strike::Outcome;
 use crate::clock::Latch;
 use crate::feed::Event;
-use crate::resolved_fault::Strike;
+use crate::resolved_fault::ResolvedFault;
 use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{DiskAfterKill, Fault, Kind};
 use crate::world::{Session, World};
@@ -75,7 +75,7 @@ impl FaultRecord {
     }
 }
 
-pub(crate) struct Director<'a> {
+pub(crate) struct FaultRunner<'a> {
     world: &'a World,
     /// When the load starts and ends.
     load: (SkyTime, SkyTime),
@@ -85,7 +85,7 @@ pub(crate) struct Director<'a> {
     records: Mutex<Vec<FaultRecord>>,
 }
 
-impl<'a> Director<'a> {
+impl<'a> FaultRunner<'a> {
     /// Fires the scenario's faults and any that are injected. Returns once `over` is raised and all are healed.
     pub fn run(
         world: &'a World,
@@ -95,32 +95,32 @@ impl<'a> Director<'a> {
     ) -> Vec<FaultRecord> {
         let plan = Plan::of(&world.scenario);
         let next_number = AtomicUsize::new(world.scenario.fleet.outages.len());
-        let director = &Self { world, load, over, next_number, records: Mutex::default() };
+        let fault_runner = &Self { world, load, over, next_number, records: Mutex::default() };
         thread::scope(|scope| {
             if world.fleet.is_first() {
-                scope.spawn(|| director.fire_drawn(&plan.drawn));
-                scope.spawn(|| director.fire_timed(&plan.timed, scope));
+                scope.spawn(|| fault_runner.fire_drawn(&plan.drawn));
+                scope.spawn(|| fault_runner.fire_timed(&plan.timed, scope));
             }
             if world.fleet.is_ground() && !world.fleet.place.is_alone() {
-                scope.spawn(|| director.watch_machines());
+                scope.spawn(|| fault_runner.watch_machines());
             }
             if let Some(missed) = &world.fleet.missed {
-                director.rejoin(&missed.strikes, scope);
+                fault_runner.rejoin(&missed.strikes, scope);
             }
             while !over.is_raised() {
                 select! {
                     recv(injected) -> fault => fault.into_iter().for_each(|fault| {
                         let firing = Firing { fault, after: Duration::ZERO, seed: rand::random() };
-                        scope.spawn(move || director.fire(&firing));
+                        scope.spawn(move || fault_runner.fire(&firing));
                     }),
-                    recv(world.fleet.strikes) -> strike => strike.into_iter().for_each(|strike| {
-                        scope.spawn(move || director.deal(&strike, None));
+                    recv(world.fleet.faults) -> resolved => resolved.into_iter().for_each(|resolved| {
+                        scope.spawn(move || fault_runner.run_and_record(&resolved, None));
                     }),
                     default(WATCH_EVERY) => {}
                 }
             }
         });
-        let mut records = std::mem::take(&mut *director.records.lock());
+        let mut records = std::mem::take(&mut *fault_runner.records.lock());
         for record in records.iter_mut().filter(|record| world.fleet.has_fired(record.number)) {
             record.failure = None;
         }
@@ -130,9 +130,9 @@ impl<'a> Director<'a> {
 
     /// Ends the outage of a machine that rejoins. Its hosts are already listening; this applies the active faults to
     /// them and then lets their packets out.
-    fn rejoin<'scope>(&'scope self, in_force: &'scope [Strike], scope: &'scope Scope<'scope, '_>) {
-        for strike in in_force {
-            scope.spawn(|| self.deal(strike, None));
+    fn rejoin<'scope>(&'scope self, in_force: &'scope [ResolvedFault], scope: &'scope Scope<'scope, '_>) {
+        for resolved in in_force {
+            scope.spawn(|| self.run_and_record(resolved, None));
         }
         // Applying a fault never blocks, so this is long enough.
         self.over.sleep(WATCH_EVERY);
@@ -168,12 +168,12 @@ impl<'a> Director<'a> {
         };
         match aimed {
             Ok((aim, hold)) => {
-                let strike = Strike { number, fault: fault.clone(), aim, seed: random.random() };
+                let resolved = ResolvedFault { number, fault: fault.clone(), aim, seed: random.random() };
                 // Operator requests need not go to other machines, since this one's operator can reach every host.
                 if !fault.kind.is_planned() {
-                    self.world.fleet.strike(strike.clone());
+                    self.world.fleet.broadcast_fault(resolved.clone());
                 }
-                self.deal(&strike, hold);
+                self.run_and_record(&resolved, hold);
             }
             Err(why) => {
                 let record = FaultRecord::new(number, fault.to_string(), fault.kind.is_planned());
@@ -182,10 +182,10 @@ impl<'a> Director<'a> {
         }
     }
 
-    fn deal(&self, strike: &Strike, hold: Option<Hold>) {
+    fn run_and_record(&self, resolved: &ResolvedFault, hold: Option<Hold>) {
         let mut record =
-            FaultRecord::new(strike.number, strike.fault.to_string(), strike.fault.kind.is_planned());
-        record.failure = self.carry_out(strike, hold, &mut record).err();
+            FaultRecord::new(resolved.number, resolved.fault.to_string(), resolved.fault.kind.is_planned());
+        record.failure = self.carry_out(resolved, hold, &mut record).err();
         if record.failure.is_none() {
             self.world.fleet.fired(record.number);
         }
@@ -196,10 +196,10 @@ impl<'a> Director<'a> {
         self.records.lock().push(record);
     }
 
-    fn carry_out(&self, strike: &Strike, hold: Option<Hold>, record: &mut FaultRecord) -> Outcome {
+    fn carry_out(&self, resolved: &ResolvedFault, hold: Option<Hold>, record: &mut FaultRecord) -> Outcome {
         let (clock, feed) = (self.world.testbed.clock, &self.world.feed);
-        let (&Strike { number, ref fault, ref aim, .. }, random) =
-            (strike, &mut SmallRng::seed_from_u64(strike.seed));
+        let (&ResolvedFault { number, ref fault, ref aim, .. }, random) =
+            (resolved, &mut SmallRng::seed_from_u64(resolved.seed));
         if fault.kind == (Kind::Kill { disk: DiskAfterKill::Older }) {
             self.age_disks(aim)?;
         }
@@ -210,7 +210,7 @@ impl<'a> Director<'a> {
         let mut hit = BTreeSet::new();
         // Read the crews before applying the fault, because it will change them.
         self.expose(fault, aim, (began, ends), &mut hit);
-        let active = self.strike(number, fault.kind, aim);
+        let active = self.apply(number, fault.kind, aim);
         drop(hold);
         record.at_s = Some(began.as_secs_f64());
         record.hosts = aim.victim.hosts();
@@ -222,9 +222,9 @@ impl<'a> Director<'a> {
             (record.what.clone(), record.hosts.clone(), hit.iter().copied().collect());
         feed.publish(Event::Fault { number, what, hosts, sessions });
 
-        let followed = self.follow_through(&active, random);
+        let followed = self.finish_applying(&active, random);
         while self.sleep_until(ends.min(clock.now() + WATCH_EVERY)) && clock.now() < ends {
-            if excuse::is_catching(fault.kind) {
+            if excuse::spreads_to_new_members(fault.kind) {
                 self.expose(fault, aim, (clock.now(), ends), &mut hit);
             }
         }
@@ -242,7 +242,7 @@ impl<'a> Director<'a> {
     fn age_disks(&self, aim: &Aim) -> Outcome {
         for host in self.processes(&aim.victim) {
             host.disk
-                .remember()
+                .keep_older_copy()
                 .map_err(|error| format!("the disk of {} was not copied: {error}", host.id))?;
         }
         self.over.sleep(DISK_AGE).then_some(()).ok_or_else(|| "the load ended first".into())

@@ -8,7 +8,7 @@ use statite_check::Severity;
 use statite_sky::SkyTime;
 
 use super::excuse::Exposure;
-use super::{Director, FaultRecord, WATCH_EVERY};
+use super::{FaultRecord, FaultRunner, WATCH_EVERY};
 use crate::feed::Event;
 use crate::resolved_fault::Victim;
 use crate::scenario::{DiskAfterKill, Kind};
@@ -19,9 +19,9 @@ const SUSPICIOUS: Duration = Duration::from_millis(200);
 const CERTAIN: Duration = Duration::from_secs(1);
 /// An outage's length is not known in advance, so a session that depends on the machine is excused for this long at a
 /// time.
-const INSTALMENT: Duration = Duration::from_secs(2);
+const EXCUSE_STEP: Duration = Duration::from_secs(2);
 
-enum Watch {
+enum MachineState {
     Suspected {
         since: SkyTime,
         exposures: Vec<Exposure>,
@@ -39,7 +39,7 @@ struct Down {
     excused: BTreeMap<usize, SkyTime>,
 }
 
-impl Director<'_> {
+impl FaultRunner<'_> {
     /// The declared outages have the first numbers among the faults.
     pub(super) fn watch_machines(&self) {
         let (fleet, declared) = (&self.world.fleet, &self.world.scenario.fleet.outages);
@@ -52,7 +52,7 @@ impl Director<'_> {
             }
         }
         for watch in watches.into_values() {
-            if let Watch::Down(down) = watch {
+            if let MachineState::Down(down) = watch {
                 self.keep(down.record);
             }
         }
@@ -65,24 +65,30 @@ impl Director<'_> {
         }
     }
 
-    fn look_at(&self, machine: usize, watch: Option<Watch>, awaited: &mut BTreeSet<usize>) -> Option<Watch> {
+    fn look_at(
+        &self,
+        machine: usize,
+        watch: Option<MachineState>,
+        awaited: &mut BTreeSet<usize>,
+    ) -> Option<MachineState> {
         let now = self.world.testbed.clock.now();
         let silence = self.world.testbed.emulator.silence(machine).unwrap_or(now);
         match watch {
-            Some(Watch::Down(down)) if silence < SUSPICIOUS => {
+            Some(MachineState::Down(down)) if silence < SUSPICIOUS => {
                 self.came_back(down, now);
                 None
             }
             _ if silence < SUSPICIOUS => None,
-            None => {
-                Some(Watch::Suspected { since: now.saturating_sub(silence), exposures: self.exposures(now) })
-            }
-            Some(Watch::Suspected { since, exposures }) if silence >= CERTAIN => {
+            None => Some(MachineState::Suspected {
+                since: now.saturating_sub(silence),
+                exposures: self.exposures(now),
+            }),
+            Some(MachineState::Suspected { since, exposures }) if silence >= CERTAIN => {
                 Some(self.went_down(machine, since, &exposures, awaited))
             }
-            Some(Watch::Down(mut down)) => {
+            Some(MachineState::Down(mut down)) => {
                 self.excuse(&mut down, now, &self.exposures(now), Severity::Outage, false);
-                Some(Watch::Down(down))
+                Some(MachineState::Down(down))
             }
             unchanged => unchanged,
         }
@@ -94,7 +100,7 @@ impl Director<'_> {
         at: SkyTime,
         exposures: &[Exposure],
         awaited: &mut BTreeSet<usize>,
-    ) -> Watch {
+    ) -> MachineState {
         let (world, declared) = (self.world, &self.world.scenario.fleet.outages);
         let naming =
             |named: Option<usize>| awaited.iter().copied().find(|&number| declared[number].machine == named);
@@ -102,7 +108,7 @@ impl Director<'_> {
             let problem =
                 format!("machine {machine} fell silent, and `fleet.outages` declares no such fault");
             world.host_reports.crashes.lock().push(problem);
-            return Watch::Unexpected;
+            return MachineState::Unexpected;
         };
         awaited.remove(&number);
         let record = FaultRecord {
@@ -115,7 +121,7 @@ impl Director<'_> {
         self.excuse(&mut down, at, exposures, Severity::Single, false);
         let FaultRecord { what, hosts, sessions, .. } = down.record.clone();
         world.feed.publish(Event::Fault { number, what, hosts, sessions });
-        Watch::Down(down)
+        MachineState::Down(down)
     }
 
     /// Counts as a fault that delays packets: the machine's hosts resume with stale state, and the network may deliver
@@ -139,7 +145,7 @@ impl Director<'_> {
         for (session, exposure) in self.world.sessions.iter().zip(exposures) {
             let severity = exposure.severity(Kind::Kill { disk: DiskAfterKill::Kept }, &victim);
             let Some(severity) = severity.filter(|&severity| severity >= least) else { continue };
-            let lasts = if severity == Severity::Single { Duration::ZERO } else { INSTALMENT };
+            let lasts = if severity == Severity::Single { Duration::ZERO } else { EXCUSE_STEP };
             let excused = down.excused.entry(exposure.session).or_default();
             if *excused <= at {
                 *excused = at + lasts;

@@ -43,7 +43,7 @@ pub(crate) struct Layout {
 }
 
 /// The expected load of each of a scenario's processes. It does not depend on the number of machines.
-pub(crate) struct Outlook {
+pub(crate) struct LoadForecast {
     hosts: u32,
     plans: Vec<SessionPlan>,
     cells: Vec<CellId>,
@@ -66,7 +66,7 @@ impl Layout {
         if machines == 1 {
             Self::alone(scenario, sky)
         } else {
-            Outlook::of(scenario, sky).lay_out(machines, ground)
+            LoadForecast::of(scenario, sky).lay_out(machines, ground)
         }
     }
 
@@ -103,7 +103,7 @@ impl Layout {
     }
 }
 
-impl Outlook {
+impl LoadForecast {
     pub fn of(scenario: &Scenario, sky: &Sky) -> Self {
         let step = (STEP_S / sky.speedup()).max(scenario.duration.as_secs_f64() / MOST_STEPS);
         let step = Duration::from_secs_f64(step);
@@ -112,7 +112,7 @@ impl Outlook {
         // own input.
         let mut demand = sizing::demand(scenario, sky, 1);
         demand.duration = step * steps;
-        let mut outlook = Self {
+        let mut load_forecast = Self {
             hosts: sky.host_count(),
             plans: scenario.session_plans(sky),
             cells: demand.sessions.iter().map(|session| session.cell).collect(),
@@ -123,10 +123,10 @@ impl Outlook {
             step,
             steps: steps as usize,
         };
-        let weights = weights(&outlook.plans);
-        outlook.expect_forecast(sky.forecast(&demand).placements, &weights);
-        outlook.expect_unforeseen(sky, &weights);
-        outlook
+        let weights = weights(&load_forecast.plans);
+        load_forecast.expect_forecast(sky.forecast(&demand).placements, &weights);
+        load_forecast.expect_unforeseen(sky, &weights);
+        load_forecast
     }
 
     fn expect_forecast(&mut self, mut placements: Vec<Placement>, weights: &[f64]) {

@@ -7,11 +7,11 @@
 //!
 //! A run on one machine is a fleet of one, which opens no connection and passes every milestone at once.
 
-mod callers;
+mod acceptor;
+mod connection;
 mod layout;
-mod line;
-mod meeting;
 mod rejoin;
+mod rendezvous;
 mod secure;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,11 +26,11 @@ use statite_client::ClusterKey;
 use statite_protocol::{MemberId, SessionId};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
-pub(crate) use self::layout::{Layout, Outlook};
-pub(crate) use self::line::Missed;
-use self::line::{Inbox, Line, Message, Outbox};
-pub(crate) use self::meeting::Meeting;
-pub use self::meeting::Place;
+pub(crate) use self::connection::Missed;
+use self::connection::{Connection, Inbox, Message, Outbox};
+pub(crate) use self::layout::{Layout, LoadForecast};
+pub use self::rendezvous::Place;
+pub(crate) use self::rendezvous::Rendezvous;
 pub use self::secure::Secret;
 use crate::clock::Clock;
 use crate::error::{Doing, Error};
@@ -38,9 +38,9 @@ use crate::fault_injector::wire::{Report, Trap};
 use crate::host_reports::HostReports;
 use crate::host_reports::Watcher;
 use crate::period::Period;
-use crate::resolved_fault::Strike;
+use crate::resolved_fault::ResolvedFault;
 
-const MOST_STRIKES_WAITING: usize = 1024;
+const MOST_FAULTS_WAITING: usize = 1024;
 /// Longer than any machine allows itself for reaching a milestone.
 const TIMEOUT: Duration = Duration::from_secs(150);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -60,10 +60,10 @@ pub(crate) struct Fleet {
     pub layout: Layout,
     pub key: ClusterKey,
     /// The faults whose targets the first machine has resolved.
-    pub strikes: Receiver<Strike>,
+    pub faults: Receiver<ResolvedFault>,
     /// If this lab has rejoined a run that is under way.
     pub missed: Option<Missed>,
-    struck: Sender<Strike>,
+    fault_sender: Sender<ResolvedFault>,
     clock: Clock,
     host_reports: Arc<HostReports>,
     period: Arc<Period>,
@@ -85,27 +85,27 @@ struct State {
     heard: BTreeMap<usize, SkyTime>,
     fired: BTreeSet<usize>,
     /// Every fault that has been sent out, and when.
-    strikes: Vec<(SkyTime, Strike)>,
+    faults: Vec<(SkyTime, ResolvedFault)>,
 }
 
 impl Fleet {
     pub fn start(
-        meeting: Meeting,
+        rendezvous: Rendezvous,
         host_reports: Arc<HostReports>,
         period: Arc<Period>,
     ) -> Result<Arc<Self>, Error> {
-        let Meeting { place, key, layout, clock, lines, callers, missed } = meeting;
+        let Rendezvous { place, key, layout, clock, connections, acceptor, missed } = rendezvous;
         let doing = "talk to the other machines";
-        let (struck, strikes) = bounded(MOST_STRIKES_WAITING);
+        let (fault_sender, faults) = bounded(MOST_FAULTS_WAITING);
         let passed = missed.as_ref().map(|missed| missed.passed.clone()).unwrap_or_default();
         let (state, (outboxes, changed)) = (Mutex::new(State { passed, ..State::default() }), <_>::default());
         let fleet = Arc::new(Self {
             place,
             layout,
             key,
-            strikes,
+            faults,
             missed,
-            struck,
+            fault_sender,
             clock,
             host_reports,
             period,
@@ -115,20 +115,20 @@ impl Fleet {
         });
         // No message is passed on until every connection is registered.
         let mut outboxes = fleet.outboxes.lock();
-        for (machine, line) in lines {
-            outboxes.insert(machine, fleet.attach(machine, line).doing(doing)?);
+        for (machine, connection) in connections {
+            outboxes.insert(machine, fleet.attach(machine, connection).doing(doing)?);
         }
         drop(outboxes);
-        if let Some(callers) = callers {
+        if let Some(acceptor) = acceptor {
             let fleet = Arc::downgrade(&fleet);
-            let take_calls = move || rejoin::take_calls(&fleet, &callers);
-            thread::Builder::new().name("fleet-calls".into()).spawn(take_calls).doing(doing)?;
+            let accept_rejoins = move || rejoin::accept_rejoins(&fleet, &acceptor);
+            thread::Builder::new().name("fleet-calls".into()).spawn(accept_rejoins).doing(doing)?;
         }
         Ok(fleet)
     }
 
-    fn attach(self: &Arc<Self>, machine: usize, line: Line) -> std::io::Result<Outbox> {
-        let (fleet, (inbox, outbox)) = (Arc::downgrade(self), line.split()?);
+    fn attach(self: &Arc<Self>, machine: usize, connection: Connection) -> std::io::Result<Outbox> {
+        let (fleet, (inbox, outbox)) = (Arc::downgrade(self), connection.split()?);
         thread::Builder::new().name("fleet-in".into()).spawn(move || listen(&fleet, machine, inbox))?;
         Ok(outbox)
     }
@@ -198,8 +198,8 @@ impl Fleet {
         self.state.lock().session_ids.iter().find(|&(_, &id)| id == session).map(|(&number, _)| number)
     }
 
-    pub fn strike(&self, strike: Strike) {
-        self.tell(Message::Strike(strike));
+    pub fn broadcast_fault(&self, resolved: ResolvedFault) {
+        self.tell(Message::Strike(resolved));
     }
 
     /// Tells the first machine that a fault took effect here, so that this is known even if this machine dies.
@@ -271,28 +271,28 @@ impl Fleet {
         };
         let concerns = |machine: usize| machine < recipients && (sender_too || machine != from);
         let outboxes = self.outboxes.lock();
-        if let Message::Strike(strike) = &message {
-            self.state.lock().strikes.push((self.clock.now(), strike.clone()));
+        if let Message::Strike(resolved) = &message {
+            self.state.lock().faults.push((self.clock.now(), resolved.clone()));
         }
         outboxes.iter().filter(|&(&to, _)| concerns(to)).for_each(|(_, outbox)| outbox.send(&message));
         drop(outboxes);
         if concerns(0) {
-            self.heed(message);
+            self.handle(message);
         }
     }
 
-    fn heed(&self, message: Message) {
+    fn handle(&self, message: Message) {
         match message {
             Message::Passed(milestone, at) => _ = self.state.lock().passed.insert(milestone, at),
             Message::Created { number, id, cell, founders } => {
-                self.host_reports.story(id, |story| {
-                    story.cell = cell;
-                    story.roles.founded(founders);
+                self.host_reports.history(id, |history| {
+                    history.cell = cell;
+                    history.roles.founded(founders);
                 });
                 self.state.lock().session_ids.insert(number, id);
             }
             Message::Heard { at, host, id, notice } => self.host_reports.hear(at, host, id, &notice),
-            Message::Strike(strike) => _ = self.struck.try_send(strike),
+            Message::Strike(resolved) => _ = self.fault_sender.try_send(resolved),
             Message::Stop { why } => {
                 self.state.lock().stopped.get_or_insert(why);
                 self.period.stop(self.clock.now());
@@ -320,7 +320,7 @@ impl Fleet {
             return;
         }
         let stop = Message::Stop { why: format!("machine {machine}: {error}") };
-        if self.is_first() { self.route(0, stop) } else { self.heed(stop) }
+        if self.is_first() { self.route(0, stop) } else { self.handle(stop) }
     }
 }
 
@@ -330,7 +330,7 @@ fn listen(fleet: &Weak<Fleet>, machine: usize, mut inbox: Inbox) {
         let Some(fleet) = fleet.upgrade() else { return };
         match received {
             Ok(message) if fleet.is_first() => fleet.route(machine, message),
-            Ok(message) => fleet.heed(message),
+            Ok(message) => fleet.handle(message),
             Err(error) => return fleet.lost(machine, &error),
         }
     }

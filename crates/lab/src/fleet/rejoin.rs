@@ -8,35 +8,35 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-use super::callers::{Caller, Callers};
-use super::line::Message;
-use super::line::Missed;
-use super::meeting::DISAGREES;
+use super::acceptor::{Accepted, Acceptor};
+use super::connection::Message;
+use super::connection::Missed;
+use super::rendezvous::DISAGREES;
 use super::{Fleet, LOOK_EVERY, Milestone};
-use crate::resolved_fault::Strike;
+use crate::resolved_fault::ResolvedFault;
 
 /// A lab that is alive reports every second. After this long without a report, the ground machines have also detected
 /// the outage, and the link emulators have forgotten the old lab's clock.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
 /// On the first machine: accepts labs that rejoin, until the fleet is dropped.
-pub(super) fn take_calls(fleet: &Weak<Fleet>, callers: &Callers) {
+pub(super) fn accept_rejoins(fleet: &Weak<Fleet>, acceptor: &Acceptor) {
     while fleet.strong_count() > 0 {
-        let Some((caller, fleet)) = callers.next().zip(fleet.upgrade()) else { continue };
-        let _ = thread::Builder::new().name("fleet-rejoin".into()).spawn(move || fleet.answer(caller));
+        let Some((accepted, fleet)) = acceptor.next().zip(fleet.upgrade()) else { continue };
+        let _ = thread::Builder::new().name("fleet-rejoin".into()).spawn(move || fleet.answer(accepted));
     }
 }
 
 impl Fleet {
-    fn answer(self: &Arc<Self>, Caller { mut line, machine, agrees }: Caller) {
+    fn answer(self: &Arc<Self>, Accepted { mut connection, machine, agrees }: Accepted) {
         let allowed = if agrees { self.await_death(machine) } else { Err(DISAGREES) };
         if let Err(why) = allowed {
-            let _ = line.send(&Message::Refused { why: why.into() });
+            let _ = connection.send(&Message::Refused { why: why.into() });
             return;
         }
         // Held until the connection is registered, so that each fault is either among those missed or sent afterwards.
         let mut outboxes = self.outboxes.lock();
-        let Ok(outbox) = self.attach(machine, line) else { return };
+        let Ok(outbox) = self.attach(machine, connection) else { return };
         outbox.send(&Message::welcome(&self.key, &self.layout, self.clock, Some(self.missed_by(machine))));
         outboxes.insert(machine, outbox);
     }
@@ -65,10 +65,11 @@ impl Fleet {
 
     fn missed_by(&self, machine: usize) -> Missed {
         let (state, now) = (self.state.lock(), self.clock.now());
-        let rest = |(began, strike): &(SkyTime, Strike)| strike.rest_after(now.saturating_sub(*began));
+        let rest =
+            |(began, resolved): &(SkyTime, ResolvedFault)| resolved.rest_after(now.saturating_sub(*began));
         Missed {
             passed: state.passed.clone(),
-            strikes: state.strikes.iter().filter_map(rest).collect(),
+            strikes: state.faults.iter().filter_map(rest).collect(),
             cpu_s: state.cpu_s.get(&machine).copied().unwrap_or(0.0),
         }
     }

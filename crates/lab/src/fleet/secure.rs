@@ -59,8 +59,8 @@ impl fmt::Debug for Secret {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Side {
-    Calls,
-    Answers,
+    Initiator,
+    Responder,
 }
 
 /// One direction of a connection. Frames are numbered, so none can be dropped, repeated or reordered unnoticed.
@@ -87,7 +87,7 @@ pub(super) fn handshake(
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(timeout))?;
     let builder = Builder::new(PATTERN.parse().map_err(invalid)?).psk(0, &secret.0).map_err(invalid)?;
-    let state = if side == Side::Calls { builder.build_initiator() } else { builder.build_responder() };
+    let state = if side == Side::Initiator { builder.build_initiator() } else { builder.build_responder() };
     let (mut state, mut buffer) = (state.map_err(invalid)?, vec![0; LONGEST_FRAME]);
     while !state.is_handshake_finished() {
         if state.is_my_turn() {
@@ -171,8 +171,8 @@ mod tests {
         let shake = |stream, side| handshake(stream, &secret, side, Duration::from_secs(60)).unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         thread::scope(|scope| {
-            let answerer = scope.spawn(|| shake(listener.accept().unwrap().0, Side::Answers));
-            (shake(stream, Side::Calls), answerer.join().unwrap())
+            let answerer = scope.spawn(|| shake(listener.accept().unwrap().0, Side::Responder));
+            (shake(stream, Side::Initiator), answerer.join().unwrap())
         })
     }
 

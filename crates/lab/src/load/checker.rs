@@ -15,7 +15,7 @@ use statite_check::{Event, Findings, Promise, SessionCheck, Subject, Violation};
 use statite_reference::Reference;
 use statite_sky::SkyTime;
 
-use super::oracle::NeverMoved;
+use super::oracle::ReferenceOracle;
 use crate::error::{Doing, Error};
 use crate::scenario::app_settings;
 use crate::world::{Session, World};
@@ -100,7 +100,7 @@ pub(crate) fn check_on_disk_core(
 struct Checker<'a> {
     world: &'a World,
     session: &'a Session,
-    check: SessionCheck<NeverMoved<'a>>,
+    check: SessionCheck<ReferenceOracle<'a>>,
     /// The raw record's file, if one is wanted, or why it cannot be written.
     export: io::Result<Option<Writer<BufWriter<File>>>>,
     /// Taken from the journal, and not yet checked.
@@ -124,7 +124,7 @@ impl<'a> Checker<'a> {
     fn new(world: &'a World, session: &'a Session) -> Result<Self, Error> {
         let Session { number, plan, gauges, .. } = session;
         let reference = Reference::new(&world.bundle, &app_settings(&plan.load, session.seed));
-        let oracle = NeverMoved::new(reference.doing("start the reference run")?, &gauges.settled);
+        let oracle = ReferenceOracle::new(reference.doing("start the reference run")?, &gauges.settled);
         let subject = Subject { session: *number, site: plan.site, seed: world.scenario.seed };
         let create = |path| Writer::new(BufWriter::new(File::create(path)?), subject);
         let export = world.record_path(session).map(create).transpose().doing(exporting(session))?;
@@ -199,7 +199,7 @@ impl<'a> Checker<'a> {
         if let Some((id, _)) = session.home() {
             findings.seedings = world
                 .host_reports
-                .story(id, |story| story.seedings.finish(*number, plan.site, sky, disturbed));
+                .history(id, |history| history.seedings.finish(*number, plan.site, sky, disturbed));
         }
         Ok(findings)
     }

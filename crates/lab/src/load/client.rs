@@ -20,7 +20,7 @@ use crate::world::{Session, World};
 /// A backlog is offered in pieces, so that answers are read in between.
 const MOST_AT_ONCE: usize = 1024;
 
-pub(super) type Notes = Vec<(SkyTime, Event)>;
+pub(super) type Events = Vec<(SkyTime, Event)>;
 
 pub(super) struct Client<'a> {
     world: &'a World,
@@ -109,7 +109,7 @@ impl<'a> Client<'a> {
     }
 
     /// `loaded` says that the load has begun. Until then a refusal only means a slow first turn.
-    pub fn receive(&mut self, loaded: bool, notes: &mut Notes) {
+    pub fn receive(&mut self, loaded: bool, events: &mut Events) {
         let (Some(driver), client, clock) = (&mut self.driver, self.id, self.world.testbed.clock) else {
             return;
         };
@@ -118,7 +118,7 @@ impl<'a> Client<'a> {
             let sent = stamp
                 .and_then(|stamp| emulator.departure(host.in_cell(self.session.home()?.1), terminal, stamp));
             let sent = sent.map(|(earliest, latest)| Departure { earliest, latest });
-            notes.extend(
+            events.extend(
                 Event::arrival(client, host, message, sent).map(|event| (clock.time_of(read_at), event)),
             );
         });
@@ -129,13 +129,13 @@ impl<'a> Client<'a> {
                     let saved = (through.beyond(self.acknowledged) as usize).min(self.unacknowledged.len());
                     self.unacknowledged.drain(..saved);
                     self.acknowledged = self.acknowledged + saved as u64;
-                    notes.push((now, Event::Acknowledged { client, through }));
+                    events.push((now, Event::Acknowledged { client, through }));
                 }
                 ClientEvent::Output { number, payload } => {
                     let receipt_for = receipt_in(&payload, client);
                     self.receipts = receipt_for.unwrap_or(self.receipts);
                     (self.outputs, self.digest) = (number, self.digest.chain(&payload));
-                    notes.push((now, Event::Delivered { client, output: number, payload, receipt_for }));
+                    events.push((now, Event::Delivered { client, output: number, payload, receipt_for }));
                 }
                 ClientEvent::Refused(refusal) if loaded || !refusal.can_reopen() => {
                     self.refused_for_good = !refusal.can_reopen();
@@ -147,7 +147,7 @@ impl<'a> Client<'a> {
                             refusal: refusal.clone(),
                         });
                     }
-                    notes.push((now, Event::Refused { client, refusal }));
+                    events.push((now, Event::Refused { client, refusal }));
                 }
                 ClientEvent::Reopened if loaded => {
                     self.world.feed.publish(feed::Event::Reopened { session, client })
@@ -158,18 +158,18 @@ impl<'a> Client<'a> {
     }
 
     /// Offers what falls due before `until`, and returns whether there was any.
-    pub fn offer_due(&mut self, start: SkyTime, until: SkyTime, now: SkyTime, notes: &mut Notes) -> bool {
-        let before = notes.len();
-        while self.next_due(start) < until && notes.len() - before < MOST_AT_ONCE {
+    pub fn offer_due(&mut self, start: SkyTime, until: SkyTime, now: SkyTime, events: &mut Events) -> bool {
+        let before = events.len();
+        while self.next_due(start) < until && events.len() - before < MOST_AT_ONCE {
             let (due, payload) = self.held.take().unwrap_or_else(|| self.take(start));
             if let Err(OfferError::Full | OfferError::Refused(_)) =
-                self.offer(due, now, payload.clone(), notes)
+                self.offer(due, now, payload.clone(), events)
             {
                 self.held = Some((due, payload));
                 break;
             }
         }
-        notes.len() > before
+        events.len() > before
     }
 
     pub fn offer(
@@ -177,7 +177,7 @@ impl<'a> Client<'a> {
         due: SkyTime,
         now: SkyTime,
         payload: Bytes,
-        notes: &mut Notes,
+        events: &mut Events,
     ) -> Result<(), OfferError> {
         let input = self.driver.as_mut().ok_or(OfferError::Full)?.offer(payload.clone());
         if matches!(input, Err(OfferError::Full)) {
@@ -185,7 +185,7 @@ impl<'a> Client<'a> {
         }
         let input = input?;
         self.unacknowledged.push_back(payload.clone());
-        notes.push((now, Event::Offered { client: self.id, input, due, payload }));
+        events.push((now, Event::Offered { client: self.id, input, due, payload }));
         Ok(())
     }
 

@@ -3,10 +3,10 @@
 
 mod checker;
 mod client;
-mod headsets;
 mod oracle;
 mod schedule;
-mod shift;
+mod session_clients;
+mod worker;
 
 pub(crate) use self::checker::{SharedChecker, check, check_on_disk_core};
-pub(crate) use self::shift::{offer, share_out};
+pub(crate) use self::worker::{divide_sessions, offer};

@@ -10,7 +10,7 @@ use statite_reference::{Reference, Verified};
 
 use crate::sink;
 
-pub(super) struct NeverMoved<'a> {
+pub(super) struct ReferenceOracle<'a> {
     pub reference: Reference,
     /// Offered, and not yet run by the reference.
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
@@ -18,7 +18,7 @@ pub(super) struct NeverMoved<'a> {
     settled: &'a AtomicBool,
 }
 
-impl<'a> NeverMoved<'a> {
+impl<'a> ReferenceOracle<'a> {
     pub fn new(reference: Reference, settled: &'a AtomicBool) -> Self {
         Self { reference, inputs: BTreeMap::new(), settled }
     }
@@ -32,7 +32,7 @@ impl<'a> NeverMoved<'a> {
     }
 }
 
-impl Oracle for NeverMoved<'_> {
+impl Oracle for ReferenceOracle<'_> {
     fn offered(&mut self, client: ClientId, _: Seq, payload: &Bytes) {
         self.inputs.entry(client).or_default().push_back(payload.clone());
     }

@@ -8,7 +8,7 @@ use super::timeline::Timeline;
 use super::{Machine, Run, Traffic, Use, costs};
 use crate::cores;
 use crate::error::Error;
-use crate::fleet::{Layout, Outlook};
+use crate::fleet::{Layout, LoadForecast};
 use crate::scenario::{Scenario, SessionPlan};
 
 const MOST_MACHINES: usize = 1000;
@@ -33,7 +33,7 @@ impl Sizer<'_> {
         match machines {
             1 => Ok(self.alone()),
             _ if ground < machines => {
-                Ok(self.run(machines, &Outlook::of(self.scenario, self.sky).lay_out(machines, ground)))
+                Ok(self.run(machines, &LoadForecast::of(self.scenario, self.sky).lay_out(machines, ground)))
             }
             _ => Err(Error::failed(
                 "size the run",
@@ -47,9 +47,9 @@ impl Sizer<'_> {
         if self.scenario.fleet.outages.is_empty() && alone.fits(machine) {
             return Some(alone);
         }
-        let outlook = Outlook::of(self.scenario, self.sky);
+        let load_forecast = LoadForecast::of(self.scenario, self.sky);
         let ground_fits = |&ground: &usize| {
-            let homes = outlook.spread_sessions(ground);
+            let homes = load_forecast.spread_sessions(ground);
             (0..ground).all(|home| machine.holds(&self.ground_use(&homes, home, true)))
         };
         let ground = self.scenario.fleet.ground_machines.or_else(|| (1..MOST_MACHINES).find(ground_fits))?;
@@ -60,7 +60,7 @@ impl Sizer<'_> {
             .skip_while(|&size| size < needed_at_least)
             .take_while(|size| ground + size <= MOST_MACHINES);
         let mut earlier = None;
-        for run in sizes.map(|size| self.run(ground + size, &outlook.lay_out(ground + size, ground))) {
+        for run in sizes.map(|size| self.run(ground + size, &load_forecast.lay_out(ground + size, ground))) {
             match (run.fits(machine), earlier.take()) {
                 (true, Some(earlier)) => return Some(earlier),
                 (fits, _) => earlier = fits.then_some(run),

@@ -15,7 +15,7 @@ use statite_sky::{CellId, ProcessId, SkyTime};
 use super::secure::{self, Reader, Secret, Side, Writer};
 use super::{Layout, Milestone};
 use crate::clock::Clock;
-use crate::resolved_fault::Strike;
+use crate::resolved_fault::ResolvedFault;
 
 const LONGEST_LINE: u64 = 4 << 20;
 /// The most messages queued for one machine. Only a machine that is cut off falls this far behind; it then misses
@@ -56,7 +56,7 @@ pub(super) enum Message {
         id: SessionId,
         notice: Notice,
     },
-    Strike(Strike),
+    Strike(ResolvedFault),
     /// The fault with this number took effect on the sender's machine.
     Fired(usize),
     /// The processor time of the sender's hosts so far.
@@ -75,7 +75,7 @@ impl Message {
     }
 }
 
-pub(super) struct Line {
+pub(super) struct Connection {
     inbox: Inbox,
     writer: Writer,
 }
@@ -85,7 +85,7 @@ pub(super) struct Inbox(BufReader<Reader>);
 /// Sends without blocking. Dropping it closes the connection once everything is sent.
 pub(super) struct Outbox(Sender<Message>);
 
-impl Line {
+impl Connection {
     pub fn open(stream: TcpStream, secret: &Secret, side: Side, timeout: Duration) -> io::Result<Self> {
         let (reader, writer) = secure::handshake(stream, secret, side, timeout)?;
         Ok(Self { inbox: Inbox(BufReader::new(reader)), writer })
@@ -137,7 +137,7 @@ fn write(writer: &mut Writer, message: &Message) -> io::Result<()> {
 pub(crate) struct Missed {
     pub(super) passed: BTreeMap<Milestone, SkyTime>,
     /// The remainder of each active fault.
-    pub strikes: Vec<Strike>,
+    pub strikes: Vec<ResolvedFault>,
     /// What the machine's hosts had used when it was last heard.
     pub cpu_s: f64,
 }

@@ -12,15 +12,15 @@ use statite_transfer::donating::TransferId;
 use crate::event::Event;
 use crate::event::Payload;
 use crate::network::Network;
+use crate::recorder::Recorder;
 use crate::setup::Setup;
-use crate::watch::Watch;
 
 /// The state that processes and clients share.
-pub(crate) struct Outside<'a> {
+pub(crate) struct Environment<'a> {
     pub setup: &'a Setup,
     pub agenda: Agenda<Event>,
     pub network: Network<'a>,
-    pub watch: Watch<'a>,
+    pub recorder: Recorder<'a>,
     pub random: fastrand::Rng,
     /// Each session's place in the setup's list.
     pub numbers: BTreeMap<SessionId, usize>,
@@ -33,7 +33,7 @@ pub(crate) struct Outside<'a> {
     pub origin: Instant,
 }
 
-impl Outside<'_> {
+impl Environment<'_> {
     pub fn now(&self) -> Duration {
         self.agenda.now()
     }

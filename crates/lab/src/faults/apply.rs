@@ -9,7 +9,7 @@ use rand::Rng;
 use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
 use statite_protocol::HostId;
 
-use super::Director;
+use super::FaultRunner;
 use crate::cluster::{Forwarder, HostProcess};
 use crate::fault_injector::wire::Order;
 use crate::resolved_fault::{Aim, Victim};
@@ -31,7 +31,7 @@ pub(super) struct ActiveFault {
     rule: Option<RuleId>,
     /// Keeps hosts that are cut off from each other from talking through a forwarder.
     forwarders_cut: Option<RuleId>,
-    disks_felt: u64,
+    disk_fault_hits: u64,
 }
 
 /// An error says why the fault had no effect.
@@ -41,7 +41,7 @@ fn effective(holds: bool, otherwise: &str) -> Outcome {
     if holds { Ok(()) } else { Err(otherwise.to_owned()) }
 }
 
-impl Director<'_> {
+impl FaultRunner<'_> {
     pub(super) fn processes(&self, victim: &Victim) -> Vec<Arc<HostProcess>> {
         let Victim::Hosts(hosts) = victim else { return Vec::new() };
         hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
@@ -61,9 +61,9 @@ impl Director<'_> {
         }
     }
 
-    pub(super) fn strike(&self, number: usize, kind: Kind, aim: &Aim) -> ActiveFault {
+    pub(super) fn apply(&self, number: usize, kind: Kind, aim: &Aim) -> ActiveFault {
         let (hosts, emulator) = (self.processes(&aim.victim), &self.world.testbed.emulator);
-        let disks_felt = hosts.iter().map(|host| host.disk_felt()).sum();
+        let disk_fault_hits = hosts.iter().map(|host| host.disk_fault_hits()).sum();
         for host in &hosts {
             match kind {
                 Kind::Kill { .. } => host.signal(Signal::SIGKILL),
@@ -96,19 +96,19 @@ impl Director<'_> {
         }
         let rule = self.rule(kind, aim).map(|rule| emulator.impose(rule));
         let forwarders_cut = self.forwarders_cut(kind, aim).map(|rule| emulator.impose(rule));
-        ActiveFault { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disks_felt }
+        ActiveFault { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disk_fault_hits }
     }
 
     /// The part of applying a fault that can block.
-    pub(super) fn follow_through(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
+    pub(super) fn finish_applying(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
         match active.kind {
             _ if matches!(active.aim.victim, Victim::Forwarder(..)) => Ok(()),
             Kind::Kill { disk } => {
                 let mut damaged = false;
                 for host in &active.hosts {
                     host.await_death(TIMEOUT);
-                    let suffered = host.disk.suffer(disk, random);
-                    damaged |= suffered.map_err(|error| format!("the disk of {}: {error}", host.id))?;
+                    let outcome = host.disk.damage(disk, random);
+                    damaged |= outcome.map_err(|error| format!("the disk of {}: {error}", host.id))?;
                 }
                 effective(damaged || disk == DiskAfterKill::Emptied, "there was no such file on the disk")
             }
@@ -131,7 +131,7 @@ impl Director<'_> {
 
     pub(super) fn heal(&self, active: &ActiveFault) -> Outcome {
         let testbed = &self.world.testbed;
-        let disks_felt: u64 = active.hosts.iter().map(|host| host.disk_felt()).sum();
+        let disk_fault_hits: u64 = active.hosts.iter().map(|host| host.disk_fault_hits()).sum();
         for host in &active.hosts {
             match active.kind {
                 Kind::Kill { .. } | Kind::PowerLoss {} => {
@@ -158,7 +158,7 @@ impl Director<'_> {
         }
         active.forwarders_cut.map(|rule| testbed.emulator.lift(rule));
         let harmed =
-            active.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.mend(active.number);
+            active.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.heal(active.number);
         match (active.kind, &active.aim.victim) {
             (Kind::ClientDropout {} | Kind::ClientSilence {}, &Victim::Client(session)) => {
                 self.world.session(session).inspect(|session| session.presence.store(Presence::Here));
@@ -171,7 +171,7 @@ impl Director<'_> {
                 Ok(())
             }
             (Kind::FullDisk {} | Kind::SlowDisk { .. }, _) => {
-                effective(disks_felt > active.disks_felt, "nothing was written while it lasted")
+                effective(disk_fault_hits > active.disk_fault_hits, "nothing was written while it lasted")
             }
             (Kind::Drain {}, _) => self.drain(active, false),
             (kind, _) => effective(!kind.is_for_packets() || harmed > 0, "no packet was affected"),

@@ -11,7 +11,7 @@ use statite_protocol::ClientId;
 use statite_reference::FINAL_INPUT;
 use statite_sky::SkyTime;
 
-use super::client::{Client, Notes};
+use super::client::{Client, Events};
 use crate::error::Error;
 use crate::scenario::millis;
 use crate::world::Presence;
@@ -23,11 +23,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// not overlap other sessions' last inputs.
 const AUDIT_AFTER: Duration = Duration::from_millis(600);
 
-pub(super) struct Headsets<'a> {
+pub(super) struct SessionClients<'a> {
     world: &'a World,
     session: &'a Session,
     clients: Vec<Client<'a>>,
-    notes: Notes,
+    events: Events,
     /// The library sends no new inputs before this time, so there is no need to wake for one earlier.
     batch_ends: Instant,
     /// When an input or one of the library's timers is next due.
@@ -39,7 +39,7 @@ pub(super) struct Headsets<'a> {
     finished: bool,
 }
 
-impl<'a> Headsets<'a> {
+impl<'a> SessionClients<'a> {
     pub fn new(world: &'a World, session: &'a Session) -> Self {
         let now = Instant::now();
         Self {
@@ -48,7 +48,7 @@ impl<'a> Headsets<'a> {
             clients: (0..session.plan.load.clients)
                 .map(|id| Client::new(world, session, ClientId(id)))
                 .collect(),
-            notes: Notes::new(),
+            events: Events::new(),
             batch_ends: now,
             due: None,
             last_turn: now,
@@ -106,7 +106,7 @@ impl<'a> Headsets<'a> {
             lateness.add(late);
         }
 
-        self.clients.iter_mut().for_each(|client| client.receive(start.is_some(), &mut self.notes));
+        self.clients.iter_mut().for_each(|client| client.receive(start.is_some(), &mut self.events));
         let now = clock.now();
         let offered = match start {
             Some(start) => self.offer_load(start, now)?,
@@ -120,9 +120,9 @@ impl<'a> Headsets<'a> {
             }
         };
         self.drivers().for_each(Driver::flush);
-        let worked = !self.notes.is_empty() || self.due.is_some_and(|due| due <= began);
-        if !self.notes.is_empty() {
-            self.session.journal.append(&mut self.notes);
+        let worked = !self.events.is_empty() || self.due.is_some_and(|due| due <= began);
+        if !self.events.is_empty() {
+            self.session.journal.append(&mut self.events);
         }
 
         self.last_turn = Instant::now();
@@ -130,12 +130,12 @@ impl<'a> Headsets<'a> {
             self.batch_ends = self.last_turn + millis(self.world.scenario.clients.batch_ms);
         }
         self.due = self.next_due().map(|due| due.max(self.last_turn));
-        let hopeless = self.clients.iter().all(|client| client.refused_for_good) || period.is_past_hope(now);
+        let gave_up = self.clients.iter().all(|client| client.refused_for_good) || period.should_give_up(now);
         let is_done = self.audited && gauges.settled.load(Relaxed) && self.clients[0].is_served();
         gauges.audited.store(is_done, Relaxed);
         gauges.closed.store(self.clients.iter().all(|client| client.is_closed), Relaxed);
         // The clients of a session that is to be closed stay until they are told.
-        self.finished = hopeless || (is_done && self.session.plan.lifetime.closes.is_none());
+        self.finished = gave_up || (is_done && self.session.plan.lifetime.closes.is_none());
         Ok(worked)
     }
 
@@ -151,14 +151,14 @@ impl<'a> Headsets<'a> {
         }
         let mut offered = false;
         for client in &mut self.clients {
-            offered |= client.offer_due(start, until, now, &mut self.notes);
+            offered |= client.offer_due(start, until, now, &mut self.events);
         }
 
         let done = |client: &Client| client.next_due(start) >= end && client.is_served();
         if !self.audited && now >= end + AUDIT_AFTER && self.clients.iter().all(done) {
-            self.notes.push((now, Event::LoadEnded));
+            self.events.push((now, Event::LoadEnded));
             let first = &mut self.clients[0];
-            self.audited = first.offer(now, now, Bytes::from_static(FINAL_INPUT), &mut self.notes).is_ok();
+            self.audited = first.offer(now, now, Bytes::from_static(FINAL_INPUT), &mut self.events).is_ok();
             first.inputs_due += u64::from(self.audited);
         }
         Ok(offered)
@@ -177,11 +177,11 @@ impl<'a> Headsets<'a> {
         if let Some(start) = self.start() {
             self.clients.iter_mut().for_each(|client| client.give_up(start, end));
         }
-        self.notes.push((
+        self.events.push((
             now,
             Event::End { inputs_due: self.clients.iter().map(|client| client.inputs_due).sum() },
         ));
-        self.session.journal.append(&mut self.notes);
+        self.session.journal.append(&mut self.events);
         self.session.gauges.ended.store(true, Relaxed);
     }
 }

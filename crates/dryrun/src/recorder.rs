@@ -14,16 +14,16 @@ use crate::setup::{Change, Setup};
 /// never excuses a refused session for longer than a real run would.
 const CAUGHT_UP: Duration = Duration::from_millis(60);
 
-pub(crate) struct Watch<'a> {
+pub(crate) struct Recorder<'a> {
     setup: &'a Setup,
     trace: Option<&'a dyn Fn(&str)>,
-    pub sessions: Vec<Watched>,
+    pub sessions: Vec<SessionRecord>,
     /// A successor must be hot this long before its source sets.
     margin: Duration,
 }
 
 #[derive(Default)]
-pub(crate) struct Watched {
+pub(crate) struct SessionRecord {
     pub report: SessionReport,
     source: Option<HostId>,
     /// The newest that any member has applied.
@@ -38,11 +38,11 @@ pub(crate) struct Watched {
     pub is_behind: bool,
 }
 
-impl<'a> Watch<'a> {
+impl<'a> Recorder<'a> {
     pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
         let sessions = setup.sessions.iter().map(|session| {
             let (name, state_bytes) = (session.name.clone(), session.costs.state_bytes());
-            Watched { report: SessionReport { name, state_bytes, ..<_>::default() }, ..<_>::default() }
+            SessionRecord { report: SessionReport { name, state_bytes, ..<_>::default() }, ..<_>::default() }
         });
         let margin = Duration::from_secs_f64(setup.scenario.limits().catch_up_s);
         Self { setup, trace, sessions: sessions.collect(), margin }
@@ -67,7 +67,7 @@ impl<'a> Watch<'a> {
 
     pub fn on_notice(&mut self, now: Duration, number: usize, host: HostId, notice: &Notice) {
         self.tell(now, number, format_args!("{host}: {notice:?}"));
-        let Watched { report, source, crew, hot, seeded, .. } = &mut self.sessions[number];
+        let SessionRecord { report, source, crew, hot, seeded, .. } = &mut self.sessions[number];
         match *notice {
             Notice::TookOver { fenced_from, .. } => {
                 let is_hopeless = !self.setup.can_run(&self.setup.sessions[number], host, now);
@@ -105,7 +105,7 @@ impl<'a> Watch<'a> {
     ) {
         self.tell(now, session, format_args!("{host}: fetched {bytes} bytes, whole: {is_whole}"));
         let is_capable = self.setup.can_run(&self.setup.sessions[session], host, now);
-        let Watched { report, seeded, .. } = &mut self.sessions[session];
+        let SessionRecord { report, seeded, .. } = &mut self.sessions[session];
         if is_whole {
             report.bases += 1;
             report.bases_to_slow_hosts += u32::from(!is_capable);
@@ -116,7 +116,7 @@ impl<'a> Watch<'a> {
     }
 
     pub fn on_wait(&mut self, now: Duration, session: usize, wait: Duration) {
-        let Watched { report, refused_at, is_behind, .. } = &mut self.sessions[session];
+        let SessionRecord { report, refused_at, is_behind, .. } = &mut self.sessions[session];
         report.longest_wait_s = report.longest_wait_s.max(wait.as_secs_f64());
         if wait <= CAUGHT_UP && refused_at.is_none() && std::mem::take(is_behind) {
             report.catch_ups.push(now.as_secs_f64());
@@ -136,25 +136,24 @@ impl<'a> Watch<'a> {
 
     /// Counts a late successor for each source that is about to set with no hot copy on a host that stays.
     pub fn look(&mut self, now: Duration, windows: &[Vec<Window>]) {
-        for (session, watched) in self.setup.sessions.iter().zip(&mut self.sessions) {
-            let own = windows[session.site.0 as usize].iter().find(|it| Some(it.host) == watched.source);
+        for (session, record) in self.setup.sessions.iter().zip(&mut self.sessions) {
+            let own = windows[session.site.0 as usize].iter().find(|it| Some(it.host) == record.source);
             let is_due = |set: &Duration| {
-                *set <= now + self.margin && *set != watched.judged && now < self.setup.inputs(session).end
+                *set <= now + self.margin && *set != record.judged && now < self.setup.inputs(session).end
             };
             let Some(set) = own.map(|window| window.set).filter(is_due) else { continue };
-            watched.judged = set;
+            record.judged = set;
             let stay = self.setup.sky.in_range(session.site, set + Duration::from_millis(1));
-            watched.report.late_successors +=
-                u32::from(!stay.iter().any(|it| watched.hot.contains(&it.host)));
+            record.report.late_successors += u32::from(!stay.iter().any(|it| record.hot.contains(&it.host)));
         }
     }
 
     pub fn into_reports(self) -> Vec<SessionReport> {
-        self.sessions.into_iter().map(|watched| watched.report).collect()
+        self.sessions.into_iter().map(|record| record.report).collect()
     }
 }
 
-impl Watched {
+impl SessionRecord {
     pub fn end_refusal(&mut self, now: Duration) {
         let lasted = self.refused_at.take().map_or(0.0, |since| (now - since).as_secs_f64());
         self.report.longest_refusal_s = self.report.longest_refusal_s.max(lasted);

@@ -9,54 +9,55 @@ use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 
-use super::line::{Line, Message};
+use super::connection::{Connection, Message};
 use super::secure::{Secret, Side};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Further connections wait in the kernel's queue.
-const MOST_GREETINGS: usize = 256;
+const MOST_HANDSHAKES: usize = 256;
 
-pub(super) struct Caller {
-    pub line: Line,
+pub(super) struct Accepted {
+    pub connection: Connection,
     pub machine: usize,
     /// Whether it has the same scenario and list of machines.
     pub agrees: bool,
 }
 
-pub(super) struct Callers {
+pub(super) struct Acceptor {
     listener: TcpListener,
     secret: Secret,
     fingerprint: u64,
     /// Cloned for each handshake thread. Each connection has its own thread, so that a silent one delays no other.
-    sender: Arc<Sender<Caller>>,
-    greeted: Receiver<Caller>,
+    sender: Arc<Sender<Accepted>>,
+    authenticated: Receiver<Accepted>,
 }
 
-impl Callers {
+impl Acceptor {
     pub fn listen(address: SocketAddr, secret: Secret, fingerprint: u64) -> io::Result<Self> {
-        let (listener, (sender, greeted)) = (TcpListener::bind(address)?, unbounded());
+        let (listener, (sender, authenticated)) = (TcpListener::bind(address)?, unbounded());
         listener.set_nonblocking(true)?;
-        Ok(Self { listener, secret, fingerprint, sender: Arc::new(sender), greeted })
+        Ok(Self { listener, secret, fingerprint, sender: Arc::new(sender), authenticated })
     }
 
     /// The next authenticated connection. Waits at most [`LOOK_EVERY`].
-    pub fn next(&self) -> Option<Caller> {
-        while Arc::strong_count(&self.sender) <= MOST_GREETINGS
+    pub fn next(&self) -> Option<Accepted> {
+        while Arc::strong_count(&self.sender) <= MOST_HANDSHAKES
             && let Ok((stream, _)) = self.listener.accept()
         {
             let (sender, secret, ours) = (self.sender.clone(), self.secret.clone(), self.fingerprint);
-            let greet = move || greet(stream, &secret, ours).map(|caller| _ = sender.send(caller));
-            let _ = thread::Builder::new().name("fleet-greet".into()).spawn(greet);
+            let authenticate =
+                move || authenticate(stream, &secret, ours).map(|accepted| _ = sender.send(accepted));
+            let _ = thread::Builder::new().name("fleet-greet".into()).spawn(authenticate);
         }
-        self.greeted.recv_timeout(LOOK_EVERY).ok()
+        self.authenticated.recv_timeout(LOOK_EVERY).ok()
     }
 }
 
-fn greet(stream: TcpStream, secret: &Secret, ours: u64) -> Option<Caller> {
-    let mut line = Line::open(stream, secret, Side::Answers, HELLO_TIMEOUT).ok()?;
-    let Message::Hello { machine, fingerprint } = line.receive(HELLO_TIMEOUT).ok()? else {
+fn authenticate(stream: TcpStream, secret: &Secret, ours: u64) -> Option<Accepted> {
+    let mut connection = Connection::open(stream, secret, Side::Responder, HELLO_TIMEOUT).ok()?;
+    let Message::Hello { machine, fingerprint } = connection.receive(HELLO_TIMEOUT).ok()? else {
         return None;
     };
-    Some(Caller { line, machine, agrees: fingerprint == ours })
+    Some(Accepted { connection, machine, agrees: fingerprint == ours })
 }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use statite_client::ClusterKey;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::callers::{Caller, Callers};
-use super::line::{Line, Message};
+use super::acceptor::{Accepted, Acceptor};
+use super::connection::{Connection, Message};
 use super::secure::{Secret, Side};
 use super::{Layout, Missed};
 use crate::clock::Clock;
@@ -21,7 +21,7 @@ use crate::scenario::Scenario;
 /// How far apart the machines may be started.
 const TIMEOUT: Duration = Duration::from_secs(180);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const CALL_EVERY: Duration = Duration::from_millis(100);
+const CONNECT_EVERY: Duration = Duration::from_millis(100);
 pub(super) const DISAGREES: &str = "it has another scenario or list of machines, or two have that number; \
     run the same command on each, with its own --machine";
 
@@ -113,70 +113,80 @@ impl Place {
 }
 
 /// What the machines have agreed on, and the connections between them.
-pub(crate) struct Meeting {
+pub(crate) struct Rendezvous {
     pub place: Place,
     pub key: ClusterKey,
     pub layout: Layout,
     /// Differs from the first machine's clock by the delay of one message.
     pub clock: Clock,
     /// By the machine at the other end.
-    pub(super) lines: BTreeMap<usize, Line>,
+    pub(super) connections: BTreeMap<usize, Connection>,
     /// On the first machine of several.
-    pub(super) callers: Option<Callers>,
+    pub(super) acceptor: Option<Acceptor>,
     /// If this lab has rejoined a run that is under way.
     pub missed: Option<Missed>,
 }
 
-impl Meeting {
+impl Rendezvous {
     /// Run by the first machine: waits for all the others to connect.
-    pub fn call(
+    pub fn lead(
         place: Place,
         scenario: &Scenario,
         layout: Layout,
         epoch_in: Duration,
     ) -> Result<Self, Error> {
         let address = place.listen_at(place.machines[0]);
-        let callers = (!place.is_alone())
-            .then(|| Callers::listen(address, place.secret.clone(), place.fingerprint(scenario)));
-        let callers = callers.transpose().doing(format_args!("listen for machines on {address}"))?;
-        let lines = callers.as_ref().map(|callers| Self::gather(1..place.machines.len(), callers));
-        let mut lines = lines.transpose()?.unwrap_or_default();
+        let acceptor = (!place.is_alone())
+            .then(|| Acceptor::listen(address, place.secret.clone(), place.fingerprint(scenario)));
+        let acceptor = acceptor.transpose().doing(format_args!("listen for machines on {address}"))?;
+        let connections = acceptor.as_ref().map(|acceptor| Self::gather(1..place.machines.len(), acceptor));
+        let mut connections = connections.transpose()?.unwrap_or_default();
         let (key, clock) = (ClusterKey::generate(), Clock::starting_in(epoch_in));
-        for (machine, line) in &mut lines {
-            line.send(&Message::welcome(&key, &layout, clock, None))
+        for (machine, connection) in &mut connections {
+            connection
+                .send(&Message::welcome(&key, &layout, clock, None))
                 .doing(format_args!("welcome machine {machine}"))?;
         }
-        Ok(Self { place, key, layout, clock, lines, callers, missed: None })
+        Ok(Self { place, key, layout, clock, connections, acceptor, missed: None })
     }
 
-    fn gather(others: Range<usize>, callers: &Callers) -> Result<BTreeMap<usize, Line>, Error> {
-        let (mut lines, deadline) = (BTreeMap::new(), Instant::now() + TIMEOUT);
-        while lines.len() < others.len() {
+    fn gather(others: Range<usize>, acceptor: &Acceptor) -> Result<BTreeMap<usize, Connection>, Error> {
+        let (mut connections, deadline) = (BTreeMap::new(), Instant::now() + TIMEOUT);
+        while connections.len() < others.len() {
             if Instant::now() > deadline {
-                let missing: Vec<_> = others.filter(|machine| !lines.contains_key(machine)).collect();
+                let missing: Vec<_> = others.filter(|machine| !connections.contains_key(machine)).collect();
                 return Err(Error::failed(
                     "start the fleet",
                     format!("machines {missing:?} never connected; start the same command on them"),
                 ));
             }
-            let Some(Caller { line, machine, agrees }) = callers.next() else { continue };
-            if !agrees || !others.contains(&machine) || lines.insert(machine, line).is_some() {
+            let Some(Accepted { connection, machine, agrees }) = acceptor.next() else { continue };
+            if !agrees || !others.contains(&machine) || connections.insert(machine, connection).is_some() {
                 return Err(Error::failed(format_args!("admit machine {machine}"), DISAGREES));
             }
         }
-        Ok(lines)
+        Ok(connections)
     }
 
     /// Run by every other machine: connects to the first.
-    pub fn attend(place: Place, scenario: &Scenario) -> Result<Self, Error> {
+    pub fn join(place: Place, scenario: &Scenario) -> Result<Self, Error> {
         let doing = format!("join the first machine, at {}", place.machines[0]);
-        let mut line = call(place.machines[0], &place.secret, &doing)?;
-        line.send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
+        let mut connection = connect(place.machines[0], &place.secret, &doing)?;
+        connection
+            .send(&Message::Hello { machine: place.this, fingerprint: place.fingerprint(scenario) })
             .doing(&doing)?;
-        match line.receive(TIMEOUT).doing(&doing)? {
+        match connection.receive(TIMEOUT).doing(&doing)? {
             Message::Welcome { key, layout, epoch_in, epoch_ago, missed } => {
                 let clock = Clock::starting_in(epoch_in).earlier_by(epoch_ago);
-                Ok(Self { place, key, layout, clock, lines: [(0, line)].into(), callers: None, missed })
+                Ok(Self {
+                    place,
+                    key,
+                    layout,
+                    clock,
+                    connections: [(0, connection)].into(),
+                    acceptor: None,
+                    missed,
+                })
             }
             Message::Refused { why } => Err(Error::failed(doing, why)),
             _ => Err(Error::failed(doing, "it is not a lab of this version")),
@@ -186,13 +196,13 @@ impl Meeting {
 
 /// Connects, and retries while nobody listens. Also retries after a reset: an earlier run's lab may still hold the
 /// port, and resets pending connections when it exits.
-fn call(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Line, Error> {
+fn connect(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Connection, Error> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let is_early = Instant::now() < deadline;
         let connected = TcpStream::connect_timeout(&first, CONNECT_TIMEOUT);
-        match connected.map(|stream| Line::open(stream, secret, Side::Calls, TIMEOUT)) {
-            Ok(Ok(line)) => return Ok(line),
+        match connected.map(|stream| Connection::open(stream, secret, Side::Initiator, TIMEOUT)) {
+            Ok(Ok(connection)) => return Ok(connection),
             Ok(Err(error)) if is_early && error.kind() == ErrorKind::ConnectionReset => {}
             Ok(Err(error)) => {
                 let problem = format!("it has another secret, or is not a lab of this version ({error})");
@@ -201,7 +211,7 @@ fn call(first: SocketAddr, secret: &Secret, doing: &str) -> Result<Line, Error> 
             Err(_) if is_early => {}
             Err(error) => return Err(error).doing(doing),
         }
-        thread::sleep(CALL_EVERY);
+        thread::sleep(CONNECT_EVERY);
     }
 }
 
@@ -218,9 +228,9 @@ mod tests {
         let answering = thread::spawn(move || {
             // Closing a connection with unread data resets it.
             listener.accept().unwrap().0.peek(&mut [0]).unwrap();
-            Line::open(listener.accept().unwrap().0, &theirs, Side::Answers, TIMEOUT).unwrap()
+            Connection::open(listener.accept().unwrap().0, &theirs, Side::Responder, TIMEOUT).unwrap()
         });
-        assert!(call(first, &secret, "call").is_ok());
+        assert!(connect(first, &secret, "call").is_ok());
         answering.join().unwrap();
     }
 }

@@ -20,7 +20,7 @@ use crate::progress::{self, Detail};
 
 pub const UNTIL_STOPPED: Duration = Scenario::LONGEST;
 
-pub struct Standing<'a> {
+pub struct LocalCluster<'a> {
     pub lab: Lab,
     /// As the directory's cluster file describes it.
     pub cluster: Cluster,
@@ -29,7 +29,7 @@ pub struct Standing<'a> {
     directory: &'a Path,
 }
 
-impl<'a> Standing<'a> {
+impl<'a> LocalCluster<'a> {
     /// Returns once the hosts listen and `directory` has all that commands need to reach them.
     pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
         ensure_ours(directory)?;
@@ -50,9 +50,9 @@ impl<'a> Standing<'a> {
         file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
 
         let (cluster, key) = (Cluster::new(file, inner.sky.clone()), key.clone());
-        let standing = Self { lab, cluster, key, console_url: console.url(), directory };
-        console.serve(name, &standing.lab, Some(standing.operator()?))?;
-        Ok(standing)
+        let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory };
+        console.serve(name, &local_cluster.lab, Some(local_cluster.operator()?))?;
+        Ok(local_cluster)
     }
 
     pub fn operator(&self) -> Result<Operator> {
@@ -62,7 +62,7 @@ impl<'a> Standing<'a> {
     /// Returns when it is stopped, by a signal or by its duration. That is its normal end, so it fails
     /// only if a checker has seen a safety promise broken.
     pub fn run(self) -> Result<ExitCode> {
-        let report = progress::run(self.lab, Detail::Standing);
+        let report = progress::run(self.lab, Detail::OpenEnded);
         for file in [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE] {
             // The cluster is gone, so a file that cannot be removed does no harm.
             let _ = fs::remove_file(self.directory.join(file));

@@ -8,7 +8,7 @@ use crate::{Coverage, Promise};
 
 /// A client's state at the end of the record. The later the variant, the less can be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
+pub(super) enum EndState {
     Served,
     /// A session closes only once it has delivered everything, but it shows no final state.
     Closed,
@@ -16,7 +16,7 @@ pub(super) enum Standing {
     Refused,
 }
 
-impl Standing {
+impl EndState {
     pub fn after(refusal: Option<&Refusal>) -> Self {
         match refusal.map(|refusal| &refusal.reason) {
             None => Self::Served,
@@ -27,7 +27,7 @@ impl Standing {
 
     /// Judges `missing` items that should be in the record. If the client is refused they count as unchecked, so the
     /// promise is reported as neither broken nor kept.
-    pub fn owes(
+    pub fn judge_missing(
         self,
         promise: Promise,
         missing: u64,

@@ -6,13 +6,13 @@ use statite_check::Distribution;
 use statite_client::wait_any;
 use statite_emulator::IdleMeter;
 
-use super::headsets::Headsets;
+use super::session_clients::SessionClients;
 use crate::cores;
 use crate::error::Error;
 use crate::world::{Session, World};
 
 /// Divides the sessions among the load threads, so that each has about the same input rate.
-pub(crate) fn share_out(world: &World) -> Vec<Vec<&Session>> {
+pub(crate) fn divide_sessions(world: &World) -> Vec<Vec<&Session>> {
     let rate = |sessions: &[&Session]| sessions.iter().map(|it| it.plan.load.input_rate()).sum::<f64>();
     let mut sessions: Vec<_> = world.sessions.iter().collect();
     sessions.sort_by(|a, b| rate(&[b]).total_cmp(&rate(&[a])));
@@ -35,25 +35,26 @@ pub(crate) fn offer(
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
     let polls = core.is_some_and(|core| cores::keep_to(&[core]).is_ok());
-    let mut all: Vec<_> = sessions.iter().map(|session| Headsets::new(world, session)).collect();
+    let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
     let outcome = serve(&mut all, polls.then(|| world.testbed.emulator.idle_times().meter()));
-    all.iter_mut().for_each(Headsets::close);
+    all.iter_mut().for_each(SessionClients::close);
     outcome
 }
 
 /// Closes and removes each session as it finishes. After an error the unfinished ones remain in `all`.
-fn serve(all: &mut Vec<Headsets>, mut polling: Option<IdleMeter>) -> Result<Distribution, Error> {
+fn serve(all: &mut Vec<SessionClients>, mut polling: Option<IdleMeter>) -> Result<Distribution, Error> {
     let mut lateness = Distribution::default();
-    all.iter_mut().try_for_each(Headsets::open)?;
-    while let Some(next) = all.iter().map(Headsets::next_turn).min() {
-        let mut drivers: Vec<_> = all.iter_mut().flat_map(Headsets::drivers).collect();
+    all.iter_mut().try_for_each(SessionClients::open)?;
+    while let Some(next) = all.iter().map(SessionClients::next_turn).min() {
+        let mut drivers: Vec<_> = all.iter_mut().flat_map(SessionClients::drivers).collect();
         wait_any(&mut drivers, Some(if polling.is_some() { Instant::now() } else { next }));
         let mut worked = false;
-        for headsets in all.iter_mut().filter(|headsets| headsets.has_work()) {
-            worked |= headsets.take_turn(&mut lateness)?;
+        for session_clients in all.iter_mut().filter(|session_clients| session_clients.has_work()) {
+            worked |= session_clients.take_turn(&mut lateness)?;
         }
         polling.iter_mut().for_each(|meter| meter.end_round(worked));
-        all.extract_if(.., |headsets| headsets.is_finished()).for_each(|mut headsets| headsets.close());
+        all.extract_if(.., |session_clients| session_clients.is_finished())
+            .for_each(|mut session_clients| session_clients.close());
     }
     Ok(lateness)
 }
