@@ -11,6 +11,11 @@ pub fn print(text: &str) -> bool {
     writeln!(io::stdout(), "{}", text.trim_end()).is_ok()
 }
 
+/// Prints a line of a trace. Traces are often piped into `head`, so a closed pipe is not an error.
+pub fn print_line(line: &str) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
 /// Lines up the tab-separated columns of consecutive lines.
 pub fn align(text: &str) -> String {
     let mut table = TabWriter::new(Vec::new());

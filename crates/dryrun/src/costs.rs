@@ -16,6 +16,8 @@ const PAGE: f64 = 4096.0;
 pub(crate) const STEP: Duration = Duration::from_millis(20);
 /// The step is shorter if an input would be larger than this, since the protocol takes none over 64 KiB.
 const LARGEST_INPUT: f64 = 60_000.0;
+// The client would reject a larger input.
+const _: () = assert!(LARGEST_INPUT as usize <= statite_protocol::MAX_PAYLOAD);
 
 pub(crate) const SYNC: Duration = Duration::from_micros(500);
 pub(crate) const TRIAL: Duration = Duration::from_millis(2);

@@ -7,12 +7,15 @@ use std::time::Duration;
 use statite_protocol::{Crew, Exclusion, Notice};
 use statite_sky::{HostId, Window};
 
+use crate::costs::STEP;
 use crate::session_report::SessionReport;
 use crate::setup::{Change, Setup};
 
 /// An input that waits no longer than this shows that its client has caught up. A real run is stricter, so a dry run
 /// never excuses a refused session for longer than a real run would.
 const CAUGHT_UP: Duration = Duration::from_millis(60);
+// Waits are counted in whole steps, and one input in flight is no backlog.
+const _: () = assert!(STEP.as_millis() <= CAUGHT_UP.as_millis());
 
 pub(crate) struct Recorder<'a> {
     setup: &'a Setup,

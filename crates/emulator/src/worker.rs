@@ -34,6 +34,8 @@ const BLIND_SLEEP: Nanos = 250 * MICROSECOND;
 const SHORTEST_SLEEP: Nanos = 30 * MICROSECOND;
 /// How often a thread publishes its tally and checks whether it should stop.
 const HOUSEKEEPING: Nanos = 50 * MILLISECOND;
+// An idle thread waits for up to `HOUSEKEEPING`, and must watch its sockets meanwhile.
+const _: () = assert!(SHORTEST_SLEEP <= BLIND_SLEEP && BLIND_SLEEP < HOUSEKEEPING);
 /// The most that one thread keeps in flight: 0.8 s of a 2.5 Gbit/s link.
 const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
 /// Roughly what a scheduled train costs beyond its bytes.

@@ -49,6 +49,7 @@ mod seedings;
 mod sink;
 pub mod sizing;
 mod threads;
+mod timing;
 mod world;
 
 pub use clock::Clock;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
+use crate::timing::DRAIN_TIMEOUT;
+
 /// When load is offered. The start is fixed once every session answers; the end can be brought forward.
 pub(crate) struct Period {
     start: OnceLock<SkyTime>,
@@ -15,8 +17,6 @@ pub(crate) struct Period {
 }
 
 impl Period {
-    /// Enough for a whole crew to be recovered from its disks, and a backlog worked off.
-    const TIMEOUT: Duration = Duration::from_secs(45);
     const STOPPED_TIMEOUT: Duration = Duration::from_secs(3);
 
     pub fn new() -> Self {
@@ -47,7 +47,7 @@ impl Period {
 
     /// Whether it is time to stop waiting for answers.
     pub fn should_give_up(&self, now: SkyTime) -> bool {
-        let timeout = if self.was_stopped() { Self::STOPPED_TIMEOUT } else { Self::TIMEOUT };
+        let timeout = if self.was_stopped() { Self::STOPPED_TIMEOUT } else { DRAIN_TIMEOUT };
         (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout
     }
 }

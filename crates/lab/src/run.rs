@@ -22,12 +22,11 @@ use crate::load::SharedChecker;
 use crate::machine_load::LoadMeter;
 use crate::report::Evidence;
 use crate::scenario::{Fault, Lifetime};
+use crate::timing::WARM_UP_TIMEOUT;
 use crate::world::{Session, World};
 use crate::{load, meter, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// How long past the time allowed for setting up a session may take to answer.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The threads that drive and check the sessions.
 #[derive(Default)]

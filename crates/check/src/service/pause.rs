@@ -23,9 +23,13 @@ use crate::{Distribution, Limits, Spread, Subject};
 const MARGIN: Duration = Duration::from_millis(500);
 /// The margin for [`Handover::switch_ms`]. Its span is so short that few of the machine's own stalls fall in it.
 const SWITCH_MARGIN: Duration = Duration::from_millis(50);
+// Samples are kept only for the pause's span, so the switch's must lie inside it.
+const _: () = assert!(SWITCH_MARGIN.as_millis() <= MARGIN.as_millis());
 const BASELINE: Duration = Duration::from_secs(2);
 /// How far back the early baseline looks. Preparing for a fence never raises the latency for this long.
 const LOOK_BACK: Duration = Duration::from_secs(10);
+// The early baseline must reach further back than the usual one, or it would say nothing new.
+const _: () = assert!(BASELINE.as_millis() < LOOK_BACK.as_millis());
 /// A handover is far if the light time between its hosts is at least this.
 const FAR_MS: f64 = 20.0;
 

@@ -1,6 +1,5 @@
 //! `statite dry-run`: a scenario in virtual time, with bytes counted and not copied.
 
-use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -11,6 +10,7 @@ use statite_dryrun::{RealRun, Report, Setup};
 use statite_lab::scenario::Source;
 
 use crate::exit;
+use crate::output::print_line;
 use crate::scenario_args::Overrides;
 
 /// Run a scenario in virtual time, to see whether its sessions get across the links in time
@@ -61,25 +61,20 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     passed.map(exit::verdict)
 }
 
-/// Traces are often piped into `head`, and a closed pipe is no reason to panic.
-fn print(line: &str) {
-    _ = writeln!(io::stdout(), "{line}");
-}
-
 fn run_one(args: &Args, mut setup: Setup) -> miette::Result<bool> {
     let real = args.compare.as_deref().map(RealRun::read).transpose().into_diagnostic()?;
     real.iter().for_each(|real| real.guide(&mut setup));
     if args.trace {
-        print(&toml::to_string(&setup.scenario).into_diagnostic()?);
+        print_line(&toml::to_string(&setup.scenario).into_diagnostic()?);
     }
     for number in &setup.left_out {
-        print(&format!(
+        print_line(&format!(
             "faults[{number}] is left out: see docs/dry-run.md for the faults that a dry run injects"
         ));
     }
-    let report = statite_dryrun::run(&setup, args.trace.then_some(&print)).into_diagnostic()?;
-    print(&report.to_string());
-    real.iter().for_each(|real| print(&format!("\n{}", real.compare(&report))));
+    let report = statite_dryrun::run(&setup, args.trace.then_some(&print_line)).into_diagnostic()?;
+    print_line(&report.to_string());
+    real.iter().for_each(|real| print_line(&format!("\n{}", real.compare(&report))));
     args.json.as_deref().map_or(Ok(()), |path| save(path, &report))?;
     Ok(report.contains_overload())
 }
@@ -91,7 +86,7 @@ fn run_many(args: &Args, seeds: std::ops::Range<u64>) -> miette::Result<bool> {
         eprintln!("seed {seed}: {verdict}, {} refusals at a load of {}", report.refusals(), report.load);
     };
     let sweep = statite_dryrun::sweep(seeds, threads, progress).into_diagnostic()?;
-    print(&sweep.to_string());
+    print_line(&sweep.to_string());
     args.json.as_deref().map_or(Ok(()), |path| save(path, &sweep.0))?;
     Ok(sweep.0.values().all(Report::contains_overload))
 }

@@ -1,6 +1,5 @@
 //! `statite sim`: the protocol under a virtual clock, network and disk.
 
-use std::io::{self, Write};
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,6 +9,7 @@ use std::time::Instant;
 use statite_sim::{Detail, Report, Trace};
 
 use crate::exit;
+use crate::output::print_line;
 
 /// More failures than this are counted and not printed.
 const FAILURES_SHOWN: usize = 20;
@@ -50,19 +50,14 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     Ok(exit::verdict(passed))
 }
 
-/// Traces are often piped into `head`, and a closed pipe is no reason to panic.
-fn print(line: &str) {
-    _ = writeln!(io::stdout(), "{line}");
-}
-
 fn run_one(seed: u64, level: Option<Level>) -> bool {
     let trace = match level {
         None => Trace::off(),
-        Some(Level::Story) => Trace::to(Detail::Story, print),
-        Some(Level::Everything) => Trace::to(Detail::Everything, print),
+        Some(Level::Story) => Trace::to(Detail::Story, print_line),
+        Some(Level::Everything) => Trace::to(Detail::Everything, print_line),
     };
     let report = statite_sim::run(seed, trace);
-    print(&format!("{}\n{report}", report.tally));
+    print_line(&format!("{}\n{report}", report.tally));
     report.violation.is_none()
 }
 
@@ -76,9 +71,9 @@ fn run_many(args: &Args) -> bool {
         }
     };
     let sweep = statite_sim::sweep(args.seed..args.seed.saturating_add(args.count.get()), threads, progress);
-    print(&sweep.tally.to_string());
-    sweep.failures.iter().take(FAILURES_SHOWN).for_each(|report| print(&report.to_string()));
-    print(&format!(
+    print_line(&sweep.tally.to_string());
+    sweep.failures.iter().take(FAILURES_SHOWN).for_each(|report| print_line(&report.to_string()));
+    print_line(&format!(
         "{} of {} seeds failed; {:.1} simulated hours in {:.1} s",
         sweep.failures.len(),
         sweep.seeds,

@@ -15,6 +15,8 @@ use crate::{Lane, LinkId};
 pub(crate) const PERIOD: Nanos = 100 * MILLISECOND;
 /// A reported load expires after this long.
 const LOAD_LIFE: Nanos = 150 * MILLISECOND;
+// A steady load must not expire between two beacons.
+const _: () = assert!(PERIOD < LOAD_LIFE);
 /// How many peers of the rotation get a beacon in each period.
 const TURNS: usize = 16;
 /// Beacons are spread over this many slots of the period, at both sender and receiver. In one burst they would delay

@@ -34,6 +34,8 @@ use crate::{Fleet, Lane, LinkId, PeerTraffic, Terminal, TrunkRecord};
 
 /// A longer silence is a machine's outage, and what was dropped during it is not counted as loss.
 const OUTAGE: Nanos = SECOND;
+// The gap between two beacons must not look like an outage.
+const _: () = assert!(PERIOD < OUTAGE);
 
 /// A train with the time at which it must reach its destination.
 pub(crate) struct DueTrain {

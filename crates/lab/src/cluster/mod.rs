@@ -11,7 +11,7 @@ use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
@@ -37,8 +37,7 @@ use crate::fault_injector::wire::Conditions;
 use crate::feed::open_log;
 use crate::fleet::Fleet;
 use crate::scenario::{Kind, LinkQuality, Scenario, millis};
-
-const START_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::timing::START_TIMEOUT;
 
 /// Dropping it ends every process and removes every file.
 pub(crate) struct Testbed {

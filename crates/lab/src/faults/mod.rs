@@ -29,11 +29,11 @@ use crate::feed::Event;
 use crate::resolved_fault::ResolvedFault;
 use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{DiskAfterKill, Fault, Kind};
+use crate::timing::WATCH_EVERY;
 use crate::world::{Session, World};
 
 /// How old the copy is that [`DiskAfterKill::Older`] restores.
 const DISK_AGE: Duration = Duration::from_secs(3);
-const WATCH_EVERY: Duration = Duration::from_millis(50);
 
 /// The outcome of one firing of a fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,15 +8,12 @@ use statite_check::Severity;
 use statite_sky::SkyTime;
 
 use super::excuse::Exposure;
-use super::{FaultRecord, FaultRunner, WATCH_EVERY};
+use super::{FaultRecord, FaultRunner};
 use crate::feed::Event;
 use crate::resolved_fault::Victim;
 use crate::scenario::{DiskAfterKill, Kind};
+use crate::timing::{OUTAGE_AFTER, SUSPECT_AFTER, WATCH_EVERY};
 
-/// After this much silence, the crews are recorded, before the outage can change them.
-const SUSPICIOUS: Duration = Duration::from_millis(200);
-/// This much silence is an outage. Anything shorter excuses nothing.
-const CERTAIN: Duration = Duration::from_secs(1);
 /// An outage's length is not known in advance, so a session that depends on the machine is excused for this long at a
 /// time.
 const EXCUSE_STEP: Duration = Duration::from_secs(2);
@@ -74,16 +71,16 @@ impl FaultRunner<'_> {
         let now = self.world.testbed.clock.now();
         let silence = self.world.testbed.emulator.silence(machine).unwrap_or(now);
         match watch {
-            Some(MachineState::Down(down)) if silence < SUSPICIOUS => {
+            Some(MachineState::Down(down)) if silence < SUSPECT_AFTER => {
                 self.came_back(down, now);
                 None
             }
-            _ if silence < SUSPICIOUS => None,
+            _ if silence < SUSPECT_AFTER => None,
             None => Some(MachineState::Suspected {
                 since: now.saturating_sub(silence),
                 exposures: self.exposures(now),
             }),
-            Some(MachineState::Suspected { since, exposures }) if silence >= CERTAIN => {
+            Some(MachineState::Suspected { since, exposures }) if silence >= OUTAGE_AFTER => {
                 Some(self.went_down(machine, since, &exposures, awaited))
             }
             Some(MachineState::Down(mut down)) => {

@@ -39,10 +39,9 @@ use crate::host_reports::HostReports;
 use crate::host_reports::Watcher;
 use crate::period::Period;
 use crate::resolved_fault::ResolvedFault;
+use crate::timing::MILESTONE_TIMEOUT;
 
 const MOST_FAULTS_WAITING: usize = 1024;
-/// Longer than any machine allows itself for reaching a milestone.
-const TIMEOUT: Duration = Duration::from_secs(150);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A barrier: no machine passes it until all have reached it.
@@ -175,7 +174,7 @@ impl Fleet {
                 return Err(Error::Interrupted);
             } else if let Some(&at) = state.passed.get(&milestone) {
                 return Ok(at);
-            } else if began.elapsed() > TIMEOUT {
+            } else if began.elapsed() > MILESTONE_TIMEOUT {
                 return Err(Error::failed(
                     "continue the run",
                     format!("some machine never reached {milestone:?}"),

@@ -4,7 +4,6 @@
 
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
 
 use statite_sky::SkyTime;
 
@@ -14,10 +13,7 @@ use super::connection::Missed;
 use super::rendezvous::DISAGREES;
 use super::{Fleet, LOOK_EVERY, Milestone};
 use crate::resolved_fault::ResolvedFault;
-
-/// A lab that is alive reports every second. After this long without a report, the ground machines have also detected
-/// the outage, and the link emulators have forgotten the old lab's clock.
-const DEAD_AFTER: Duration = Duration::from_secs(4);
+use crate::timing::DEAD_AFTER;
 
 /// On the first machine: accepts labs that rejoin, until the fleet is dropped.
 pub(super) fn accept_rejoins(fleet: &Weak<Fleet>, acceptor: &Acceptor) {

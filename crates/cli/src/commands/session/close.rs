@@ -141,7 +141,7 @@ fn through_source(
     closed.ok_or(session)
 }
 
-/// Silence is no proof. The hosts must have left tombstones.
+/// That no host reports the session does not prove that it closed. Hosts must have left tombstones.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none());
     survey.is_some_and(|survey| matches!(operator.fate(&survey, id), Fate::Stopped(_)))
