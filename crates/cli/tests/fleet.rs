@@ -8,19 +8,27 @@ use serde_json::Value;
 
 use self::machines::{MACHINES, await_line, report, start, start_among};
 
+/// The latest line in which one of a machine's hosts logged that it became a source. Lines begin with the time.
+fn last_takeover(machine: &std::path::Path) -> Option<String> {
+    let logs = std::fs::read_dir(machine.join("hosts")).ok()?;
+    let logs = logs.filter_map(|log| std::fs::read_to_string(log.ok()?.path()).ok());
+    logs.filter_map(|log| log.lines().rfind(|line| line.contains("TookOver")).map(str::to_owned)).max()
+}
+
 #[test]
 fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     // The ground, and a machine for each host. On fewer, some machine holds two members of a crew at times, and a
     // session that loses two of its three disks for good is rightly refused.
     const MACHINES: usize = 10;
     let out = tempfile::tempdir().unwrap();
-    let sets = ["--record", "--set=fleet.outages=[{what='power cut', machine=3}]"];
+    let sets = ["--record", "--set=fleet.outages=[{what='power cut'}]"];
     let mut machines: Vec<_> =
         (0..MACHINES).map(|machine| start_among(MACHINES, 7420, machine, out.path(), &sets)).collect();
     await_line(&mut machines[0], "offering load");
     std::thread::sleep(Duration::from_secs(16));
-    assert!(out.path().join("3/hosts/2.log").exists(), "host 2 must live on the machine that dies");
-    drop(machines.remove(3));
+    let victim =
+        (0..MACHINES).max_by_key(|machine| last_takeover(&out.path().join(machine.to_string()))).unwrap();
+    drop(machines.remove(victim));
     for machine in &mut machines {
         assert_eq!(machine.0.wait().unwrap().code(), Some(0));
     }
@@ -29,11 +37,9 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     assert_eq!((code, &whole["violations"]), (Some(0), &Value::Array(vec![])));
     assert_eq!((whole["machines"].as_u64(), whole["faults"]["injected"].as_u64()), (Some(10), Some(3)));
     assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
-    // Host 2 is the successor and then the source at these times. On a busy machine the kill can come later.
-    let outage = whole["faults"]["list"].as_array().unwrap().iter().find(|it| it["machine"] == 3).unwrap();
-    if (15.5..19.0).contains(&outage["at_s"].as_f64().unwrap()) {
-        assert_ne!(outage["sessions"], Value::Array(vec![]), "{outage}");
-    }
+    let outage =
+        whole["faults"]["list"].as_array().unwrap().iter().find(|it| it["machine"] == victim).unwrap();
+    assert_ne!(outage["sessions"], Value::Array(vec![]), "{outage}");
     assert!(whole["saturation"]["datagrams_per_s"]["p50"].as_f64() > Some(20.0));
 
     // Promise 1 is judged by departures, so arrivals from other machines must have them.
@@ -46,7 +52,7 @@ fn a_machine_that_dies_takes_its_hosts_with_it_and_no_more() {
     };
     assert!(arrivals.iter().filter(is_dated).count() > arrivals.len() * 9 / 10);
 
-    for missing in [1, 4] {
+    for missing in [1, if victim == 4 { 3 } else { 4 }] {
         assert_eq!(report(out.path(), (0..MACHINES).filter(|&machine| machine != missing)).0, Some(1));
     }
 }
