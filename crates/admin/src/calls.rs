@@ -50,7 +50,7 @@ pub enum Call {
     },
     /// Makes that base durable, and then does as [`Request::Found`].
     FoundFromBase(SessionSpec),
-    Standing,
+    HostInfo,
     /// Answered with `Configuration`.
     GetConfiguration,
     /// Answered with `Done` once the host has merged it with its own, and has the result on disk.
@@ -68,7 +68,7 @@ pub enum Reply {
     Feed(Page),
     Bytes(Bytes),
     Entries(Vec<Entry>),
-    Standing(Standing),
+    HostInfo(HostInfo),
     /// `unsigned` is the text of the host's own file, if the host is using an unsigned one.
     Configuration {
         signed: Vec<Signed>,
@@ -79,7 +79,7 @@ pub enum Reply {
 
 /// A host's build, configuration version, certificate and time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct HostInfo {
     pub stamp: Stamp,
     pub build: String,
     pub protocol: Versions,

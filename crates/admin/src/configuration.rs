@@ -5,21 +5,21 @@ use std::collections::BTreeSet;
 use statite_cluster::{Cluster, Configuration, Signed};
 use statite_net::{Certificate, ProcessId};
 
-use super::{Call, Operator, OperatorError, Reply, Standing, done};
+use super::{Call, HostInfo, Operator, OperatorError, Reply, done};
 
 impl Operator {
     /// The answers are in the order of `hosts`.
-    pub fn standing_of(&mut self, hosts: &[ProcessId]) -> Vec<Result<Standing, OperatorError>> {
-        let standing = |(host, reply): (&ProcessId, Result<_, _>)| match reply? {
-            Reply::Standing(standing) => Ok(standing),
+    pub fn info_of(&mut self, hosts: &[ProcessId]) -> Vec<Result<HostInfo, OperatorError>> {
+        let info = |(host, reply): (&ProcessId, Result<_, _>)| match reply? {
+            Reply::HostInfo(info) => Ok(info),
             _ => Err(OperatorError::Garbled(host.host)),
         };
-        hosts.iter().zip(self.call_each(hosts, &Call::Standing)).map(standing).collect()
+        hosts.iter().zip(self.call_each(hosts, &Call::HostInfo)).map(info).collect()
     }
 
     /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed.
     pub fn catch_up_with(&mut self, hosts: &[ProcessId]) -> bool {
-        let stamps = self.standing_of(hosts).into_iter().map(|standing| standing.ok().map(|it| it.stamp));
+        let stamps = self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp));
         let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
         for (&host, stamp) in hosts.iter().zip(stamps) {
             if let Some(stamp) = stamp.filter(|stamp| stamp.is_versioned() && !seen.contains(stamp))

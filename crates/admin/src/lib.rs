@@ -27,9 +27,9 @@ pub use self::create::NewSession;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
-pub use self::restore::{Fate, WriteBase};
+pub use self::restore::{Liveness, WriteBase};
 pub use self::stranding::stranded;
-pub use self::survey::{NameError, Sighting, Survey};
+pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;
 
 #[derive(Debug, thiserror::Error)]
@@ -153,7 +153,7 @@ impl Operator {
     }
 
     /// Deletes a session from every host that was seen to hold it, with no source's help.
-    pub fn discard(&mut self, session: &Sighting) -> Result<(), OperatorError> {
+    pub fn discard(&mut self, session: &SessionSurvey) -> Result<(), OperatorError> {
         let holders = session.processes();
         let replies = self.call_each(&holders, &Call::Node(Request::Discard(session.id())));
         holders.into_iter().zip(replies).try_for_each(|(holder, reply)| done(holder.host, reply))

@@ -23,7 +23,7 @@ pub struct Search<'a> {
     /// A session that has had the state, preceded by its ancestors, oldest first.
     pub lineage: Vec<SessionId>,
     /// The operator promises that an owner which cannot be asked will never run.
-    pub has_operators_word: bool,
+    pub is_vouched_for: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -111,12 +111,10 @@ impl Operator {
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();
             match later {
-                Some(later) if record.is_settled || (is_in_doubt && search.has_operators_word) => {
-                    owner = later
-                }
+                Some(later) if record.is_settled || (is_in_doubt && search.is_vouched_for) => owner = later,
                 // `Resume` checks separately whether the new owner's own recovered log is complete.
                 None if new_owner == Some(owner.session) => return Ok((owner, record)),
-                _ if is_in_doubt && !search.has_operators_word => {
+                _ if is_in_doubt && !search.is_vouched_for => {
                     return Err(OwnerError::CouldRun { session: record.session, silent: record.silent });
                 }
                 // The operator who began this change may have crashed. Complete it first, or a concurrent

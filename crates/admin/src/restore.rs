@@ -8,7 +8,7 @@ use statite_protocol::wire::{Request, Response, Trace};
 use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec};
 use statite_sky::ProcessId;
 
-use super::{Call, NewSession, Operator, OperatorError, Reply, Sighting, Survey, done};
+use super::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey, done};
 
 /// One part for each round trip, which keeps an upload from crowding live traffic out.
 const PART_BYTES: usize = 1 << 20;
@@ -20,11 +20,11 @@ pub type WriteBase<'a> = &'a dyn Fn(SessionId, &mut dyn Write) -> io::Result<()>
 
 /// What has become of a session, as far as the hosts that answer can tell.
 #[derive(Debug)]
-pub enum Fate {
+pub enum Liveness {
     /// It runs no turn unless an operator resumes it, and cannot once it is closed.
     Stopped(Option<Progress>),
     /// It is running, or will be again by itself.
-    Alive(Sighting),
+    Alive(SessionSurvey),
     /// Hosts that may hold it do not answer, or none has heard of it.
     Unknown,
 }
@@ -78,7 +78,7 @@ impl Operator {
         hosts.iter().zip(replies).filter_map(trace).collect()
     }
 
-    pub fn fate(&mut self, survey: &Survey, session: SessionId) -> Fate {
+    pub fn liveness(&mut self, survey: &Survey, session: SessionId) -> Liveness {
         let traces = self.traces(survey, session);
         let tombstones = || {
             traces
@@ -87,17 +87,17 @@ impl Operator {
         };
         // A tombstone records progress only if the close was committed.
         if let Some(progress) = tombstones().find_map(|tombstone| tombstone.progress.clone()) {
-            return Fate::Stopped(Some(progress));
+            return Liveness::Stopped(Some(progress));
         }
-        let sighting = survey.get(session);
-        if let Some(sighting) = sighting.clone().filter(Sighting::may_run) {
-            return Fate::Alive(sighting);
+        let surveyed = survey.get(session);
+        if let Some(surveyed) = surveyed.clone().filter(SessionSurvey::may_run) {
+            return Liveness::Alive(surveyed);
         }
-        let best_informed = sighting.as_ref().map(|it| it.processes()[0]);
+        let best_informed = surveyed.as_ref().map(|it| it.processes()[0]);
         if let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
             traces.iter().find(|(host, _)| Some(*host) == best_informed)
         {
-            return Fate::Stopped(Some(progress.clone()));
+            return Liveness::Stopped(Some(progress.clone()));
         }
 
         // Any other answer may come from stale disks, while the session runs on hosts that those disks have no
@@ -107,8 +107,8 @@ impl Operator {
         let sign = traces.iter().find(|(_, trace)| matches!(trace, Trace::Held { .. } | Trace::Retired(_)));
         silent.retain(|process| sign.is_none_or(|(knowing, _)| knowing.cell == process.cell));
         silent.retain(|host| traces.iter().all(|(other, _)| other != host));
-        let is_known = sighting.is_some() || tombstones().any(|tombstone| tombstone.ending.is_some());
-        if is_known && silent.is_empty() { Fate::Stopped(None) } else { Fate::Unknown }
+        let is_known = surveyed.is_some() || tombstones().any(|tombstone| tombstone.ending.is_some());
+        if is_known && silent.is_empty() { Liveness::Stopped(None) } else { Liveness::Unknown }
     }
 }
 

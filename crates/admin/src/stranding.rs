@@ -6,7 +6,7 @@ use statite_cluster::Cluster;
 use statite_net::{CellId, HostId, Plane, ProcessId};
 use statite_sky::{SiteName, SkyTime};
 
-use super::{Sighting, Survey};
+use super::{SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
@@ -14,15 +14,15 @@ const CREW: usize = 3;
 
 /// The reasons, each with its remedy. Revocations are never among them.
 pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
-    let open = survey.sessions().into_iter().filter(Sighting::is_open);
+    let open = survey.sessions().into_iter().filter(SessionSurvey::is_open);
     let explain =
-        |it: Sighting| Some(format!("session {}: {}", it.status().name, reason(&it, old, new, now)?));
+        |it: SessionSurvey| Some(format!("session {}: {}", it.status().name, reason(&it, old, new, now)?));
     let mut reasons: Vec<_> = open.filter_map(explain).collect();
     reasons.extend(CellId::all(old.file.book.cells()).filter_map(|cell| unseen(survey, old, new, cell)));
     reasons
 }
 
-fn reason(session: &Sighting, old: &Cluster, new: &Cluster, now: SkyTime) -> Option<String> {
+fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -> Option<String> {
     let (site, cell) = (session.status().site, session.cell);
     let is_dropped = |host| is_dropped(old, new, HostId::in_cell(host, cell));
     if old.sky.site_named(&site).is_some() && new.sky.site_named(&site).is_none() {

@@ -20,7 +20,7 @@ pub struct Survey {
 
 /// One session, as each host that holds it sees it.
 #[derive(Clone, Debug)]
-pub struct Sighting {
+pub struct SessionSurvey {
     pub cell: CellId,
     /// Never empty. The holder with the newest state comes first.
     pub holders: Vec<(HostId, SessionStatus)>,
@@ -36,7 +36,7 @@ pub enum NameError {
 
 impl Operator {
     /// Finds a session as [`Survey::find`] does. Its cell becomes the current one.
-    pub fn find(&mut self, name: &str) -> Result<Sighting, OperatorError> {
+    pub fn find(&mut self, name: &str) -> Result<SessionSurvey, OperatorError> {
         let session = self.survey()?.find(name)?;
         self.cell = session.cell;
         Ok(session)
@@ -71,13 +71,13 @@ impl Operator {
     }
 
     /// Asks only those that held the session before, which avoids waiting for unreachable hosts.
-    pub fn look_again(&mut self, session: &Sighting) -> Option<Sighting> {
+    pub fn resurvey(&mut self, session: &SessionSurvey) -> Option<SessionSurvey> {
         self.survey_of(&session.processes()).get(session.id())
     }
 
     /// A newer look at a session. Every host is asked only if those that held it show no source.
-    pub fn follow(&mut self, session: &Sighting) -> Option<Sighting> {
-        let nearby = self.look_again(session).filter(|it| it.source().is_some());
+    pub fn follow(&mut self, session: &SessionSurvey) -> Option<SessionSurvey> {
+        let nearby = self.resurvey(session).filter(|it| it.source().is_some());
         nearby.or_else(|| self.survey().ok()?.get(session.id()))
     }
 }
@@ -94,45 +94,45 @@ impl Survey {
     }
 
     /// In order of name.
-    pub fn sessions(&self) -> Vec<Sighting> {
+    pub fn sessions(&self) -> Vec<SessionSurvey> {
         let mut by_session = BTreeMap::<(&str, SessionId, CellId), Vec<_>>::new();
         for (ProcessId { host, cell }, status) in self.answering() {
             for held in &status.sessions {
                 by_session.entry((&held.name, held.session, cell)).or_default().push((host, held.clone()));
             }
         }
-        by_session.into_iter().map(|((.., cell), holders)| Sighting::new(cell, holders)).collect()
+        by_session.into_iter().map(|((.., cell), holders)| SessionSurvey::new(cell, holders)).collect()
     }
 
-    pub fn get(&self, session: SessionId) -> Option<Sighting> {
-        self.sessions().into_iter().find(|sighting| sighting.id() == session)
+    pub fn get(&self, session: SessionId) -> Option<SessionSurvey> {
+        self.sessions().into_iter().find(|surveyed| surveyed.id() == session)
     }
 
     /// Finds a session by its name or by the start of its id. A name that has been used again
     /// means the session that has not ended.
-    pub fn find(&self, name: &str) -> Result<Sighting, NameError> {
+    pub fn find(&self, name: &str) -> Result<SessionSurvey, NameError> {
         let mut found = self.sessions();
-        let named = |sighting: &Sighting| sighting.status().name == name;
+        let named = |surveyed: &SessionSurvey| surveyed.status().name == name;
         if found.iter().any(named) {
             found.retain(named);
         } else {
-            found.retain(|sighting| !name.is_empty() && sighting.id().to_string().starts_with(name));
+            found.retain(|surveyed| !name.is_empty() && surveyed.id().to_string().starts_with(name));
         }
-        if found.iter().any(Sighting::is_open) {
-            found.retain(Sighting::is_open);
+        if found.iter().any(SessionSurvey::is_open) {
+            found.retain(SessionSurvey::is_open);
         }
         match found.len() {
             0 => Err(NameError::Unknown(name.into())),
             1 => Ok(found.remove(0)),
             _ => {
-                let ids = found.iter().map(|sighting| sighting.id().to_string()).collect();
+                let ids = found.iter().map(|surveyed| surveyed.id().to_string()).collect();
                 Err(NameError::Ambiguous { name: name.into(), ids })
             }
         }
     }
 }
 
-impl Sighting {
+impl SessionSurvey {
     fn new(cell: CellId, mut holders: Vec<(HostId, SessionStatus)>) -> Self {
         let all: Vec<_> = holders.iter().map(|(_, held)| held.clone()).collect();
         holders.sort_by_cached_key(|(_, held)| {

@@ -15,7 +15,8 @@ use crate::Error;
 use crate::pipe::{Arrived, FetchState};
 use crate::schedule::is_late;
 use crate::wire::{
-    CREDIT_STEP, Message, PIECE, PULSE, SILENCE, ToDonor, ToReceiver, TransferId, WINDOW, Want,
+    CREDIT_STEP, HEARTBEAT_INTERVAL, Message, PIECE, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId,
+    WINDOW, Want,
 };
 
 pub(crate) struct Fetch {
@@ -44,7 +45,7 @@ impl Fetch {
         state: Arc<FetchState>,
     ) -> Self {
         let asked = Instant::now();
-        let (received, credited, next_heartbeat) = (0, 0, asked + PULSE);
+        let (received, credited, next_heartbeat) = (0, 0, asked + HEARTBEAT_INTERVAL);
         Self {
             donor,
             want,
@@ -74,7 +75,7 @@ impl Fetch {
     }
 
     fn timeout_at(&self) -> Instant {
-        self.heard.unwrap_or(self.asked) + SILENCE
+        self.heard.unwrap_or(self.asked) + TRANSFER_TIMEOUT
     }
 
     /// Returns whether the stream has ended.
@@ -179,7 +180,7 @@ impl Fetches {
                 }
                 let vital = fetch.state.vital.load(Relaxed);
                 Message::Donor(ToDonor::Waiting { id, consumed, within, vital }).send(endpoint, fetch.donor);
-                (fetch.credited, fetch.next_heartbeat) = (consumed, now + PULSE);
+                (fetch.credited, fetch.next_heartbeat) = (consumed, now + HEARTBEAT_INTERVAL);
             }
         }
         self.0.values().map(|fetch| fetch.next_heartbeat.min(fetch.timeout_at())).min()

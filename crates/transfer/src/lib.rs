@@ -34,7 +34,9 @@ pub mod donating {
     pub use crate::pipe::Packed;
     pub use crate::shipments::Shipments;
     pub use crate::transport::{Transport, Worker};
-    pub use crate::wire::{Message, PIECE, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
+    pub use crate::wire::{
+        HEARTBEAT_INTERVAL, Message, PIECE, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
+    };
 }
 
 pub use base::{Base, Fetched};

@@ -18,7 +18,7 @@ use crate::relay::Relay;
 use crate::schedule::{self, Demand};
 use crate::stripes::Stripes;
 use crate::transport::{CATCH_UP, MAX_QUEUED, Transport, Worker};
-use crate::wire::{Message, PIECE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, WINDOW, Want};
+use crate::wire::{Message, PIECE, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, WINDOW, Want};
 
 const MAX_SHIPMENTS: usize = 4096;
 const MAX_WORKERS: usize = 32;
@@ -257,7 +257,7 @@ impl<W: Worker> Shipments<W> {
 
     /// Does all that is due, and returns when to call again.
     pub fn tend(&mut self, transport: &mut impl Transport<Worker = W>, now: Instant) -> Option<Instant> {
-        self.queue.retain(|shipment| now < shipment.heard + SILENCE);
+        self.queue.retain(|shipment| now < shipment.heard + TRANSFER_TIMEOUT);
         self.queue.sort_by_key(|shipment| shipment.rank(now));
         loop {
             self.refresh_paths(transport, now);
@@ -286,7 +286,7 @@ impl<W: Worker> Shipments<W> {
                 _ => None,
             }
         });
-        pieces.chain(relayed).chain(self.queue.iter().map(|shipment| shipment.heard + SILENCE)).min()
+        pieces.chain(relayed).chain(self.queue.iter().map(|shipment| shipment.heard + TRANSFER_TIMEOUT)).min()
     }
 
     /// Brings the path to each receiver up to date, with the rate that its shipments need.

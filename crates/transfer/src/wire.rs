@@ -21,11 +21,11 @@ pub(crate) const CREDIT_STEP: u64 = 2 << 20;
 // Credit must arrive well before the window is used up, or the donor would stall.
 const _: () = assert!(2 * CREDIT_STEP <= WINDOW);
 /// The interval of the receiver's heartbeat, which says that it still wants a transfer.
-pub const PULSE: Duration = Duration::from_millis(150);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// Either end gives a transfer up after hearing nothing of it for this long.
-pub const SILENCE: Duration = Duration::from_secs(1);
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 // Heartbeats are datagrams, so a transfer must survive the loss of several in a row.
-const _: () = assert!(4 * PULSE.as_micros() < SILENCE.as_micros());
+const _: () = assert!(4 * HEARTBEAT_INTERVAL.as_micros() < TRANSFER_TIMEOUT.as_micros());
 
 /// Drawn at random by the receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Instant;
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{OperatorError, Sighting};
+use statite_admin::{OperatorError, SessionSurvey};
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let sourceless = open.iter().filter(|session| session.source().is_none());
     let without_source: Vec<_> = sourceless.map(|session| session.id().to_string()).collect();
-    let halt = |it: &&Sighting| {
+    let halt = |it: &&SessionSurvey| {
         let (id, waits_for) = (it.id().to_string(), condition::waits_for(it));
         json!({ "id": id, "name": it.status().name, "state": it.state_name(), "waits_for": waits_for })
     };

@@ -71,7 +71,7 @@ fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
         for _ in signals.forever() {
             match reload() {
                 Ok(version) => tracing::info!(version, "reloaded the cluster file"),
-                Err(problem) => tracing::error!(%problem, "cannot reload, and carries on as before"),
+                Err(problem) => tracing::error!(%problem, "cannot reload; the previous version stays in use"),
             }
         }
     });

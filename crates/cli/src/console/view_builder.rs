@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use statite_admin::{FeedEvent, Record, Sighting, handovers};
+use statite_admin::{FeedEvent, Record, SessionSurvey, handovers};
 use statite_check::{AFTERMATH, Handover, Spread, Violation};
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::scenario::Scenario;
@@ -120,7 +120,7 @@ impl ViewBuilder {
             .collect()
     }
 
-    pub fn note_state(&mut self, seen: &Sighting) {
+    pub fn note_state(&mut self, seen: &SessionSurvey) {
         if let Some(session) = self.sessions.get_mut(&seen.id()) {
             // Hosts that are asked at slightly different instants may show no source in mid-move.
             let waiting = waits_for(seen).filter(|_| seen.state().is_some());

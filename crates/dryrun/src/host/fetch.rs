@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
-use statite_transfer::donating::{Message, PULSE, SILENCE, Stripe, ToDonor, ToReceiver, TransferId, Want};
+use statite_transfer::donating::{
+    HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
+};
 
 use super::Process;
 use super::copy::LiveCopy;
@@ -84,7 +86,7 @@ impl Process {
         let want =
             if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::DeltaSync(session) };
         send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
-        self.later(env, PULSE, HostEvent::Pulse(id));
+        self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
     }
 
     pub(super) fn hurry(&mut self, env: &mut Environment, Fetch { session, within, vital, .. }: Fetch) {
@@ -101,7 +103,7 @@ impl Process {
 
     pub(super) fn pulse(&mut self, env: &mut Environment, id: TransferId) {
         match self.fetches.get(&id) {
-            Some(fetch) if env.now() >= fetch.heard + SILENCE => self.finish(env, id, false),
+            Some(fetch) if env.now() >= fetch.heard + TRANSFER_TIMEOUT => self.finish(env, id, false),
             Some(&Incoming { session, purpose, received, .. }) => {
                 if let (Purpose::Base(_), Some(whole)) = (purpose, whole_bytes(env, id)) {
                     let state_bytes = env.setup.sessions[env.numbers[&session]].costs.state_bytes();
@@ -109,7 +111,7 @@ impl Process {
                     self.answer(env, Duration::ZERO, Input::FetchProgress { session, bytes_left });
                 }
                 self.say_waiting(env, id);
-                self.later(env, PULSE, HostEvent::Pulse(id));
+                self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
             }
             None => {}
         }

@@ -73,7 +73,7 @@ impl AdminHandler {
             Some(Call::Node(Request::Found(spec))) if let Err(why) = self.admin_worker.check_site(&spec) => {
                 Reply::Refused(why)
             }
-            Some(Call::Standing) => Reply::Standing(self.admin_worker.configurator.standing()),
+            Some(Call::HostInfo) => Reply::HostInfo(self.admin_worker.configurator.info()),
             Some(Call::Certificates) => {
                 Reply::Certificates(endpoint.certificates().map(|it| it.bytes().to_vec()).collect())
             }
@@ -112,7 +112,7 @@ impl AdminWorker {
     fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bases, bundles, .. } = self;
         Ok(match call {
-            Call::Node(_) | Call::Standing | Call::Certificates => {
+            Call::Node(_) | Call::HostInfo | Call::Certificates => {
                 return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes"));
             }
             Call::GetConfiguration => {

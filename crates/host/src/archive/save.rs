@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_admin::{Call, Operator, OperatorError, Reply, Sighting};
+use statite_admin::{Call, Operator, OperatorError, Reply, SessionSurvey};
 use statite_protocol::wire::{self, SessionStatus, Trace};
 use statite_protocol::{BundleHash, Entry, HostId, Index, Position, SessionId};
 use statite_store::BaseReader;
@@ -36,13 +36,13 @@ struct Plan {
 
 impl Archive {
     /// Saves into a directory that is new or empty. It is durable when this succeeds, and empty if not.
-    pub fn save(&self, operator: &mut Operator, session: &Sighting) -> Result<Saved, ArchiveError> {
+    pub fn save(&self, operator: &mut Operator, session: &SessionSurvey) -> Result<Saved, ArchiveError> {
         self.prepare_directory()?;
         operator.set_cell(session.cell);
         let (mut session, mut outcome) = (session.clone(), Err(ArchiveError::NoHolder));
         for _ in 0..ATTEMPTS {
             let (through, confirmed) = newest_end(operator, &mut session);
-            session = operator.look_again(&session).unwrap_or(session);
+            session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
             for plan in plans(&session, through, confirmed) {
                 outcome = self.copy(operator, plan, &holders).inspect_err(|_| self.remove_files());
@@ -159,7 +159,7 @@ impl Archive {
 
 /// The end of the most advanced log, and whether a source has committed it. A shorter log could lack an
 /// acknowledged input, because members learn of a commit only after they have the entry.
-fn newest_end(operator: &mut Operator, session: &mut Sighting) -> (Position, bool) {
+fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -> (Position, bool) {
     let (mut asked, give_up) = (session.status().clone(), Instant::now() + COMMIT_TIME);
     let had_source = session.source().is_some();
     while had_source && Instant::now() < give_up {
@@ -173,25 +173,25 @@ fn newest_end(operator: &mut Operator, session: &mut Sighting) -> (Position, boo
             return (asked.log_end, matches!(trace, Ok(Trace::Held { confirmed: true, .. })));
         }
         thread::sleep(POLL_INTERVAL);
-        if let Some(newer) = operator.look_again(session).filter(|newer| newer.source().is_some()) {
+        if let Some(newer) = operator.resurvey(session).filter(|newer| newer.source().is_some()) {
             *session = newer;
         }
     }
     let ends = session.holders.iter().map(|(_, held)| held.log_end);
-    (ends.max().expect("a sighting has a holder"), false)
+    (ends.max().expect("a surveyed session has a holder"), false)
 }
 
 /// The ways to get a base and the log from there to `through`, best first. Plans that put no load on the source
 /// are preferred.
-fn plans(sighting: &Sighting, through: Position, confirmed: bool) -> Vec<Plan> {
+fn plans(surveyed: &SessionSurvey, through: Position, confirmed: bool) -> Vec<Plan> {
     let has_log = |held: &SessionStatus| {
         // Only one source writes in each term, and a log that ends in a later term has every committed entry.
         let (same_term, later_term) = (held.log_end.term == through.term, held.log_end.term > through.term);
         held.log_end.index >= through.index && (same_term || (later_term && confirmed))
     };
-    let (session, mut plans) = (sighting.id(), Vec::new());
-    for &(log_host, ref log) in sighting.holders.iter().filter(|(_, held)| has_log(held)) {
-        for (base_host, base) in sighting.holders.iter().filter_map(|(host, held)| Some((*host, held.base?)))
+    let (session, mut plans) = (surveyed.id(), Vec::new());
+    for &(log_host, ref log) in surveyed.holders.iter().filter(|(_, held)| has_log(held)) {
+        for (base_host, base) in surveyed.holders.iter().filter_map(|(host, held)| Some((*host, held.base?)))
         {
             let is_own = base_host == log_host;
             // A host reports only a base that its own log holds and has committed.
@@ -202,7 +202,7 @@ fn plans(sighting: &Sighting, through: Position, confirmed: bool) -> Vec<Plan> {
             }
         }
     }
-    let source = sighting.source();
+    let source = surveyed.source();
     plans.sort_by_key(|it| (it.base_host != it.log_host, Some(it.base_host) == source, Reverse(it.base)));
     plans
 }

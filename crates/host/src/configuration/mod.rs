@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::Standing;
+use statite_admin::HostInfo;
 use statite_cluster::{Cluster, Configuration, Signed, read_secret};
 use statite_net::{Credential, Identity, Invalid, Shared, Versions};
 
@@ -125,8 +125,8 @@ impl Configurator {
         }
     }
 
-    pub fn standing(&self) -> Standing {
-        Standing {
+    pub fn info(&self) -> HostInfo {
+        HostInfo {
             stamp: self.cluster().configuration.stamp,
             build: env!("CARGO_PKG_VERSION").into(),
             protocol: Versions::SPOKEN,

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use statite_admin::{NewSession, Operator, Sighting};
+use statite_admin::{NewSession, Operator, SessionSurvey};
 use statite_client::ClusterKey;
 use statite_cluster::{Cluster, ClusterFile, write_secret};
 use statite_host::config::{Bind, Engine};
@@ -173,7 +173,7 @@ impl Fleet {
     }
 
     /// Waits until three live hosts vote, and each has a base and a copy.
-    pub fn settled(&mut self) -> Sighting {
+    pub fn settled(&mut self) -> SessionSurvey {
         let running: Vec<_> =
             (0..).zip(&self.hosts).filter_map(|(id, host)| host.as_ref().map(|_| HostId(id))).collect();
         eventually("the crew settles", || {

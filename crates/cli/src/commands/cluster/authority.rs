@@ -79,8 +79,8 @@ fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String
     let mut hosts = file.book.processes();
     hosts.retain(|&host| file.is_usable(host));
     let mut reasons = Vec::new();
-    for (host, standing) in hosts.iter().zip(change.operator.standing_of(&hosts)) {
-        match standing.map(|it| Certificate::parse(&it.certificate)) {
+    for (host, info) in hosts.iter().zip(change.operator.info_of(&hosts)) {
+        match info.map(|it| Certificate::parse(&it.certificate)) {
             Ok(certificate) if certificate.as_ref().is_some_and(|it| trust.has_issued(it)) => {}
             Ok(_) => reasons.push(format!("host {} has a credential of the old key", host.number())),
             Err(error) => reasons.push(error.to_string()),

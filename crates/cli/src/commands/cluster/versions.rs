@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
-use statite_admin::{Operator, OperatorError, Standing};
+use statite_admin::{HostInfo, Operator, OperatorError};
 use statite_cluster::Stamp;
 use statite_net::{CellId, Certificate, HostId, ProcessId};
 
@@ -34,14 +34,13 @@ pub struct Row {
 
 impl Versions {
     pub fn ask(operator: &mut Operator, hosts: &[ProcessId]) -> Self {
-        let (standings, own) = (operator.standing_of(hosts), operator.cluster().configuration.stamp);
-        let is_ahead =
-            |standing: &Result<Standing, _>| standing.as_ref().is_ok_and(|it| own.may_lack(&it.stamp));
-        let ahead = hosts.iter().zip(&standings).filter(|(_, standing)| is_ahead(standing));
+        let (infos, own) = (operator.info_of(hosts), operator.cluster().configuration.stamp);
+        let is_ahead = |info: &Result<HostInfo, _>| info.as_ref().is_ok_and(|it| own.may_lack(&it.stamp));
+        let ahead = hosts.iter().zip(&infos).filter(|(_, info)| is_ahead(info));
         operator.catch_up_with(&ahead.map(|(&host, _)| host).collect::<Vec<_>>());
         let known = &operator.cluster().configuration;
         let newest = known.as_signed().map_or(known.stamp, |signed| signed.stamp);
-        let rows = hosts.iter().zip(standings).map(|(&host, standing)| Row::new(host, standing, newest));
+        let rows = hosts.iter().zip(infos).map(|(&host, info)| Row::new(host, info, newest));
         Self { newest: newest.version, rows: rows.collect() }
     }
 
@@ -83,10 +82,10 @@ impl Versions {
 }
 
 impl Row {
-    fn new(process: ProcessId, standing: Result<Standing, OperatorError>, newest: Stamp) -> Self {
+    fn new(process: ProcessId, info: Result<HostInfo, OperatorError>, newest: Stamp) -> Self {
         let row = Self { host: process.host.0, cell: process.cell, ..Self::default() };
-        let Standing { stamp, build, protocol, certificate, time } = match standing {
-            Ok(standing) => standing,
+        let HostInfo { stamp, build, protocol, certificate, time } = match info {
+            Ok(info) => info,
             Err(OperatorError::Unreachable(_)) => return Self { configuration: "silent", ..row },
             Err(error) => return Self { configuration: "faulty", error: Some(error.to_string()), ..row },
         };

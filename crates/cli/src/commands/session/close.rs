@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Call, Fate, Operator, Sighting};
+use statite_admin::{Call, Liveness, Operator, SessionSurvey};
 use statite_protocol::wire::{Request, State};
 use statite_protocol::{HostId, SessionId};
 
@@ -74,13 +74,18 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             )
         }
     };
-    let state = open.as_ref().map_or("closed", Sighting::state_name);
+    let state = open.as_ref().map_or("closed", SessionSurvey::state_name);
     let waiting = open.as_ref().and_then(waits_for);
     out.print(json!({ "id": id, "closed": open.is_none(), "state": state, "waits_for": waiting }), &text);
     Ok(exit::verdict(open.is_none()))
 }
 
-fn force(args: &Args, session: Sighting, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+fn force(
+    args: &Args,
+    session: SessionSurvey,
+    operator: &mut Operator,
+    out: &OperatorArgs,
+) -> Result<ExitCode> {
     let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
     out.say(&format!("Discarding the state of {name}, with {discarded}"));
     let mut unreached = Vec::new();
@@ -95,7 +100,7 @@ fn force(args: &Args, session: Sighting, operator: &mut Operator, out: &Operator
     Ok(ExitCode::SUCCESS)
 }
 
-fn owed(session: &Sighting) -> String {
+fn owed(session: &SessionSurvey) -> String {
     let effects = count(session.status().unanswered_effects, "unanswered effect");
     match session.state().filter(|_| session.source().is_some()) {
         Some(State::Closing { clients, .. }) if clients.is_empty() => effects,
@@ -122,10 +127,10 @@ fn caveat(unreached: &[HostId]) -> String {
 /// committing it, so it is repeated to each new source until the close is committed.
 fn through_source(
     operator: &mut Operator,
-    mut session: Sighting,
+    mut session: SessionSurvey,
     force: bool,
     wait: Duration,
-) -> Result<(), Sighting> {
+) -> Result<(), SessionSurvey> {
     let id = session.id();
     let closed = within(wait, || {
         if let Some(source) = session.source().filter(|_| session.is_open()) {
@@ -144,5 +149,5 @@ fn through_source(
 /// That no host reports the session does not prove that it closed. Hosts must have left tombstones.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none());
-    survey.is_some_and(|survey| matches!(operator.fate(&survey, id), Fate::Stopped(_)))
+    survey.is_some_and(|survey| matches!(operator.liveness(&survey, id), Liveness::Stopped(_)))
 }

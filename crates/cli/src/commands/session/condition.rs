@@ -1,13 +1,13 @@
 //! What a session that is not serving waits for, and what an operator can do about it.
 
-use statite_admin::Sighting;
+use statite_admin::SessionSurvey;
 use statite_protocol::wire::State;
 use statite_protocol::{ClientId, Dispute};
 
 use crate::output::{count, list, printable};
 
 /// `None` if it waits for nothing.
-pub fn waits_for(session: &Sighting) -> Option<String> {
+pub fn waits_for(session: &SessionSurvey) -> Option<String> {
     Some(match session.state() {
         Some(State::Serving | State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
@@ -58,7 +58,7 @@ pub fn waits_for(session: &Sighting) -> Option<String> {
     })
 }
 
-pub fn advice(session: &Sighting) -> Option<&'static str> {
+pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
     Some(match session.state()? {
         State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
         State::Suspended { .. } => {

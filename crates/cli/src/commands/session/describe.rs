@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use statite_admin::Sighting;
+use statite_admin::SessionSurvey;
 use statite_protocol::wire::{Duty, Role, SessionStatus};
 use statite_protocol::{HostId, SiteName};
 use statite_sky::Sky;
@@ -11,8 +11,8 @@ use statite_sky::Sky;
 use super::condition::{advice, waits_for};
 use crate::output::{mib, millis, or_dash, printable, span};
 
-pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
-    let row = |session: &Sighting| {
+pub fn table(sky: &Sky, sessions: &[SessionSurvey]) -> String {
+    let row = |session: &SessionSurvey| {
         let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
         let columns = [
             format!("{:?}", session.id()),
@@ -34,15 +34,15 @@ pub fn table(sky: &Sky, sessions: &[Sighting]) -> String {
 }
 
 /// A line for each session that waits for something.
-pub fn waiting(sessions: &[Sighting]) -> String {
-    let line = |session: &Sighting| {
+pub fn waiting(sessions: &[SessionSurvey]) -> String {
+    let line = |session: &SessionSurvey| {
         let (name, state) = (printable(&session.status().name), session.state_name());
         Some(format!("\n{name} is {state}, and waits for {}", waits_for(session)?))
     };
     sessions.iter().filter_map(line).collect()
 }
 
-pub fn details(sky: &Sky, session: &Sighting) -> String {
+pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
     let status = session.status();
     let mut text = format!("Session\t{} ({})\n", printable(&status.name), session.id());
     text += &format!("App\t{}\n", blake3::Hash::from(status.bundle));
@@ -83,7 +83,7 @@ pub fn details(sky: &Sky, session: &Sighting) -> String {
     text
 }
 
-pub fn json(sky: &Sky, session: &Sighting) -> Value {
+pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
     let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
     let holder = |(host, held): &(HostId, SessionStatus)| {
         json!({

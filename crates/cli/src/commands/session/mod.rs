@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
-use statite_admin::{Operator, Reader, Sighting, Topic, handovers};
+use statite_admin::{Operator, Reader, SessionSurvey, Topic, handovers};
 use statite_protocol::{HostId, Position};
 
 use crate::exit;
@@ -155,7 +155,7 @@ fn hand_over(
     Ok(exit::verdict(arrived.is_some()))
 }
 
-fn find(operator: &mut Operator, name: &str) -> Result<Sighting> {
+fn find(operator: &mut Operator, name: &str) -> Result<SessionSurvey> {
     operator.find(name).into_diagnostic()
 }
 

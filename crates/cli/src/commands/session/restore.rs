@@ -8,7 +8,7 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{Call, Fate, Operator, OwnerError, Search, Sighting, Survey};
+use statite_admin::{Call, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey};
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::Request;
@@ -62,14 +62,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (original, sky) = (&state.saved.spec, operator.cluster().sky.clone());
     let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     let survey = operator.survey().into_diagnostic()?;
-    let reached = match operator.fate(&survey, original.id()) {
-        Fate::Alive(session) => bail!("the original, {}", still_runs(&session)),
-        Fate::Stopped(progress) => progress,
-        Fate::Unknown => None,
+    let reached = match operator.liveness(&survey, original.id()) {
+        Liveness::Alive(session) => bail!("the original, {}", still_runs(&session)),
+        Liveness::Stopped(progress) => progress,
+        Liveness::Unknown => None,
     };
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
     ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
-    let search = Search { survey: &survey, lineage, has_operators_word: args.original_will_never_run };
+    let search = Search { survey: &survey, lineage, is_vouched_for: args.original_will_never_run };
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
     ensure_name_is_free(&survey, &args.name)?;
 
@@ -144,7 +144,7 @@ pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: Se
     Ok(())
 }
 
-fn still_runs(session: &Sighting) -> String {
+fn still_runs(session: &SessionSurvey) -> String {
     let (name, id, state) = (printable(&session.status().name), session.id(), session.state_name());
     let force = if session.source().is_some() { "" } else { " --force" };
     format!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Call, Operator, OperatorError, Search, Sighting, Survey};
+use statite_admin::{Call, Operator, OperatorError, Search, SessionSurvey, Survey};
 use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute};
 
@@ -113,30 +113,30 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 fn take_over(
     operator: &mut Operator,
     survey: &Survey,
-    session: &Sighting,
-    has_operators_word: bool,
+    session: &SessionSurvey,
+    is_vouched_for: bool,
 ) -> Result<()> {
     ensure_no_other_copy_runs(survey, session.id(), session.origin())?;
-    let search = Search { survey, lineage: session.lineage(), has_operators_word };
+    let search = Search { survey, lineage: session.lineage(), is_vouched_for };
     operator
         .take_ownership(&search, session.id())
         .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
 }
 
-fn awaits_confirmation(session: &Sighting) -> bool {
+fn awaits_confirmation(session: &SessionSurvey) -> bool {
     matches!(
         session.state(),
         Some(State::Disputed(_) | State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. })
     )
 }
 
-fn describe(session: &Sighting) -> String {
+fn describe(session: &SessionSurvey) -> String {
     let waiting = waits_for(session).map(|what| format!(", and waits for {what}")).unwrap_or_default();
     let advice = advice(session).map(|advice| format!("; {advice}")).unwrap_or_default();
     format!("it is {}{waiting}{advice}", session.state_name())
 }
 
-fn risks_of(operator: &mut Operator, session: &Sighting, resume: &Resume) -> Vec<String> {
+fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -> Vec<String> {
     let mut risks = Vec::new();
     if let Some(State::Disputed(dispute)) = session.state() {
         risks.extend(
@@ -167,7 +167,7 @@ fn risks_of(operator: &mut Operator, session: &Sighting, resume: &Resume) -> Vec
 }
 
 /// The full set of flags needed to resume, or `None` if all were given.
-fn missing_flags(session: &Sighting, given: &Resume) -> Result<Option<String>> {
+fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<String>> {
     let mut objectors = Vec::new();
     match session.state() {
         Some(State::Disputed(Dispute { service: Some(_), .. })) => {
@@ -189,12 +189,12 @@ fn missing_flags(session: &Sighting, given: &Resume) -> Result<Option<String>> {
 /// accepted only the halt that was shown, and must not lift a later one.
 fn ask_until_changed(
     operator: &mut Operator,
-    mut session: Sighting,
+    mut session: SessionSurvey,
     resume: &Resume,
     wait: Duration,
-) -> Result<Sighting> {
+) -> Result<SessionSurvey> {
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
-    let is_same_halt = |now: &Sighting| match was_unconfirmed {
+    let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
         true => awaits_confirmation(now),
         false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
