@@ -117,13 +117,14 @@ class Changes:
 
     def keep_changing(self, until):
         steps = [self.edit_the_sky, self.edit_the_sky, self.let_expire, self.revoke_client, self.revoke_token]
-        # Hosts on other machines cannot be handed new credentials from here.
+        # Hosts on other machines cannot be handed new credentials from here. Without that slow step, guests would crowd the session.
         steps += [self.replace_key] * bool(self.ground.hosts)
         try:
             while time.time() + 8 < until:
                 for step in self.draw.sample(steps, len(steps)):
                     if time.time() + 8 < until:
                         step()
+                        time.sleep(0 if self.ground.hosts else 1)
             self.insist(lambda: False)
         finally:
             self.intruders.stop()
