@@ -342,6 +342,51 @@ It fails on `9228d0c`. Ten trial runs of the new plans, on other builds, are not
 
 **Not attacked:** more than two cells, cells on several machines, adding a cell, a host's address that leads to another cluster (E), and loss of power under io_uring. A kill leaves the kernel to finish its writes.
 
+### A round on upgrades, changes of configuration, far handovers, relays and overload
+
+`everything.py` gained twelve runs, by someone who wrote none of what they attack. Two have 256 MiB of state. [The audit's README](../audit/README.md) describes them, and
+`test_changes.py` shows each new check failing. All ran on one machine of 32 cores, with development builds and a load average of 40 to 210.
+**The run on several machines was not made**: they were all spent on the fleet of 600. So no real power cut or partition has been audited since `ff997a7`, and none with full-size state.
+Its commands were tried on one machine (seed 83001: two sessions of 256 MiB at 4,000 inputs a second, amid upgrades and changes, with single hosts and then all killed). All 799,802 inputs were served, with 17 refusals and nothing wrong.
+
+| Commit | First seed | Runs | Faults | Inputs served under steady load | Inputs acknowledged in the stories | Upgrades | Runs that failed on safety or reopening | Runs that were only late |
+|---|---|---|---|---|---|---|---|---|
+| `ff89907` | 81000, the new runs only | 12 | 119 | 1.32 M | 38,674 | 128 | 81037 (J). In 81031 another program held a host's port | 81029, 81032, 81033 |
+| `6f5d358` | 82000 | 39 | 315 | 3.28 M | 473,168 | 113 | 82023 (K), 82025 (L) | 82020 to 82022, 82029, 82031, 82032, 82037 |
+| `327901f` | 82000 | 39 | 310 | 3.32 M | 469,018 | 92 | 82034 (M), 82004 and 82006 (N) | 82013, 82014, 82027, 82029 to 82032, 82037, 82038 |
+| `96353fd` | 84000, stopped after 25 runs to free the machine | 25 | 293 | 2.69 M | 170,984 | 149 | None | 84022, 84023, 84027, 84033, 84037 |
+
+About 30 single runs, made while the attacks were being written or to follow up a finding, are not counted. One of them lost a session, as in M. Eight were late, as in H, I and N.
+
+| Promise | How it was attacked | Verdict |
+|---|---|---|
+| 1 One emitter, 3 order | As before. Also the source or successor struck during a far handover, and the site's forwarder killed, frozen, and made to drop, repeat and hold copies | Held |
+| 2 One value, 6 no divergence | Every turn rerun across upgrades, undone turns, commands and JavaScript | Held, except after the audit's operator had accepted a loss (N) |
+| 4 Acknowledged means kept | Disks spoilt during upgrades, overload, relaying and striping, and at full size | Held whenever the crew had been repaired between two spoilt disks. **Five counted runs lost sessions or inputs because it had not** (J, K, M, N) |
+| 5 Effects once | Effects unanswered across upgrades, and awaited in JavaScript across moves | Held |
+| 7 Honest refusal | As before | Held: each loss was told as `lost` or `suspended`. An operator was told a stale state (L) |
+| 10 Abrupt loss | Under steady load, and with a source killed during a backlog | Missed by up to 10 s behind a backlog (H), which the documents allow and the promise does not |
+| 11 Refusal is rare | Under steady load | **Missed** over thin links (I), in upgrades of 256 MiB that take over 1.8 s, and after a restart of a terminal whose clock is wrong. The documents admit the last two |
+| 12 Overhead | Under steady load | Held |
+| 15 Only an operator discards | As before, and five sessions that outgrow hosts of one core | Held, but overload delays repair (M) |
+| 16 Overload | The same. Copies were paused, and clients refused as `overloaded` | Sessions reopened with nothing lost, but for M. Which sessions are chosen, and the limits on time, were not audited |
+| 8, 9, 13, 14 | | Not audited |
+| Upgrades | Commands repeated and abandoned, imports that emit and then trap, exports that ruin the state, and unused bundles deleted after 1 s, while one host or all were killed | Held. No needed bundle was missed. That every unused one goes was not checked |
+| Configuration and credentials | Sites inserted and removed, the key replaced every few seconds, and credentials and tokens of 30 s renewed, while hosts came back with old or empty disks | Held. No expired, revoked or retired token was served through a terminal that took its side. Adding hosts and cells, and revoking a host, were not attacked |
+| Wrong clocks | One host an hour slow or two days fast, and one terminal an hour fast | Held. A clock that jumps was not tried |
+| Commands, JavaScript | Moved a few times a second while reading, sleeping or awaiting; exits and exceptions | Held. Upgrading a JavaScript app was not tried |
+
+- **H. On a busy machine a reopened client was served at a fifth of the rate at which it offered**, for 6 to 8 s at a time, and latency reached 10.7 s. The pacer took jitter for a queue. `42f1744` makes it adapt five times as fast.
+- **I. Striped bases stayed at the throttle's floor.** Idle links of 10 Mbit/s carried 0.5 for 36 s, and sessions were refused with no fault. `e11365d` helps. The plan `relays` still misses a window when it strikes a base's receiver.
+- **J. A full-size voter got no base in 14 s, and then none in 15 s**, probably for the same reason. The audit went on spoiling disks every few seconds, and destroyed the only base. It now waits for the repair, and reports one of over 13 s. One took 15.8 s at `327901f`.
+- **K. A repair removed a live voter and kept a dead one.** The next emptied disk, 5.4 s after the first, lost the session. Fixed in `3604000`.
+- **L. `session close --wait 2s` ran for 21 s, and then called a closed session `closing`.** Its data was deleted by then, so every repeat said that there was no such session. Since `d9b5aa7` a repeat succeeds. The wait can still overrun.
+- **M. Under overload a dead voter went unreplaced for up to 17 s**, and a second emptied disk 9.8 s after the first lost four sessions of five. A batch is bounded by a count that was fitted to earlier turns, and the crew cannot change while one runs. So when
+  turns become slow, a repair waits for seconds at each step. I first blamed the fix for K, but it happens without that too. Since `bc69cd9` a batch ends after 30 ms.
+- **N. Two runs lost data in the same ten seconds.** In each, a second disk was spoilt after 4 to 5 s in which no session had recovered. The audit's own network, which now measures itself, was up to 3.2 s behind. It has since been given priority over other work. Both seeds then
+  passed, as did three more of `bedlam` and two runs that had been late. That points to the audit's network, but does not prove it.
+- After a key was retired, every SIGHUP logged an error about a cluster file that was merely old. Fixed in `8a6b64c`.
+
 ## Tests that were changed after they failed
 
 A fault test may be replaced only by one as strict, so each such change was read.
@@ -400,6 +445,19 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `fd2cd59`: a retirement can tell the oracle of a close | As strict. The host's log must prove the close, and effects and outputs are checked as for any other |
 | `f83c99f`: the simulated operator prefers the real crew | Accepted. The real operator changed with it, and no assertion did |
 | The fleet's scenarios, against `2a20481` | Three gain `cells` and nothing else. No other scenario of that commit has changed |
+| `3edf385`: `long-haul.toml` is incompressible from the start | It stands only as a new scenario. The old one was not wrong, and as `long-haul-ageing.toml` it is still a missed target |
+| `e0dac8d`: a fault while clients are quiet is timed from their next input | **Not quite as strict**: serving a quiet client hid another's wait. Put right in `4ad9717` |
+| `ffbcc25`: a voter's log may take a detour | **Not as strict**: no story had commits depend on one. Killing a host on it stalled clients for 468 ms. `610978e` adds the story, and the stall is now under 170 ms |
+| `e972e52`: the sky that must fail seeding has links of 30 Mbit/s, not 60 | Only the easier case was left. `610978e` pins 30, 35 and 60. The commit's other changes to tests are as strict |
+| `f1b8989`: the machine that dies holds one host | Accepted: the old test could destroy two disks of three and demand service. `1c19d89` names the machine again |
+| `9e61ec3`: the lab retries a creation that is declined as overloaded | It hid false refusals, which `82accdb` now counts. The wait for a late close is as strict |
+| `883fea8`: one emitter is judged by departures; `36ee3df`: a dry run's excuse for overload; `6068b88`: promise 16's excuses | Accepted. Each follows the promise, and doubt counts against the system |
+| `f0533dd`, `627b068`, `8e7181e`, `ef1137b`, `adc61d5`, `9792092`, `6c2fe5a`, `13d393c`, `2bdbf4a`: tests whose set-up or names changed | As strict or stricter |
+| `17d1a01`, `1bb5199`: the simulator gains far hops and upgrades, and the model a fence that ends a change | Stricter. Pinned seeds also gain upgrades and relayed logs, so one may no longer reach its old bug |
+| `05027c8`: four planted bugs follow the code | The same bugs, read and not run. One is now wider, and so easier to catch |
+| `b9855a7`: the machine that dies is the newest source's | Stricter: the outage must always hit a session |
+| `a893f8e`: the throttle's test on a noisy machine | **Not as strict**, by design: a donor need only keep 8% of the link, where it had to keep 70%. A relay still must. That brings J closer again |
+| The audit's own: large states wait for repair between faults; restarting a terminal with a wrong clock may refuse; its network has priority | Changed after J, seed 81029 and N. The second is looser, and the third kinder. Their author cannot judge them |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.
