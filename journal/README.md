@@ -148,6 +148,34 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | chronicle | view builder |
 | errand, weather, finale | in the simulator: pending operation, intensity, planned end |
 | reign | in the model: leadership |
+| brake (`BRAKE`, `SHARED_BRAKE`, `HOARD`) | back-pressure (`HOLD_CLIENT_BYTES`, `HOLD_SESSION_BYTES`, `OWN_CONGESTION_BYTES`, in `back_pressure.rs`) |
+| the source's strain, outrun, `strain.rs` | load monitor, saturated, `load.rs` |
+| look around, roll call, stranded, short-handed | review, waiting for a voter's first report, out of range, degraded |
+| rescue, last call, haste | unplanned move, urgent window, early cause |
+| reshape, enrol, dismiss, second thoughts | reconfigure, add a learner, remove a learner, `KEEP_UNWANTED_FOR` |
+| right of way, unhurried | precedence between pre-votes, deferred |
+| `Claim` (two types), `Origin`, `Job`, `Crossing` (two each) | `CpuClaim` and `TokenClaim`, `BookingOrigin`, `BaseJob`, `CrossingState` |
+| in the simulator: dice, harm, meddling, trap, hazard | random number generator, fault kind, packet fault, trigger, turn fault |
+| in the simulator: wish, orders, conduct, mixer, life | upgrade request, operator requests, client kind, simulated app, boot |
+| a striped base's forwarder, crossing (`transfer/src/forwarder.rs`) | relay, relay link (`relay.rs`) |
+| a transfer that is pressed; haste, insist | behind; urgency, `mark_vital` |
+| inlet, outlet, reception | piece reader, piece writer, fetch state |
+| a cramped disk | nearly full (`LogEvent::NearlyFull`) |
+| the store's holdings, arrival, `gently` | session state, incoming base, `with_backoff` |
+| a copy's agenda, seed | work queue, initial state |
+| the client's ground (`ground.rs`) | transport (`transport.rs`) |
+| a connection's gauge, watch, proof; knock | ack state, ack wait, peer info; `queue_incoming` |
+| way, rivals, stage (of a base) | booked path, other bases, base status |
+| rehearsal | the forecast's simulation |
+| taste | preference |
+| the lab's `Director`, `Strike`, `Sprung` | `FaultRunner`, `ResolvedFault`, `TrapHit` |
+| the lab's meeting, callers, line, outlook | rendezvous, acceptor, connection, load forecast |
+| the lab's `Story`, `Headsets`, `NeverMoved` | `SessionHistory`, `SessionClients`, `ReferenceOracle` |
+| the checkers' `Standing`, the command's `Standing` | `EndState`, `LocalCluster` |
+| the emulator's consignment, whereabouts, call, watch | due train, NAT entry, beacon, link usage |
+| a dry run's `Outside`, `Watch` | `Environment`, `Recorder` |
+| an operator's sighting, a host's standing, a session's fate | session survey, host info, liveness |
+| a transfer's pulse, silence | heartbeat, transfer timeout |
 
 The keys `share_scrap`, `scrap_mib` and `sync_patience` are now `share_file_pool`, `file_pool_mib` and `longest_sync_delay`. The old ones still work,
 with a warning. Names on disk have not changed: pooled files end in `.scrap`, and a shared pool's directory is `scrapyard`.
