@@ -139,3 +139,23 @@ Every input was served in both runs, and none wrongly. The run without refusals 
 Later, on a machine at 0.96 of its speed, the first 175 s at `f03329a` had **no refusal** in 400 handovers, and a pause p95 of 13.6 ms. A whole run at `565f33d` had 4 refusals, and a pause p95 of 24.6 ms. One at `c98467f`, at 0.80 of the speed, had 9 and 20.0 ms.
 
 The lab polls on eleven of the 32 cores. With `--set lab.live_threads=4 --set lab.load_threads=3`, the first 18 s had a median of 3.0 ms above the floor, against 4.6. But the control's p95 was still 13.3 ms, so I left the defaults alone.
+
+## Idle links
+
+With [bases striped over all eight links](sharing-links.md), a dry run had no refusal and a real one 183. [The results](../docs/results/README.md#the-plane-pass) have every run that follows, each made once.
+
+The links were not full but idle. With the planner's advice logged, 170 bases waited behind three, and one of those moved at 4 MB/s and then at 1.2, over links that had room for over 100 together. A quarter of the scenario, which leaves most cores
+idle, had no refusal. A probe waits for the transfer thread at each end, that thread yields to all others, and the throttle took the wait for a queue.
+
+| Design | Refusals in 166 s | |
+|---|---|---|
+| As it was | 104 | |
+| **A relay's probes are timed from the kernel's stamps on their arrival** | 0 | Links were 60 to 85% full while bases waited. It had a tolerance of twice the probes' jitter too, which at about 1 ms seldom applied and was dropped |
+| And a late sender may make up three or four times as much | 26 | It then used all of its share, but the share was smaller |
+| Donors' probes too, and relays discount noise even before a deadline slips | | 663 in a whole run, on a machine that lost three cores to others. That run cannot show a gain, so the change was not kept |
+
+The far end adds its wait to the probe's number, which is the time at which it left, so the wire is unchanged.
+
+**This is not enough.** What is left is the emulator's own lateness, with a median of 1.3 ms a round, and a relay with no deadline slipping tolerates 1.2. So its share still fell below a tenth at times, and 0 against 26 may be chance.
+
+I first suspected the trials of hosts' speeds, since they also need an idle core. The logged advice showed that no host was thought slow.
