@@ -149,7 +149,12 @@ impl Planner<'_> {
             .filter(|entry| entry.pass.host != situation.source && !is_futile(entry.pass.host));
         let priced = others.map(|Entry { pass, onward, .. }| {
             let wait = if pass.rise > self.now { 10.0 * (cost::OUTAGE + pass.rise - self.now) } else { 0.0 };
-            let seeding = if situation.members.contains(&pass.host) { 0.0 } else { unseeded };
+            let seeding = match situation.members.contains(&pass.host) {
+                false => unseeded,
+                // Waiting clients are served sooner by any member that has its base.
+                true if serving.is_none() && !situation.has_base(pass.host) => unseeded / 2.0,
+                true => 0.0,
+            };
             let hop = cost::hop(view.near.hop_ms(pass.host));
             let future = onward.min(cost::OUTAGE) + self.short_pass_cost(*pass);
             // It is worth waiting for a base to have a host that can keep up.

@@ -136,6 +136,18 @@ fn a_source_out_of_range_hands_on_at_once_to_a_member_however_far() {
 }
 
 #[test]
+fn a_source_out_of_range_prefers_a_member_with_a_base_to_a_nearer_one_without() {
+    let sky = written(
+        "links = [{ between = [1, 3], delay_ms = 9 }]",
+        &[(1, -10, 200), (2, 140, 400), (3, -10, 400)],
+    );
+    let successor = |situation| sky.advise(&situation, secs(210.0)).next.unwrap().to;
+    assert_eq!(successor(on(1, [2, 3])), HostId(2));
+    let fetching = vec![Fetching { host: HostId(2), donor: None, bytes_left: None }];
+    assert_eq!(successor(Situation { fetching, ..on(1, [2, 3]) }), HostId(3));
+}
+
+#[test]
 fn a_draining_source_has_time_to_seed_a_near_host() {
     let advice = ordinary().advise(&Situation { avoid: hosts([1]), ..on(1, [0, 3]) }, secs(150.0));
     let next = advice.next.unwrap();
