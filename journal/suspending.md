@@ -56,3 +56,8 @@ A closing session runs no turns, even for the service's answers. An app that ans
 
 A source that rebuilt its copy within one term forgot the inputs that it had queued, but had told the client that it had them, and a client sends again only in a new term.
 That was rare while only a divergence caused it. Each message now says since when the source has held what it reports.
+
+## An emission after the deletion
+
+Simulator seed 8406130 failed promise 4: a host "emits from a log that lacks" an acknowledged entry. The session was closed, and its source answered a client and deleted the session in one poll. The answer was made from the whole log and was right,
+but a poll's writes are carried out before its messages, so it left after the deletion. A poll that deletes now emits nothing. I could not make a story hit that millisecond, so the seed is pinned, and every story checks the rule.

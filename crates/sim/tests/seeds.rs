@@ -73,6 +73,13 @@ fn seeds_that_once_failed_keep_every_promise() {
     }
 }
 
+/// A source once emitted to a client in the same poll in which it deleted a closed session.
+#[test]
+fn nothing_is_emitted_as_a_closed_session_is_deleted() {
+    let sweep = sweep(8_406_130..8_406_131, 1, |_| {});
+    assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
+}
+
 #[test]
 fn one_seed_gives_one_trace_whether_or_not_it_is_printed() {
     let traced = |seed| {

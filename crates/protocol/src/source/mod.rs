@@ -302,12 +302,13 @@ impl Source {
         if tick || self.needs_review {
             self.review(ctx, member);
         }
+        // Writes are carried out before messages, so a poll that deletes the log must emit nothing.
+        if let Some(tombstone) = self.disband(ctx, member, handover) {
+            return Some(Departure::Disbanded(tombstone));
+        }
         let in_range = self.placement.is_in_range(ctx.host.id, ctx.now);
         if let Some(pipeline) = self.pipeline.as_mut().filter(|_| in_range) {
             pipeline.emit(ctx, member, self.inherited, self.overload.refuses());
-        }
-        if let Some(tombstone) = self.disband(ctx, member) {
-            return Some(Departure::Disbanded(tombstone));
         }
 
         // A batch's position is chosen before it runs, so nothing else is logged until all have run.
@@ -328,10 +329,9 @@ impl Source {
             }
         }
         if handover.is_stopping() {
-            // Each new source would wait for `LINGER` again, so a closed session that kept moving would never be
-            // deleted.
-            if let Some(tombstone) = member.tombstone().filter(|_| self.inherits_close) {
-                return Some(Departure::Disbanded(tombstone));
+            if self.inherits_close && member.tombstone().is_some() {
+                // The next poll deletes it instead.
+                return None;
             }
             return handover.try_fence(ctx, &mut member.consensus, &self.tracker);
         }
@@ -354,12 +354,14 @@ impl Source {
 
     /// Once a closed session has lingered, returns the tombstone for all of its members. This is the only way that
     /// a source deletes a session, and only an operator can close one.
-    fn disband(&mut self, ctx: &mut Context, member: &Member) -> Option<Tombstone> {
+    fn disband(&mut self, ctx: &mut Context, member: &Member, handover: &Handover) -> Option<Tombstone> {
         member.ledger().filter(|ledger| ledger.closure == Closure::Closed)?;
         let ended_at = *self.ended_at.get_or_insert_with(|| {
             ctx.notice(Notice::Ended(Ending::Closed));
             ctx.now
         });
-        (!self.lingers || ctx.now >= ended_at + LINGER).then(|| member.tombstone())?
+        // Each new source would wait for `LINGER` again, so a closed session that kept moving would never be deleted.
+        let would_move_again = self.inherits_close && handover.is_stopping();
+        (!self.lingers || would_move_again || ctx.now >= ended_at + LINGER).then(|| member.tombstone())?
     }
 }

@@ -390,6 +390,11 @@ impl Stage {
                 self.carry(from, to.0 as usize, Some(route.via.0 as usize), message)
             }
             Action::Reply { client, message, not_after, .. } => {
+                let emits = matches!(message, HostMessage::Emit(_));
+                assert!(
+                    !(emits && self.hosts[from].disk.is_retired()),
+                    "host {from} emits after deleting its log"
+                );
                 if let HostMessage::Emit(Emit { term, .. }) = message {
                     let is_sole =
                         |&(_, host, last): &(_, _, Term)| term > last || (term == last && host == from);
