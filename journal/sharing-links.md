@@ -19,13 +19,13 @@ could cross while its majority stayed behind.
 Shares of drawn scenarios in which overload was contained: no refusal up to a load of 1, and above it at least 0.7/L of the state never refused.
 [Trials of hosts' speeds](processor-time.md) came in between the first two columns, and account for part of the gain at the lowest loads.
 
-| Load | Convoys, `a1254b2`, 320 seeds | Bookings, `e972e52`, 160 seeds | With the corrections below, 240 seeds |
+| Load | Convoys, `a1254b2`, 320 seeds | Bookings, `e972e52`, 160 seeds | With the corrections below, `6e22a01`, 240 seeds |
 |---|---|---|---|
 | Up to 0.3 | 90% | 100% | 100% |
 | 0.3 to 0.5 | 70% | 100% | 100% |
 | 0.5 to 0.7 | 12% | 100% | 100% |
 | 0.7 to 1 | 5% | 90% | 94% |
-| 1 to 1.5 | 7% | 82% | 86% |
+| 1 to 1.5 | 7% | 82% | 89% |
 | Over 1.5 | 2% | 79% | 92% |
 
 In the plan for `fleet.toml`, logs took up to 74% of one link with convoys and take up to about 50% now. In the pass of `overload.toml`, at a load of 1.5, the state never refused went from 25% to 78%.
@@ -61,7 +61,7 @@ two scenarios of the 65 at 0.5 to 0.7 had refusals.
 
     statite dry-run --draw 0 --count 240
 
-None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, nine save less than 0.7/L of the state: seeds 13, 30, 69, 77, 126, 158, 165, 189 and 213. A small change moves seeds in and out of that list: one commit earlier it had eight, six of them the same. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,635 bases, 92 went to a host that was too slow.
+None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, eight save less than 0.7/L of the state: seeds 30, 45, 69, 77, 126, 158, 165 and 189. A small change moves seeds in and out of that list: two earlier commits had eight and nine, with six in common. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,476 bases, 91 went to a host that was too slow.
 
 In those that I read, the links are 10 to 20 Mbit/s, so that one session's log takes most of one. The load assumes that a log can be split over links, and it cannot. When two meet on a link, their followers are passed over
 as silent and are seeded again, which wastes what had crossed. In 69 and 189, sessions that never get a turn are refused when the old plane sets. Splitting a log over links, or holding a learner's log back until its base has arrived, would be the next design.
