@@ -354,7 +354,7 @@ Its commands were tried on one machine (seed 83001: two sessions of 256 MiB at 4
 | `ff89907` | 81000, the new runs only | 12 | 119 | 1.32 M | 38,674 | 128 | 81037 (J). In 81031 another program held a host's port | 81029, 81032, 81033 |
 | `6f5d358` | 82000 | 39 | 315 | 3.28 M | 473,168 | 113 | 82023 (K), 82025 (L) | 82020 to 82022, 82029, 82031, 82032, 82037 |
 | `327901f` | 82000 | 39 | 310 | 3.32 M | 469,018 | 92 | 82034 (M), 82004 and 82006 (N) | 82013, 82014, 82027, 82029 to 82032, 82037, 82038 |
-| `96353fd` | 84000, stopped after 25 runs to free the machine | 25 | 293 | 2.69 M | 170,984 | 149 | None | 84022, 84023, 84027, 84033, 84037 |
+| `96353fd` | 84000, stopped after 25 runs to free the machine | 25 | 228 | 2.69 M | 170,984 | 149 | None | 84022, 84023, 84027, 84033, 84037 |
 
 About 30 single runs, made while the attacks were being written or to follow up a finding, are not counted. One of them lost a session, as in M. Eight were late, as in H, I and N.
 
