@@ -345,7 +345,7 @@ It fails on `9228d0c`. Ten trial runs of the new plans, on other builds, are not
 ### A round on upgrades, changes of configuration, far handovers, relays and overload
 
 `everything.py` gained twelve runs, by someone who wrote none of what they attack. Two have 256 MiB of state. [The audit's README](../audit/README.md) describes them, and
-`test_changes.py` shows each new check failing. All ran on one machine of 32 cores, with development builds and a load average of 40 to 210.
+`test_changes.py` shows each new check failing. All ran on one machine of 32 cores, with development builds and a load average of 20 to 210.
 **The run on several machines was not made**: they were all spent on the fleet of 600. So no real power cut or partition has been audited since `ff997a7`, and none with full-size state.
 Its commands were tried on one machine (seed 83001: two sessions of 256 MiB at 4,000 inputs a second, amid upgrades and changes, with single hosts and then all killed). All 799,802 inputs were served, with 17 refusals and nothing wrong.
 
@@ -355,8 +355,13 @@ Its commands were tried on one machine (seed 83001: two sessions of 256 MiB at 4
 | `6f5d358` | 82000 | 39 | 315 | 3.28 M | 473,168 | 113 | 82023 (K), 82025 (L) | 82020 to 82022, 82029, 82031, 82032, 82037 |
 | `327901f` | 82000 | 39 | 310 | 3.32 M | 469,018 | 92 | 82034 (M), 82004 and 82006 (N) | 82013, 82014, 82027, 82029 to 82032, 82037, 82038 |
 | `96353fd` | 84000, stopped after 25 runs to free the machine | 25 | 228 | 2.69 M | 170,984 | 149 | None | 84022, 84023, 84027, 84033, 84037 |
+| **`6e22a01`, after the last fix** | 85000 | 39 | 321 | 3.35 M | 533,359 | 137 | **None** | 85037 |
 
-About 30 single runs, made while the attacks were being written or to follow up a finding, are not counted. One of them lost a session, as in M. Eight were late, as in H, I and N.
+The last round took 9.6 minutes at a load average of about 20. Its one late run had a source killed 1.5 s into an upgrade of 256 MiB, and both clients were refused for under a second.
+Promise 4 is not judged in three of its runs, whose faults destroy data on purpose. The verdicts below cover all five rounds, and only that refusal recurred in the last.
+To repeat it: `audit/everything.py target/debug/statite out/audit --seed 85000`.
+
+About 35 single runs, made while the attacks were being written or to follow up a finding, are not counted. One of them lost a session, as in M. Eight were late, as in H, I and N.
 
 | Promise | How it was attacked | Verdict |
 |---|---|---|
@@ -377,12 +382,12 @@ About 30 single runs, made while the attacks were being written or to follow up 
 | Commands, JavaScript | Moved a few times a second while reading, sleeping or awaiting; exits and exceptions | Held. Upgrading a JavaScript app was not tried |
 
 - **H. On a busy machine a reopened client was served at a fifth of the rate at which it offered**, for 6 to 8 s at a time, and latency reached 10.7 s. The pacer took jitter for a queue. `42f1744` makes it adapt five times as fast.
-- **I. Striped bases stayed at the throttle's floor.** Idle links of 10 Mbit/s carried 0.5 for 36 s, and sessions were refused with no fault. `e11365d` helps. The plan `relays` still misses a window when it strikes a base's receiver.
+- **I. Striped bases stayed at the throttle's floor.** Idle links of 10 Mbit/s carried 0.5 for 36 s, and sessions were refused with no fault. `e11365d` helps. The plan `relays` still missed a window at `327901f`, when it struck a base's receiver twice, and passed in the last two rounds.
 - **J. A full-size voter got no base in 14 s, and then none in 15 s**, probably for the same reason. The audit went on spoiling disks every few seconds, and destroyed the only base. It now waits for the repair, and reports one of over 13 s. One took 15.8 s at `327901f`.
 - **K. A repair removed a live voter and kept a dead one.** The next emptied disk, 5.4 s after the first, lost the session. Fixed in `3604000`.
 - **L. `session close --wait 2s` ran for 21 s, and then called a closed session `closing`.** Its data was deleted by then, so every repeat said that there was no such session. Since `d9b5aa7` a repeat succeeds. The wait can still overrun.
 - **M. Under overload a dead voter went unreplaced for up to 17 s**, and a second emptied disk 9.8 s after the first lost four sessions of five. A batch is bounded by a count that was fitted to earlier turns, and the crew cannot change while one runs. So when
-  turns become slow, a repair waits for seconds at each step. I first blamed the fix for K, but it happens without that too. Since `bc69cd9` a batch ends after 30 ms.
+  turns become slow, a repair waits for seconds at each step. I first blamed the fix for K, but it happens without that too. Since `bc69cd9` a batch ends after 30 ms. In four runs since, all 58 dead voters that had time to be replaced were, within 1.5 s.
 - **N. Two runs lost data in the same ten seconds.** In each, a second disk was spoilt after 4 to 5 s in which no session had recovered. The audit's own network, which now measures itself, was up to 3.2 s behind. It has since been given priority over other work. Both seeds then
   passed, as did three more of `bedlam` and two runs that had been late. That points to the audit's network, but does not prove it.
 - After a key was retired, every SIGHUP logged an error about a cluster file that was merely old. Fixed in `8a6b64c`.
@@ -455,6 +460,7 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `f0533dd`, `627b068`, `8e7181e`, `ef1137b`, `adc61d5`, `9792092`, `6c2fe5a`, `13d393c`, `2bdbf4a`: tests whose set-up or names changed | As strict or stricter |
 | `17d1a01`, `1bb5199`: the simulator gains far hops and upgrades, and the model a fence that ends a change | Stricter. Pinned seeds also gain upgrades and relayed logs, so one may no longer reach its old bug |
 | `05027c8`: four planted bugs follow the code | The same bugs, read and not run. One is now wider, and so easier to catch |
+| `001a614`: the client is split into files; `6e22a01`: no emission as a closed session is deleted | Read as changes to the product. Every constant and condition of the first is as it was, and the second only adds tests |
 | `b9855a7`: the machine that dies is the newest source's | Stricter: the outage must always hit a session |
 | `a893f8e`: the throttle's test on a noisy machine | **Not as strict**, by design: a donor need only keep 8% of the link, where it had to keep 70%. A relay still must. That brings J closer again |
 | The audit's own: large states wait for repair between faults; restarting a terminal with a wrong clock may refuse; its network has priority | Changed after J, seed 81029 and N. The second is looser, and the third kinder. Their author cannot judge them |
