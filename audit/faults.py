@@ -139,8 +139,7 @@ class Faults:
 
     def kill_terminal(self, *seconds):
         index = self.draw.randrange(2)
-        # A terminal whose clock is wrong has to find a host by chance when it starts, which is a second fault.
-        self.note("multiple" if index and "clocks" in self.ground.options.amid else "single", f"kill terminal {index}")
+        self.note("single", f"kill terminal {index}")
         self.ground.terminals[index].kill()
         self.lasting(*seconds)
         self.ground.terminals[index].start()

@@ -463,7 +463,7 @@ A fault test may be replaced only by one as strict, so each such change was read
 | `001a614`: the client is split into files; `6e22a01`: no emission as a closed session is deleted | Read as changes to the product. Every constant and condition of the first is as it was, and the second only adds tests |
 | `b9855a7`: the machine that dies is the newest source's | Stricter: the outage must always hit a session |
 | `a893f8e`: the throttle's test on a noisy machine | **Not as strict**, by design: a donor need only keep 8% of the link, where it had to keep 70%. A relay still must. That brings J closer again |
-| The audit's own: large states wait for repair between faults; restarting a terminal with a wrong clock may refuse; its network has priority | Changed after J, seed 81029 and N. The second is looser, and the third kinder. Their author cannot judge them |
+| The audit's own: large states wait for repair between faults; restarting a terminal with a wrong clock may refuse; its network has priority | Changed after J, seed 81029 and N. Read by another engineer. The first is accepted: the old test called three spoilt disks single faults, and the new one adds a limit on the repair. The second was **not as strict** and has been put back, so seed 81029 is a miss of promise 11; the last round ran with it. The third is accepted, since a late network was no fault of any plan |
 
 The same reading covered the product from `89ef1ae` to `ff997a7`, and found nothing unsafe. Gathered appends are joined only within a term and without a gap, and leave
 before any other message to that follower, so Raft sees only a slower link. Waiting for a lull changes when a source stops, and none of the conditions for its fence.
