@@ -472,20 +472,26 @@ before any other message to that follower, so Raft sees only a slower link. Wait
 
 The runs are in [the results](../docs/results/README.md), with their commits.
 
-| Target | Limit | Reached |
-|---|---|---|
-| The farm's pause | p95 6.5 ms, p99 10 ms | 9.0 and 14.6 ms |
-| The farm's latency above the floor | p50 2 ms | 2.09 ms |
-| Cost with no compute | 20 µs | 66 µs (`b7c1cb2`) |
-| `slow-successor.toml` and `baseline.toml` pass | Pause p95 10 ms | 10.8 and 10.2 ms. Both have passed on earlier commits |
-| `faults.toml` passes with three seeds | No breach of promises 11 and 13, p99.9 20 ms | [Seed 1](faults.md) had one of each, and 81 ms. Seed 2 passed, and seed 3 was not run |
-| Promise 10, if the terminal is killed during an outage | 2 s | 3.67 s (`bcaf44b`) |
-| `plane-pass.toml` passes | Pause p95 10 ms, median 3 ms, no refusal | [20 ms, 7.0 ms and 9 refusals](plane-pass.md#refusals-again). At best 14.1 ms, 5.9 ms and none |
-| `long-haul.toml` passes | Growth 1.10 | 1.19 in link bytes and 1.15 in disk, because [the state packs less well as it ages](long-haul.md) |
-| The fleet of 600 | | Not run. [No load passed on several machines](fleet.md): 24 sessions paused 20 ms, and 150 paused 108 ms with 6 refusals |
-| Cost and pause from 6 to 600 sessions | | Known from 3 to 150 only, on unlike machines |
-| The demo passes on four cores | Pause p95 10 ms, median 3 ms | 10.9 and 6.0 ms. It does fit, in 3.2 cores |
-| A host of speed 1.3 | | Runs at 1 |
+| Step | Target | Limit | Reached |
+|---|---|---|---|
+| 2 | Cost with no compute, and on the farm | 0.55 and 0.75 times | 0.75 to 0.78, and 0.87 to 0.89 |
+| 2 | The farm's pause | No worse | Equal in two pairs of 100 s, and 73.7 ms against 20.4 in a third. 42.2 ms in the one whole run |
+| 2 | Disk for a copy | 350 MiB | 344 on the farm, but 380 in `dense` and 394 in the fleet |
+| 2 | `dense.toml` passes | Pause p95 10 ms | 53 ms, and 24 late catch-ups |
+| 3 | Drawn scenarios above a load of 1 | All keep 0.7/L of the state | 75 of 83 do |
+| 3 | `plane-pass.toml` passes with three seeds | No refusal | 321 with seed 1 |
+| 3 | `slow-sky.toml` passes with three seeds | Pause p95 10 ms | 183 ms with seed 1, and inputs up to 17 s late |
+| 3 | `overload.toml` passes | Pause p95 10 ms | 56.9 ms. Promise 16 was kept |
+| 3 | `faults.toml` passes with three seeds | No breach of promise 11 | Two with seed 1, before `c555e7e` |
+| 3 | `long-haul.toml` passes | Growth 1.10 | Not run at full size. With 32 MiB states on a busy machine, disk grew by 1.16. `long-haul-ageing.toml` has 1.19 in link bytes |
+| 4 | The 600: pause and switch | p95 10 ms, or the pause within 3 ms of the control | 51.1 and 35.6 ms. The control was 43.4 and the bare path 31.0 |
+| 4 | The 600: refusals without a fault, and late catch-ups | None | 4 and 96 |
+| 4 | The 600: datagrams, and cores | 30,000 a second, and about 1,000 | Over for 23% of the ground's time. 1,728 held and 690 busy |
+| 5 | `crossing.toml` passes | Far pause p95 10 ms | 14.5 ms, beside a control of 12.6 |
+| 5 | The shell of 72 by 22, and killed forwarders | A real run of each | Run only with small states on a busy machine, with 55 refusals and with 0, 65 and 0 |
+| 8 | The audit on five machines, every scenario on the final code, and the mutation run | | Not made |
 
-**The bottleneck** for the pause is not the fence, which adds little beyond its hop: the control is about as bad. It is [stalls of the whole machine](a-scrapyard.md#what-is-left), of its disk and of its cores, which on a bad day fill the 5% that the limit allows. For cost it is the number of wake-ups and syncs, which only latency can buy down. For scale it is that the sky puts a hundred copies on one host,
-which has one live thread. And when a link cannot carry what is due, nothing decides which sessions to save, so all are late.
+Seeds 2 and 3 were run for none of these.
+
+**The bottleneck** for the pause is stalls of the machines: the control is nearly as bad as the pause wherever it misses, except where sessions are refused or hosts cannot keep up. For refusals it is that bases and logs share one queue on each link, and that a donor can
+only infer that queue from delays. On a busy machine it either starves its bases or overflows the queue. Queueing logs ahead of bases would remove the need to infer it.

@@ -59,6 +59,9 @@ two scenarios of the 65 at 0.5 to 0.7 had refusals.
 
 ## What is still missed
 
+**On real processes `plane-pass.toml` is worse than it was with convoys:** [183 and 321 refusals](../docs/results/README.md#the-latest-code), against 9 at `c98467f`. No pair was run, and every such run fills 30 of 32 cores. One of its four sites alone has no refusal, nor has its dry run.
+So this design is shown better only in virtual time and at the fleet's link widths. A striped piece passes through up to four processes where it passed through two, which costs processor time that a dry run does not count. That is the first thing to measure.
+
     statite dry-run --draw 0 --count 240
 
 None of the 125 scenarios with a load up to 0.7 has a refusal. Of the 83 above 1, eight save less than 0.7/L of the state: seeds 30, 45, 69, 77, 126, 158, 165 and 189. A small change moves seeds in and out of that list: two earlier commits had eight and nine, with six in common. Seeds 100 and 180 have refusals at 0.90 and 0.77. Of 13,476 bases, 91 went to a host that was too slow.
