@@ -479,7 +479,7 @@ The runs are in [the results](../docs/results/README.md), with their commits.
 | 2 | Disk for a copy | 350 MiB | 344 on the farm, but 380 in `dense` and 394 in the fleet |
 | 2 | `dense.toml` passes | Pause p95 10 ms | 53 ms, and 24 late catch-ups |
 | 3 | Drawn scenarios above a load of 1 | All keep 0.7/L of the state | 75 of 83 do |
-| 3 | `plane-pass.toml` passes with three seeds | No refusal | 321 with seed 1 |
+| 3 | `plane-pass.toml` passes with three seeds | No refusal | 321 with seed 1. This is a regression: `8663c82` had none on the same machine |
 | 3 | `slow-sky.toml` passes with three seeds | Pause p95 10 ms | 183 ms with seed 1, and inputs up to 17 s late |
 | 3 | `overload.toml` passes | Pause p95 10 ms | 56.9 ms. Promise 16 was kept |
 | 3 | `faults.toml` passes with three seeds | No breach of promise 11 | Two with seed 1, before `c555e7e` |

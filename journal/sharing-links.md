@@ -59,8 +59,8 @@ two scenarios of the 65 at 0.5 to 0.7 had refusals.
 
 ## What is still missed
 
-**On real processes `plane-pass.toml` is worse than it was with convoys:** [183 and 321 refusals](../docs/results/README.md#the-latest-code), against 9 at `c98467f`. No pair was run, and every such run fills 30 of 32 cores. One of its four sites alone has no refusal, nor has its dry run.
-So this design is shown better only in virtual time and at the fleet's link widths. A striped piece passes through up to four processes where it passed through two, which costs processor time that a dry run does not count. That is the first thing to measure.
+**On real processes `plane-pass.toml` is worse than it was with convoys:** [183 and 321 refusals](../docs/results/README.md#the-latest-code), against none at `8663c82` on the machine that gave 321. Every such run fills about 30 of 32 cores. One of its four sites alone has no refusal, nor has its dry run.
+So this design is shown better only in virtual time and at the fleet's link widths. A striped piece passes through up to four processes where it passed through two, which costs processor time that a dry run does not count. That is the first thing to measure. I should have run this pair before building on the dry runs' results.
 
     statite dry-run --draw 0 --count 240
 
