@@ -43,8 +43,19 @@ pub struct Ticket(pub u64);
 /// What a starting host finds of one session. It may be current, old or cut short.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Stored {
-    Member { session: SessionId, metadata: Bytes, log: StoredLog, bases: Vec<Position> },
-    Retired { session: SessionId, tombstone: Bytes },
+    Member {
+        session: SessionId,
+        metadata: Bytes,
+        log: StoredLog,
+        bases: Vec<Position>,
+        /// The disk is damaged, and may have lost writes that it had synced. What is left is true, but does not
+        /// show that there was no more. It stays so until the session's metadata is next written.
+        incomplete: bool,
+    },
+    Retired {
+        session: SessionId,
+        tombstone: Bytes,
+    },
 }
 
 impl Stored {

@@ -119,6 +119,6 @@ impl SessionState {
         }
         let (metadata, _) = self.metadata.clone()?;
         let log = self.extents.outline(self.start());
-        Some(Stored::Member { session, metadata, log, bases: Vec::new() })
+        Some(Stored::Member { session, metadata, log, bases: Vec::new(), incomplete: false })
     }
 }

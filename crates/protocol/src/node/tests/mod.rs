@@ -26,7 +26,13 @@ fn metadata(newest_crew: Crew) -> ReplicaMetadata {
 }
 
 fn stored(metadata: &ReplicaMetadata, log: StoredLog, bases: &[Position]) -> Stored {
-    Stored::Member { session: spec().id(), metadata: wire::encode(metadata), log, bases: bases.to_vec() }
+    Stored::Member {
+        session: spec().id(),
+        metadata: wire::encode(metadata),
+        log,
+        bases: bases.to_vec(),
+        incomplete: false,
+    }
 }
 
 /// Makes `member` a learner of a crew that began at 20@2. A fresh log would start there.

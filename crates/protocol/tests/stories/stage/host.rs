@@ -46,7 +46,13 @@ impl Disk {
         term_starts.dedup_by_key(|position| position.term);
         let log = StoredLog { start: self.start, term_starts, last };
         let bases = self.bases.keys().copied().collect();
-        let member = self.metadata.clone().map(|metadata| Stored::Member { session, metadata, log, bases });
+        let member = self.metadata.clone().map(|metadata| Stored::Member {
+            session,
+            metadata,
+            log,
+            bases,
+            incomplete: false,
+        });
         member
             .or(self.tombstone.clone().map(|tombstone| Stored::Retired { session, tombstone }))
             .into_iter()
