@@ -21,7 +21,8 @@ from changes import Changes
 from deployment import Deployment, Program
 from faults import LARGE_MIB
 from forwarder import FIRST_HOST, FIRST_TERMINAL, Forwarder
-from load import Ground
+from load import Ground, clock_for
+from machines import MachineFaults
 from paths import PathFaults, start_forwarder
 
 # The lab takes any block of loopback addresses that it likes, with port 7400.
@@ -34,6 +35,8 @@ def address(text):
 
 
 def sky_for(options):
+    if options.still:
+        return skies.still(options.hosts)
     if options.plan in ("crossings", "relays"):
         return (skies.far if options.plan == "crossings" else skies.thin)(options.speedup)
     return skies.train(options.hosts, options.seed, options.speedup, 170 if options.plan == "empty-sky" else 0)
@@ -45,8 +48,14 @@ def start_host(deployment, process, options):
         cores = sorted(os.sched_getaffinity(0))
         command = ["taskset", "-c", cores[(options.net * 7 + process) % len(cores)], *command]
     # The first sources are hosts 0 and 1, so this one soon leads.
-    wrong_by = random.Random(options.seed).choice([-3600, 2 * 86400 + 20]) if "clocks" in options.amid and process == 2 else 0
-    return Program(command, options.out / f"host-{process}.log", deployment.wrong_clock(wrong_by) if wrong_by else None)
+    wrong_by = random.Random(options.seed).choice([-3600, 2 * 86400 + 20]) if process == 2 else 0
+    return Program(command, options.out / f"host-{process}.log", clock_for(deployment, options, f"host-{process}", wrong_by))
+
+
+def faults_for(options):
+    if options.plan in MachineFaults.PLANS:
+        return MachineFaults
+    return CellFaults if options.cells > 1 else PathFaults
 
 
 @contextlib.contextmanager
@@ -92,7 +101,7 @@ def local(options):
             if options.plan == "hostile":
                 probes.run(ground, binds, options.seed)
             else:
-                faults = (CellFaults if options.cells > 1 else PathFaults)(ground, hosts, forwarder, data, options.seed)
+                faults = faults_for(options)(ground, hosts, forwarder, data, options.seed)
                 faults.inflict(options.plan, ground.began + options.duration)
             ground.finish()
     finally:
@@ -108,7 +117,9 @@ def local(options):
 
 def host_keys(options):
     """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much pooled files."""
-    return 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
+    keys = 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
+    # Logs are trimmed early, so that a session needs its bases.
+    return keys + "protocol.least_log_mib = 1\n" * (options.plan == "disasters")
 
 
 def prepare(options):
@@ -162,15 +173,19 @@ def main():
         if action in (local, load):
             command.add_argument("--sessions", type=int, default=3)
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
+            command.add_argument("--reference", action="store_true", help="offer the reference load's rate and sizes instead")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
     plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
-    plans += ["crossings", "relays", "backlogs", "overload"]
+    plans += ["crossings", "relays", "backlogs", "overload", "disasters", *MachineFaults.PLANS]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--cells", type=int, default=1, help="processes on each host")
-    commands[local].add_argument("--stories", nargs="+", help="for attacks.py; the plan chooses by default")
-    commands[load].set_defaults(cells=1)
+    commands[local].add_argument("--stories", nargs="+", help="for attacks.py and disasters.py; the plan chooses by default")
+    commands[local].add_argument("--still", action="store_true", help="every host stays in range")
+    commands[local].add_argument("--await-repair", action="store_true", help="each fault waits until the crews are whole")
+    commands[load].set_defaults(cells=1, plan=None)
+    commands[prepare].set_defaults(plan=None)
     commands[local].add_argument("--net", type=int, default=201, help="use the addresses 127.NET.*.*")
     commands[prepare].add_argument("--hosts", type=address, nargs="+", required=True, metavar="IP:PORT")
     commands[prepare].add_argument("--data", required=True, help="where each host keeps its disk")

@@ -36,7 +36,7 @@ class Changes:
     def is_everywhere(self):
         shown = self.deployment.ask("cluster", "show")[1]
         rows = [row.get("configuration") for row in shown.get("hosts", [])]
-        return rows.count("current") == self.ground.options.hosts
+        return rows.count("current") == self.ground.options.hosts * self.ground.options.cells
 
     def change(self, what, *words):
         """Whether every host has come to know of the change."""

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import tomllib
 from datetime import datetime
@@ -97,6 +98,15 @@ class Deployment:
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
         return {"LD_PRELOAD": str(library), "WRONG_BY_S": str(seconds)}
 
+    def jumping_clock(self, name):
+        """The environment in which a program's wall clock follows `set_clock`."""
+        self.set_clock(name, 0)
+        return self.wrong_clock(0) | {"WRONG_BY_FILE": str(self.directory / f"{name}.clock")}
+
+    def set_clock(self, name, seconds):
+        with open(os.open(self.directory / f"{name}.clock", os.O_RDWR | os.O_CREAT), "r+b") as file:
+            file.write(struct.pack("q", seconds))
+
     def windows(self):
         """(host, first rise, length, period) for each pass, in seconds of the wall clock."""
         epoch = datetime.fromisoformat(tomllib.loads(self.cluster.read_text())["epoch"]).timestamp()
@@ -133,6 +143,10 @@ class Program:
             caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{process.pid}/status").read_text())[1]
             if int(caught, 16) >> signal.SIGHUP - 1 & 1:
                 process.send_signal(signal.SIGHUP)
+
+    def has_refused(self):
+        """Whether it would not run, which is a clear error and no crash."""
+        return self.process.poll() == 2
 
     def kill(self, wait=True):
         if self.process.poll() is not None:

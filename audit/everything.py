@@ -33,9 +33,28 @@ RUNS += [
     ("attacks", "overload", 1, ""),
     ("attacks", "crews", 1, LANGUAGES),
     ("attacks", "bedlam", 1, LANGUAGES),
-    ("audit", "disks", 1, f"{FULL_SIZE} --amid upgrades"),
-    ("audit", "crews", 1, FULL_SIZE),
+    ("audit", "disks", 1, f"{FULL_SIZE} --await-repair --amid upgrades"),
+    ("audit", "crews", 1, f"{FULL_SIZE} --await-repair"),
 ]
+REFERENCE = f"{FULL_SIZE} --reference"
+RUNS += [
+    ("audit", "disks", 1, REFERENCE),
+    ("audit", "crews", 1, REFERENCE),
+    ("audit", "rot", 1, REFERENCE),
+    ("audit", "rot", 1, ""),
+    ("audit", "mounts", 1, ""),
+    ("audit", "jumps", 1, ""),
+    ("audit", "memory", 1, "--rate 2000"),
+    ("audit", "memory", 1, "--amid upgrades"),
+    ("audit", "mounts", 1, "--amid changes --duration 60"),
+    ("audit", "jumps", 1, "--amid upgrades"),
+    ("audit", "satellites", 2, "--amid changes"),
+    ("attacks", "rot", 1, ""),
+    ("attacks", "mounts", 1, ""),
+    ("attacks", "memory", 1, ""),
+]
+RUNS += [("disasters", "disasters", 1, f"--duration 120 {flags}") for flags in ["--still"] * 6 + ["--hosts 8"] * 3]
+RUNS += [("disasters", "disasters", 1, "--duration 120 --still --state-mib 256")]
 
 
 def run(options, index):
@@ -64,8 +83,8 @@ def main():
     parser.add_argument("out", type=Path)
     parser.add_argument("--seed", type=int, required=True, help="the first run's; each later one adds 1")
     parser.add_argument("--jobs", type=int, default=5)
-    parser.add_argument("--net", type=int, default=201, help="the first run's; each later one adds 1")
-    parser.add_argument("--only", choices=PLANS)
+    parser.add_argument("--net", type=int, default=161, help="the first run's; each later one adds 1")
+    parser.add_argument("--only", choices=[*PLANS, "disasters"])
     parser.add_argument("--first", type=int, default=0, help="leave out the runs before this one")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass")
     options = parser.parse_args()

@@ -14,7 +14,7 @@ from forwarder import FIRST_HOST, FIRST_TERMINAL
 
 # After a fault ends, the crew gets this long to be whole again before the next, so each is a single one.
 REST_S = 3
-# A large state takes longer to copy, so there the next fault waits for the repair, which is late after this.
+# A large state takes longer to copy, so a run can have the next fault wait for the repair, which is late after this.
 LARGE_MIB, REPAIR_S = 32, 10 + REST_S
 
 
@@ -297,7 +297,7 @@ class Faults:
         faults = self.plans()[plan]
         while faults:
             for fault in self.draw.sample(faults, len(faults)):
-                if self.ground.options.state_mib > LARGE_MIB:
+                if self.ground.options.await_repair:
                     self.await_repair(until)
                 if time.time() + REST_S + 2 > until or not any(each.is_alive() for each in self.ground.drivers):
                     return

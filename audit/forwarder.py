@@ -47,7 +47,7 @@ class Forwarder:
         return {"longest_s": round(max(self.waits), 2), "seconds_behind": sum(wait > BEHIND_S for wait in self.waits)}
 
     def impose(self, links, **rule):
-        """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`."""
+        """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`, and may be `only_bulk`."""
         self.rules.send({link: rule for link in links})
 
 
@@ -75,6 +75,8 @@ def forward(net, live_port, windows, seed, delays, carried, waits, updates):
         out = public(sender, sender_port)
         address = ("127.0.0.1" if receiver == OPERATOR else f"127.{net}.0.{receiver}", port)
         rule, delay = rules.get((sender, receiver), {}), delays.get((sender, receiver), 0)
+        if rule.get("only_bulk") and port != live_port + BULK:
+            rule = {}
         carried[(sender * PARTIES + receiver) * 2 + (port == live_port + BULK)] += len(packet)
         if not rule and not delay:
             out.sendto(packet, address)

@@ -12,7 +12,7 @@ from model import MASK, TOO_MANY, mix
 from safety import ADMITS_LOSS, REOPENS
 
 JOINED, INPUT, TIMER, ANSWER = range(1, 5)
-PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP = range(11)
+PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG = range(12)
 MUST_FAIL = {TRAP, RECURSE, LOOP}
 TICK, WORDS, UNWELCOME_CLIENTS = 7, 131072, 900000
 # A terminal notices a lost client some time after the client has noticed.
@@ -81,7 +81,7 @@ class Story:
     def __init__(self, events):
         self.wrong, self.samples, self.counts = [], Counter(), Counter()
         self.sessions, self.actors, self.requests, self.applied = {}, {}, {}, defaultdict(list)
-        self.depths = {True: [], False: []}
+        self.depths, self.during = {True: [], False: []}, ""
         for self.now, kind, *fields in events:
             if follow := getattr(self, "on_" + kind.replace(" ", "_"), None):
                 follow(*fields)
@@ -95,7 +95,7 @@ class Story:
     def check(self, promise, holds, text):
         self.samples[promise] += 1
         if not holds:
-            self.wrong.append((promise, text))
+            self.wrong.append((promise, self.during + text))
         return holds
 
     on_expected = check
@@ -208,8 +208,15 @@ class Story:
         self.counts[name] += status == 0 and name != "session show"
         self.check("record", status in (0, 1, 2), f"{words} ended with {status}: {errors}")
 
-    def on_will_lose(self, session):
-        self.sessions[session].will_lose = True
+    def on_will_lose(self, session, may_lose=True):
+        self.sessions[session].will_lose = may_lose
+
+    def on_disaster(self, name):
+        self.during = f"in {name}: "
+        self.counts[f"disaster: {name}"] += 1
+
+    def on_outcome(self, text):
+        self.counts[f"outcome: {text}"] += 1
 
     def on_closing(self, session, is_forced):
         if session := self.sessions.get(session):
@@ -344,7 +351,9 @@ def judge(out):
     verdict = {
         "seed": run["seed"],
         "wrong": wrong + [f"{kind}: {fields}" for _, kind, *fields in happened if kind in ("crashed", "probe failed")],
-        "late": [],
+        "late": [fields[0] for _, kind, *fields in happened if kind == "late"],
+        "reached": Counter(fields[0] for _, kind, *fields in happened if kind == "reached"),
+        "own_network": next((fields[0] for _, kind, *fields in happened if kind == "network"), None),
         "promises": {each: "broken" if each in broken else "kept" if samples[each] else "not tested" for each in PROMISES},
         "faults": [fields[1] for _, kind, *fields in happened if kind == "fault"],
         "samples": samples,

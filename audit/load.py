@@ -14,6 +14,8 @@ from record import Record
 from sink import Sink
 
 SETTLE_S, GUEST_SHARE, LOOK_FOR_TOKENS_S = 25, 0.2, 0.2
+# The reference load is 500 video packets and 3,500 of telemetry a second.
+REFERENCE_RATE, VIDEO_SHARE = 4000, 1 / 8
 # The least and the largest payloads, and those around the size of one packet.
 EDGE_SIZES = [0, 1, 1199, 1400, 1500, 9000, 65535, 65536]
 
@@ -24,6 +26,13 @@ def has_seen_the_end(client):
         return False
     report = client.last_output and model.parse(client.last_output)
     return report and report.state_crc and report.made == report.answered
+
+
+def clock_for(deployment, options, name, wrong_by):
+    """The environment of a host or terminal. Amid `clocks`, its wall clock is out by so much."""
+    if options.plan in ("jumps", "disasters"):
+        return deployment.jumping_clock(name)
+    return deployment.wrong_clock(wrong_by) if wrong_by and "clocks" in options.amid else None
 
 
 class Ground:
@@ -40,7 +49,7 @@ class Ground:
                 [deployment.statite, "terminal", "--cluster", deployment.installed, "--listen", f"{ip}:{port}"]
                 + (["--bind", bind] if bind else []),
                 out / f"terminal-{index}.log",
-                deployment.wrong_clock(3600) if index and "clocks" in options.amid else None,
+                clock_for(deployment, options, f"terminal-{index}", 3600 * index),
             )
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
@@ -112,8 +121,10 @@ class Ground:
             while due <= min(time.time(), end):
                 luck = draw.random()
                 size = draw.choice(EDGE_SIZES) if luck < 0.002 else 1000 if luck < 0.1 else draw.randint(20, 100)
+                if self.options.reference:
+                    size = 1200 if luck < VIDEO_SHARE else 80
                 clients[draw.random() < GUEST_SHARE].offer(draw.randbytes(size), due)
-                due += draw.expovariate(self.options.rate)
+                due += draw.expovariate(REFERENCE_RATE if self.options.reference else self.options.rate)
             return due > end
 
         step_until(offer_what_is_due, end + SETTLE_S)

@@ -70,7 +70,7 @@ class Scene:
         self.service.reachable = ground.sink.reachable
         self.actors, self.lock, self.watched, self.count = [], threading.RLock(), set(), 0
         self.engines, self.cells = "cranelift,winch,pulley", {}
-        self.language, self.rate = "c", RATE
+        self.language, self.rate, self.arguments = "c", RATE, []
         for work in (self.pump, self.keep_watch):
             threading.Thread(target=work, daemon=True).start()
 
@@ -130,7 +130,7 @@ class Scene:
         # Restores go where the system puts them, so many of them cross from one cell to another.
         flags = self.ground.cell_flags((self.index + len(self.cells)) % self.ground.options.cells)
         while time.time() < self.ground.deadline:
-            status, printed = self.run("session", "create", self.unique(self.name), "--app", app, *flags)
+            status, printed = self.run("session", "create", self.unique(self.name), "--app", app, *flags, *self.arguments)
             if status == 0:
                 return self.adopt(printed["id"], limits)
             time.sleep(0.5)

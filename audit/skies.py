@@ -23,6 +23,11 @@ def train(hosts, seed, speedup, gap_s=0):
     return written(speedup, hosts * RISE_EVERY_S + gap_s, passes)
 
 
+def still(hosts):
+    """Every host stays in range, so a crew changes only when it has to."""
+    return written(1, 200_000, [(-10, 90_000, "")] * hosts)
+
+
 def planes(count, size, every_s, window_s):
     """Whole planes rise and set together. Also returns the pairs of hosts that share one."""
     rises = [(host // size, host // size * every_s - 20) for host in range(count * size)]

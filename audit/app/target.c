@@ -18,7 +18,7 @@ IMPORT(timer_set) int timer_set(u64 id, u64 deadline);
 IMPORT(effect) i64 effect(const char *path, u32 path_len, const void *body, u32 body_len);
 
 enum { JOINED = 1, INPUT, TIMER, ANSWER };
-enum { PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP };
+enum { PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG };
 enum { TICK = 7, TRAPPING_TIMER = 13, LEAKED_TIMER = 99, TICK_NS = 100000000 };
 enum { WORDS = 131072, RECENT = 680, PADDING = 60001, UNWELCOME_CLIENTS = 900000 };
 
@@ -35,6 +35,7 @@ static union {
 static struct report recent[RECENT];
 static u32 crc_table[256];
 static u64 state[WORDS], turn, digest, made, state_crc, first_pages;
+static u64 *ballast, ballast_words;
 static volatile u32 scratch[4096];
 
 static u32 crc32(const u8 *bytes, u32 len) {
@@ -90,6 +91,20 @@ __attribute__((noinline)) static void descend(u32 depth, volatile u32 *into) {
     for (u32 at = 0; at < 60; at++) into[at] = depth;
 }
 
+// The session's argument, if it has one, is how many MiB to add to the state. The final input checks them.
+static void fill_ballast(u32 len) {
+    u32 mib = 0;
+    payload(given.bytes, sizeof given);
+    for (u32 at = 0; at < len; at++) mib = mib * 10 + given.bytes[at] - '0';
+    ballast = (u64 *)(__builtin_wasm_memory_grow(0, mib * 16) * 65536);
+    ballast_words = mib * 131072;
+    for (u64 at = 0; at < ballast_words; at++) ballast[at] = mix(0, at);
+}
+
+static void check_ballast(void) {
+    for (u64 at = 0; at < ballast_words; at++) if (ballast[at] != mix(0, at)) __builtin_trap();
+}
+
 EXPORT(start) void start(u32 len) {
     for (u32 byte = 0; byte < 256; byte++) {
         u32 crc = byte;
@@ -97,6 +112,7 @@ EXPORT(start) void start(u32 len) {
         crc_table[byte] = crc;
     }
     for (u64 at = 0; at < WORDS; at++) state[at] = at * 0xD6E8FEB86659FD93ull;
+    fill_ballast(len);
     first_pages = __builtin_wasm_memory_size(0);
 }
 
@@ -116,6 +132,8 @@ EXPORT(input) void input(u32 client, u32 len) {
     take_turn(INPUT, client, given.number, len, verb);
     if (verb == DEEP) descend(argument, scratch);
     if (verb == SLOW) while (argument--) scratch[0]++;
+    if (verb == LONG) for (u64 left = argument * 1000000ull; left; left--) scratch[0] = mix(scratch[0], left);
+    if (verb == FINAL) check_ballast();
     if (verb == BAD_TIMER) timer_set(TRAPPING_TIMER, 0);
     if (verb == PAD) for (int count = 0; count < 8; count++) send(argument, state + count, PADDING);
 }

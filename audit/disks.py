@@ -1,0 +1,77 @@
+"""What can happen to the two directories of a stopped host. Only docs/formats.md is taken as known."""
+
+import shutil
+
+LOG, BASES = "log", "bases"
+SEGMENT_MAGIC = b"STATLOG\n"
+
+
+def segments(disk):
+    """The log's files that are in use, oldest first."""
+    headers = {}
+    for path in (disk / LOG).glob("*.log"):
+        with open(path, "rb") as file:
+            headers[path] = file.read(24)
+    in_use = [path for path, header in headers.items() if header.startswith(SEGMENT_MAGIC)]
+    return sorted(in_use, key=lambda path: int.from_bytes(headers[path][16:], "little"))
+
+
+def flip(path, offset, draw):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ 1 << draw.randrange(8)]))
+
+
+def flip_anywhere(path, draw):
+    """Files end in padding, where a flip would test nothing."""
+    if length := len(path.read_bytes().rstrip(b"\0")):
+        flip(path, draw.randrange(length), draw)
+        return True
+
+
+def flip_input(disk, payload, draw):
+    """One bit of an input that the log holds."""
+    for path in segments(disk):
+        if (offset := path.read_bytes().find(payload)) >= 0:
+            flip(path, offset + draw.randrange(len(payload)), draw)
+            return True
+
+
+def rot(disk, place, draw):
+    """Damages one thing on a disk. False if the disk has no such thing."""
+    log = segments(disk)
+    files = {
+        "a log's frame": log,
+        "a segment's header": log,
+        "a missing segment": log,
+        "the missing last segment": log[-1:],
+        "a base": sorted((disk / BASES).glob("*.base")),
+        "a bundle": sorted((disk / BASES).glob("*.bundle")),
+    }[place]
+    if not files:
+        return False
+    path = draw.choice(files)
+    if "missing" in place:
+        path.unlink()
+    elif "header" in place:
+        flip(path, draw.randrange(64), draw)
+    else:
+        flip_anywhere(path, draw)
+    return True
+
+
+ROT_PLACES = ["a log's frame"] * 3 + ["a segment's header", "a missing segment", "the missing last segment", "a base", "a bundle"]
+
+
+def unmount(disk, directory):
+    """An empty mount point is left in its place."""
+    (disk / directory).rename(disk.with_name(f"{disk.name}.{directory}"))
+    (disk / directory).mkdir()
+
+
+def mount(disk, directory):
+    """Whatever was written to the mount point is hidden."""
+    shutil.rmtree(disk / directory, ignore_errors=True)
+    disk.with_name(f"{disk.name}.{directory}").rename(disk / directory)

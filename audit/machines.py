@@ -1,0 +1,109 @@
+"""What goes wrong with a host's machine: a bit flips, a disk is not mounted, the clock jumps, memory runs out."""
+
+import re
+import resource
+import time
+from pathlib import Path
+
+import disks
+from faults import Faults
+
+HOUR_S, YEAR_S = 3600, 365 * 86400
+# One clock may say anything. Clocks that agree are believed, so those stop short of a credential's expiry.
+ALONE_S = [3, -3, HOUR_S, -HOUR_S, 40 * YEAR_S, -40 * YEAR_S]
+TOGETHER_S = [5, -5, HOUR_S, -HOUR_S, 24 * HOUR_S, -YEAR_S]
+
+
+class MachineFaults(Faults):
+    PLANS = ["rot", "mounts", "jumps", "memory"]
+
+    def disk(self, host):
+        return self.data / str(host)
+
+    def rot(self, stopped):
+        """One disk is damaged, while that host or every host is stopped."""
+        host, place = self.victim(), self.draw.choice(disks.ROT_PLACES)
+        stopped = stopped or [host]
+        self.note("single" if len(stopped) == 1 else "multiple", f"kill {stopped}, {host} with damage to {place}")
+        for each in stopped:
+            self.hosts[each].kill()
+        if disks.rot(self.disk(host), place, self.draw):
+            self.ground.faults.add("reached", f"damage to {place}")
+        for each in stopped:
+            self.hosts[each].start()
+
+    def start_unmounted(self, hosts, directory):
+        """They are started once without one of their directories, and then with it. They may refuse the first start."""
+        self.note("single" if len(hosts) == 1 else "multiple", f"start {hosts} without their {directory} directory")
+        for host in hosts:
+            self.hosts[host].kill()
+        for host in hosts:
+            disks.unmount(self.disk(host), directory)
+            self.hosts[host].start()
+        self.lasting(0.3, 1, 3)
+        for host in hosts:
+            if self.hosts[host].has_refused():
+                self.ground.faults.add("reached", "a refusal to start without a directory")
+            else:
+                self.hosts[host].kill()
+        for host in hosts:
+            disks.mount(self.disk(host), directory)
+            self.hosts[host].start()
+
+    def jump(self, names, seconds, restarted=()):
+        """Wall clocks jump and later come right. Some hosts start while they are wrong."""
+        self.note("single" if len(names) == 1 and not restarted else "multiple", f"clocks of {names} jump by {seconds} s, restart {restarted}")
+        for name in names:
+            self.ground.deployment.set_clock(name, seconds)
+        for host in restarted:
+            self.hosts[host].kill()
+            self.hosts[host].start()
+        self.lasting(2, 5)
+        for name in names:
+            self.ground.deployment.set_clock(name, 0)
+
+    def jump_one(self, is_restarted=False):
+        host = self.victim()
+        self.jump([f"host-{host}"], self.draw.choice(ALONE_S), [host] * is_restarted)
+
+    def jump_several(self):
+        names = [f"host-{host}" for host in self.everyone] + ["terminal-0", "terminal-1"]
+        restarted = self.draw.sample(self.everyone, self.draw.choice([0, 1, 2]))
+        self.jump(self.draw.sample(names, self.draw.choice([2, 3, len(names)])), self.draw.choice(TOGETHER_S), restarted)
+
+    def starve(self, hosts):
+        """The kernel refuses them more memory. A host may die of that, but no app may notice it."""
+        spare_kib = self.draw.choice([0, 0, 512, 4096])
+        self.note("single" if len(hosts) == 1 else "multiple", f"{hosts} can have only {spare_kib} KiB more memory")
+        for host in hosts:
+            pid = self.hosts[host].process.pid
+            used_kib = int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+            resource.prlimit(pid, resource.RLIMIT_DATA, ((used_kib + spare_kib) * 1024, resource.RLIM_INFINITY))
+        self.lasting(2, 4)
+        for host in hosts:
+            if self.hosts[host].process.poll() is None:
+                resource.prlimit(self.hosts[host].process.pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+        # One that is dying takes a moment.
+        time.sleep(0.5)
+        for host in hosts:
+            has_died = self.hosts[host].process.poll() is not None
+            self.ground.faults.add("reached", "death for lack of memory" if has_died else "life without spare memory")
+            if has_died:
+                self.hosts[host].start()
+
+    def plans(self):
+        return {
+            "rot": [lambda: self.rot([]), lambda: self.rot(self.everyone)],
+            "mounts": [
+                lambda some=some, directory=directory: self.start_unmounted(some(), directory)
+                for some in (lambda: [self.victim()], lambda: self.everyone)
+                for directory in (disks.LOG, disks.BASES)
+            ],
+            "jumps": [
+                self.jump_one,
+                lambda: self.jump_one(is_restarted=True),
+                lambda: self.jump([f"terminal-{self.draw.randrange(2)}"], self.draw.choice(ALONE_S)),
+                self.jump_several,
+            ],
+            "memory": [lambda: self.starve([self.source()]), lambda: self.starve([self.victim()]), lambda: self.starve(self.everyone)],
+        }
