@@ -495,3 +495,7 @@ Seeds 2 and 3 were run for none of these.
 
 **The bottleneck** for the pause is stalls of the machines: the control is nearly as bad as the pause wherever it misses, except where sessions are refused or hosts cannot keep up. For refusals it is that bases and logs share one queue on each link, and that a donor can
 only infer that queue from delays. On a busy machine it either starves its bases or overflows the queue. Queueing logs ahead of bases would remove the need to infer it.
+
+## Checks of the list of promises
+
+[The list](../audit/promise-list.md) is checked again whenever fixes land, by someone who wrote none of them. Every check is here, failed runs included.
