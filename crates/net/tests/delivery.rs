@@ -54,7 +54,7 @@ fn a_full_lane_says_so_and_has_room_again_once_it_has_drained() {
         endpoint.send(HostId(9), Lane(0), numbered(4, 1)),
         Err(SendError::UnknownHost(HostId(9).into()))
     );
-    run(pair.both(), |[caller, _]| caller.endpoint.is_settled(B));
+    run(pair.both(), |[caller, host]| caller.endpoint.is_settled(B) && !host.messages(Lane(0)).is_empty());
     assert_eq!(pair.caller.endpoint.room(B, Lane(0)), 10_000);
     assert_eq!(pair.host.messages(Lane(0)), [numbered(0, 50_000)]);
 }

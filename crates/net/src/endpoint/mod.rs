@@ -246,7 +246,8 @@ impl Endpoint {
         self.current(peer.into()).is_some()
     }
 
-    /// Whether nothing sent to this peer is still queued or unacknowledged.
+    /// Whether the lanes to this peer are empty and no packet is in flight. That does not prove delivery: QUIC may
+    /// still hold bytes that it has yet to send, or to send again.
     pub fn is_settled(&self, peer: impl Into<Peer>) -> bool {
         let peer = peer.into();
         self.routes.get(&peer).is_none_or(Route::is_empty)

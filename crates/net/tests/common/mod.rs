@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU16, AtomicU32, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,7 +26,10 @@ pub fn any_port() -> SocketAddr {
 
 /// A loopback address that no other test uses, so that it can be named before it is bound.
 pub fn own_address() -> SocketAddr {
-    ([127, rand::random_range(200..250), rand::random(), rand::random_range(1..255)], 7400).into()
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(2000);
+    // A process's number has at most 22 bits.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    ([127, 128 + high, middle, low], NEXT_PORT.fetch_add(1, SeqCst)).into()
 }
 
 pub fn config(key: &ClusterKey, own: Credential, bind: SocketAddr, book: &[(HostId, SocketAddr)]) -> Config {
