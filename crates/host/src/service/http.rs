@@ -11,10 +11,11 @@ use statite_protocol::{
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Body};
 
 use super::gate::LeaseGate;
+use super::resolver::RememberingResolver;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -57,10 +58,15 @@ pub(super) struct ServiceClient {
 
 impl ServiceClient {
     pub fn new(session: SessionId, address: &str) -> Self {
-        Self::trusting(system_roots, session, address)
+        Self::with(system_roots, DefaultResolver::default(), session, address)
     }
 
-    fn trusting(roots: impl FnOnce() -> RootCerts, session: SessionId, address: &str) -> Self {
+    fn with(
+        roots: impl FnOnce() -> RootCerts,
+        resolver: impl Resolver,
+        session: SessionId,
+        address: &str,
+    ) -> Self {
         let mut config = Agent::config_builder()
             .http_status_as_error(false)
             // A redirect or a proxy would lead somewhere that the manifest does not grant.
@@ -74,7 +80,7 @@ impl ServiceClient {
             config = config.tls_config(tls.root_certs(roots()).build());
         }
         let gate = LeaseGate::closed();
-        let agent = Agent::with_parts(config.build(), gate.connector(), DefaultResolver::default());
+        let agent = Agent::with_parts(config.build(), gate.connector(), RememberingResolver::new(resolver));
         Self { session, ancestors: Vec::new(), address: address.to_owned(), agent, gate }
     }
 

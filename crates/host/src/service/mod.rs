@@ -3,6 +3,7 @@
 
 mod gate;
 mod http;
+mod resolver;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -3,6 +3,9 @@ use std::net::TcpListener;
 use std::thread;
 
 use crossbeam_channel::Receiver;
+use ureq::config::Config;
+use ureq::unversioned::resolver::ResolvedSocketAddrs;
+use ureq::unversioned::transport::NextTimeout;
 
 use super::*;
 
@@ -77,6 +80,28 @@ fn nothing_leaves_after_the_lease_but_the_connection_is_kept() {
     assert!(!requests.recv().unwrap().contains("/late"));
 }
 
+#[derive(Debug)]
+struct SlowResolver(Duration);
+
+impl Resolver for SlowResolver {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        config: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        thread::sleep(self.0);
+        DefaultResolver::default().resolve(uri, config, timeout)
+    }
+}
+
+#[test]
+fn a_name_that_takes_longer_than_a_lease_to_look_up_blocks_no_effect() {
+    let (lease, address) = (Duration::from_millis(350), service_answering(&[("200 OK", "")]).0.address);
+    let service = ServiceClient::with(system_roots, SlowResolver(2 * lease), SESSION, &address);
+    assert!((0..10).any(|_| service.call(Term(3), &effect("/"), Instant::now() + lease).is_ok()));
+}
+
 #[test]
 fn an_app_reaches_only_the_granted_service() {
     let (service, requests) = service_answering(&[("307 Moved\r\nLocation: /elsewhere", ""), ("200 OK", "")]);
@@ -130,7 +155,8 @@ fn over_https_only_a_trusted_service_is_called() {
     });
 
     let trusting = |der: &[u8]| {
-        ServiceClient::trusting(|| [Certificate::from_der(der).to_owned()].into(), SESSION, &address)
+        let roots = || [Certificate::from_der(der).to_owned()].into();
+        ServiceClient::with(roots, DefaultResolver::default(), SESSION, &address)
     };
     assert!(call(&trusting(theirs.cert.der()), &effect("/")).is_err());
     assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
