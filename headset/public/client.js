@@ -5,6 +5,7 @@ const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
+const MAX_UNACKNOWLEDGED = 65536;
 export class Session {
     url;
     token;
@@ -114,6 +115,7 @@ export class Session {
         switch (message.type) {
             case "opened":
                 this.window = message.window;
+                this.confirm();
                 this.pump();
                 return this.handlers.opened?.(message);
             case "moved":
@@ -167,14 +169,17 @@ export class Session {
             this.confirming = true;
             setTimeout(() => {
                 this.confirming = false;
-                if (this.window > 0)
-                    this.control({ type: "confirm", through: this.position.outputs });
+                this.confirm();
             }, CONFIRM_MS);
         }
         this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
     }
+    confirm() {
+        if (this.window > 0 && this.position.outputs > 0)
+            this.control({ type: "confirm", through: this.position.outputs });
+    }
     pump() {
-        while (this.position.served && this.sentBytes < this.window) {
+        while (this.position.served && this.sentBytes < this.window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if (!payload)
                 return;

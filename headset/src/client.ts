@@ -10,6 +10,8 @@ const MAX_PAYLOAD = 65536;
 /** What the window charges for an input beside its bytes. */
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
+/** A session can compare only this many inputs with their repeats on a new connection. */
+const MAX_UNACKNOWLEDGED = 65536;
 
 export interface Opened {
   session: string;
@@ -181,6 +183,8 @@ export class Session {
     switch (message.type) {
       case "opened":
         this.window = message.window;
+        // The last confirmation may have been lost with its connection.
+        this.confirm();
         this.pump();
         return this.handlers.opened?.(message);
       case "moved":
@@ -232,15 +236,19 @@ export class Session {
       this.confirming = true;
       setTimeout(() => {
         this.confirming = false;
-        if (this.window > 0) this.control({ type: "confirm", through: this.position.outputs });
+        this.confirm();
       }, CONFIRM_MS);
     }
     this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
   }
 
+  private confirm(): void {
+    if (this.window > 0 && this.position.outputs > 0) this.control({ type: "confirm", through: this.position.outputs });
+  }
+
   /** Before its first `moved` a client sends nothing, so that opening afresh again is always truthful. */
   private pump(): void {
-    while (this.position.served && this.sentBytes < this.window) {
+    while (this.position.served && this.sentBytes < this.window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if (!payload) return;
       const frame = new Uint8Array(8 + payload.length);

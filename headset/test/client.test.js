@@ -8,12 +8,14 @@ import { Session } from "../public/client.js";
 function served(t) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
   t.mock.method(performance, "now", () => Date.now());
-  const world = { socket: undefined, refusals: [], isServing: false };
+  const world = { socket: undefined, sent: [], refusals: [], isServing: false };
   globalThis.WebSocket = class {
     constructor() {
       world.socket = this;
     }
-    send() {}
+    send(message) {
+      world.sent.push(message);
+    }
     close() {}
   };
   const session = new Session("ws://terminal", "token", {
@@ -21,6 +23,7 @@ function served(t) {
     serving: () => (world.isServing = true),
   });
   t.after(() => session.close());
+  world.session = session;
   world.say = (message) => world.socket.onmessage?.({ data: JSON.stringify(message) });
   world.open = () => world.say({ type: "opened", window: 1 << 20 });
   world.serve = () => world.say({ type: "acknowledged", through: session.send(new Uint8Array(1)) });
@@ -65,4 +68,25 @@ test("a terminal that is soon back costs no refusal", (t) => {
   world.say({ type: "moved", host: 0, term: 1 });
   world.run(3000, world.serve);
   assert.deepEqual(world.refusals, []);
+});
+
+test("no more inputs await acknowledgement than the session could compare if they were repeated", (t) => {
+  const world = served(t);
+  world.say({ type: "opened", window: 8 << 20 });
+  world.sent.length = 0;
+  for (let count = 0; count < 70_000; count++) world.session.send(new Uint8Array(1));
+  assert.equal(world.sent.length, 65_536);
+  world.say({ type: "acknowledged", through: 10_000 });
+  assert.equal(world.sent.length, 70_000);
+});
+
+test("a confirmation that may have been lost with its connection is sent again", (t) => {
+  const world = served(t);
+  const output = new DataView(new ArrayBuffer(16));
+  output.setBigUint64(0, 7n);
+  world.socket.onmessage({ data: output.buffer });
+  world.socket.onclose();
+  world.run(300);
+  world.open();
+  assert.ok(world.sent.includes('{"type":"confirm","through":7}'));
 });

@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -70,7 +69,7 @@ struct Bridge<'a> {
     socket: &'a mut Socket,
     shared: &'a Shared,
     driver: Driver,
-    registration: Arc<Registration>,
+    registration: Registration<'a>,
     next_input: Seq,
     digest: Digest,
     warned: bool,
@@ -101,7 +100,12 @@ impl<'a> Bridge<'a> {
             }
             None => (Start::Fresh, Seq(0), Digest::default()),
         };
-        let settings = ClientSettings { buffer_bytes: WINDOW, confirm_on_delivery: false, ..<_>::default() };
+        let settings = ClientSettings {
+            buffer_bytes: WINDOW,
+            confirm_on_delivery: false,
+            displace_at_once: false,
+            ..<_>::default()
+        };
         let options = Options { start, settings, bind: shared.settings.bind };
         let driver = Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
             OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
@@ -139,10 +143,12 @@ impl<'a> Bridge<'a> {
     }
 
     fn step(&mut self) -> Result<(), End> {
-        if self.registration.is_displaced() {
-            return Err(Code::Displaced.because("another connection has opened with this token").into());
-        }
+        self.registration.check()?;
+        let rival = self.driver.rival();
         self.driver.receive();
+        if self.driver.rival() != rival {
+            self.ping()?;
+        }
         let more = self.read_headset()?;
         self.driver.flush();
         while let Some(event) = self.driver.next_event() {
@@ -168,6 +174,9 @@ impl<'a> Bridge<'a> {
         for _ in 0..MESSAGES_PER_STEP {
             let Some(message) = blocked(self.socket.read())? else { return Ok(false) };
             self.heard_at = Instant::now();
+            if matches!(&message, Message::Pong(answer) if *answer == self.ping_payload()) {
+                self.driver.displace();
+            }
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
                 Some(FromHeadset::Confirm { through }) => self.driver.confirm(through),
@@ -207,7 +216,10 @@ impl<'a> Bridge<'a> {
                 self.digest = self.digest.chain(&payload);
                 messages::output(number, self.digest, &payload)
             }
-            ClientEvent::Moved { term, host } => ToHeadset::Moved { term, host }.into(),
+            ClientEvent::Moved { term, host } => {
+                self.registration.mark_served();
+                ToHeadset::Moved { term, host }.into()
+            }
             ClientEvent::Failed(failed) => {
                 ToHeadset::Failed { input: failed.number, message: failed.why }.into()
             }
@@ -229,9 +241,19 @@ impl<'a> Bridge<'a> {
         if now >= self.alive_at {
             self.alive_at = now + ALIVE_INTERVAL;
             blocked(self.socket.write(ToHeadset::Alive.into()))?;
-            blocked(self.socket.write(Message::Ping(Bytes::new())))?;
+            self.ping()?;
         }
         Ok(())
+    }
+
+    fn ping(&mut self) -> Result<(), End> {
+        blocked(self.socket.write(Message::Ping(self.ping_payload()))).map(drop)
+    }
+
+    /// The token's holder may be this headset's next connection, if it has given this one up without a word. So
+    /// the holder is displaced only once the headset has answered a ping that names it.
+    fn ping_payload(&self) -> Bytes {
+        self.driver.rival().into_iter().flat_map(u32::to_be_bytes).collect()
     }
 }
 

@@ -71,6 +71,47 @@ fn one_token_at_two_terminals_never_has_one_headsets_input_acknowledged_to_the_o
     assert!(refusal["reason"] == "displaced" && refusal["saved_through"] == 1, "{refusal}");
 }
 
+/// The terminal and the hosts race to tell it.
+fn expect_displaced(connection: &mut Connection) {
+    let last = connection.last_message();
+    assert!(last["code"] == "displaced" || last["reason"] == "displaced", "{last}");
+}
+
+#[test]
+fn a_connection_is_displaced_at_its_own_terminal_only_by_one_that_the_session_serves() {
+    let cluster = with_probe();
+    let token = cluster.token(0);
+    let open = |resume| Connection::open(cluster.terminal_address, &token, resume);
+    let mut first = open(Value::Null);
+    first.input(1, b".");
+    assert_eq!(count(&mut first), 1);
+
+    assert_eq!(final_refusal(&mut open(Value::Null))["reason"], "out_of_step");
+    first.input(2, b".");
+    assert_eq!(count(&mut first), 2);
+
+    open(from_the_start()).expect("moved");
+    expect_displaced(&mut first);
+}
+
+/// A terminal that was stalled reads an `open` only after its headset has given up and gone elsewhere.
+#[test]
+fn a_connection_that_its_headset_has_left_displaces_nobody() {
+    let cluster = with_probe();
+    let (token, here) = (cluster.token(0), cluster.terminal_address);
+    let there = SocketAddr::new(here.ip(), here.port() + 1);
+    let _terminal = cluster.terminal_at(there);
+    let mut live = Connection::open(here, &token, Value::Null);
+    live.input(1, b".");
+    assert_eq!(count(&mut live), 1);
+
+    let mut left = Connection::open(there, &token, from_the_start());
+    let heard = left.overhear_until(|heard| heard.contains("moved") || heard.contains("saved_through"));
+    assert!(!heard.contains("moved"), "{heard}");
+    live.input(2, b".");
+    assert_eq!(count(&mut live), 2);
+}
+
 #[test]
 fn three_times_as_many_clients_as_can_be_connected_are_served_in_turn() {
     let cluster = with_probe();

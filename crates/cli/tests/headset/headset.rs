@@ -1,5 +1,6 @@
 //! A client written from `docs/terminal-protocol.md`, which checks all that it is told.
 
+use std::io::Read;
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,29 @@ impl Connection {
                 }
             }
         }
+    }
+
+    /// The last control message before the terminal hangs up.
+    pub fn last_message(&mut self) -> Value {
+        let (give_up, mut last) = (Instant::now() + TIMEOUT, Value::Null);
+        while let Ok(message) = self.0.read() {
+            assert!(Instant::now() < give_up, "the terminal never hung up");
+            if let Message::Text(text) = message {
+                last = serde_json::from_str(&text).unwrap();
+            }
+        }
+        last
+    }
+
+    /// All that the terminal has sent by the time `is_enough`. Its pings are not answered.
+    pub fn overhear_until(&mut self, is_enough: impl Fn(&str) -> bool) -> String {
+        let (mut heard, mut buffer) = (String::new(), [0; 1024]);
+        while !is_enough(&heard) {
+            let length = self.0.get_mut().read(&mut buffer).unwrap();
+            assert!(length > 0, "the terminal hung up after {heard}");
+            heard += &String::from_utf8_lossy(&buffer[..length]);
+        }
+        heard
     }
 }
 

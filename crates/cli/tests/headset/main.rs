@@ -61,7 +61,8 @@ fn the_terminal_says_why_it_turns_a_client_away() {
 
     let refusal = open(&token).expect("refused");
     assert_eq!((&refusal["reason"], &refusal["can_reopen"]), (&json!("out_of_step"), &json!(false)));
-    assert_eq!(first.expect("error")["code"], "displaced");
+    first.input(2, b"nor did the open that did not fit");
+    assert_eq!(first.expect("acknowledged")["through"], 2);
 
     let breaches: [fn(&mut Connection); 4] = [
         |connection| connection.input(2, b"skips a number"),

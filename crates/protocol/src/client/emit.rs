@@ -27,8 +27,7 @@ impl Client {
         self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
 
         // Silence is no outage if the source has halted, or is waiting for this client to confirm outputs.
-        let expects_no_service =
-            self.halted || (emit.congested && self.unconfirmed_weight > OWN_CONGESTION_BYTES);
+        let expects_no_service = self.halted || (emit.congested && self.may_hold_up_source(emit.confirmed));
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let next = self.inbound.through().next();
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
@@ -61,6 +60,12 @@ impl Client {
         if let Some(reason) = emit.halt.filter(|reason| has_all_outputs || **reason != Reason::Overloaded) {
             self.refuse(Refusal { reason: *reason, saved_through: self.acknowledged });
         }
+    }
+
+    /// How much the outputs weigh that came before this process began, it does not know.
+    fn may_hold_up_source(&self, forgotten: Seq) -> bool {
+        let unconfirmed = self.inbound.through().beyond(self.confirmed.max(forgotten));
+        self.unconfirmed_weight > OWN_CONGESTION_BYTES || unconfirmed > self.unconfirmed.len() as u64
     }
 
     fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {

@@ -141,6 +141,10 @@ impl Stage {
         process.inputs.push(payload);
     }
 
+    pub fn confirm(&mut self, pid: Pid, through: u64) {
+        self.processes[pid].client.confirm(Seq(through));
+    }
+
     /// Sends `count` inputs that begin with `word`, and differ from each other.
     pub fn send_many(&mut self, pid: Pid, word: &str, count: usize) {
         (0..count).for_each(|_| self.send(pid, format!("{word} {}", self.processes[pid].inputs.len() + 1)));
