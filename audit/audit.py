@@ -84,7 +84,7 @@ def local(options):
     if options.state_mib > LARGE_MIB:
         deployment.use_large_packets()
     # A file with other addresses could not be signed as the next version.
-    if "changes" not in options.amid:
+    if "changes" not in options.amid and options.plan != "disasters":
         deployment.let_operators_bypass(f"127.{net}.1.", f"127.{net}.0.")
     firsts = range(0, len(parties), options.hosts)
     windows = [(first + host, *window) for first in firsts for host, *window in deployment.windows()]

@@ -229,6 +229,7 @@ class Disasters(MachineFaults):
     def spoil(self, host, disk):
         self.log(f"the disk of {host} is {disk}")
         super().spoil(host, disk)
+        self.disk(host).mkdir(exist_ok=True)
 
     def reboot(self, host, disk):
         self.stop(host)
@@ -255,7 +256,7 @@ class Disasters(MachineFaults):
         self.mend_links()
         self.wake(*self.frozen)
         self.start(*self.down)
-        for host in self.drained:
+        for host in list(self.drained):
             self.scene.wait(lambda: self.scene.run("host", "drain", host, "--undo")[0] == 0 or time.sleep(0.3), 5)
         self.drained.clear()
         self.scene.service.is_down = False

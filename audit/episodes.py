@@ -5,12 +5,14 @@ Whatever that is, the session must have one history, and never carry on without 
 
 import re
 import shutil
+import signal
 import threading
 import time
 from pathlib import Path
 
 import disks
-from history import EFFECT, LONG
+from deployment import Program
+from history import EFFECT, LONG, PAD
 
 SERVES = "it serves every client again, with no operator"
 KEPT = "it may refuse, but then a save has every acknowledged input"
@@ -401,6 +403,135 @@ def only_newcomers(world):
     return SERVES
 
 
+def interrupted_close(world):
+    """A session is closed while its hosts or a terminal fail. A client that is told so must have seen the last turn."""
+    scene, session, crew = world.scene, world.session, world.await_whole()
+    terminal = world.draw.choice(world.ground.terminals).process
+    fault = world.draw.choice([
+        lambda: world.stop(*some(world, crew)),
+        lambda: world.pause(*some(world, crew)),
+        lambda: world.part(crew, "terminals"),
+        lambda: terminal.send_signal(signal.SIGSTOP),
+    ])
+    for actor in world.clients:
+        scene.send(actor, PAD, actor.client)
+    timer = threading.Timer(world.draw.uniform(0, 0.1), fault)
+    timer.start()
+    scene.close(session)
+    timer.join()
+    world.lasting(0, 1)
+    terminal.send_signal(signal.SIGCONT)
+    world.heal()
+    scene.wait(lambda: scene.close(session) or time.sleep(0.5))
+    scene.wait(lambda: all(actor.ending for actor in world.clients), 10)
+    turns = [(actor.ending, actor.report and actor.report.turn) for actor in world.clients]
+    last = max(turn for _, turn in turns)
+    scene.expect("honest refusal", all(turn == last for ending, turn in turns if ending == "closed"), f"clients ended at {turns}")
+    world.discard()
+
+
+def new_key(world):
+    """The cluster's key is replaced. A host misses some of that, or forgets it, and a thief with the old key then tries every host."""
+    scene, deployment, victim = world.scene, world.ground.deployment, world.draw.choice(world.await_whole())
+    key, new, stale = (deployment.directory / name for name in ("cluster.key", "new.key", "stale.toml"))
+    shutil.copy(deployment.cluster, stale)
+    stolen = deployment.token(world.session, 99, "--site", "farm")
+    world.back_up(victim)
+
+    def add():
+        scene.wait(lambda: scene.run("cluster", "authority", "add", new, "--key", key)[0] == 0 or time.sleep(0.5))
+        deployment.install()
+        for terminal in world.ground.terminals:
+            terminal.reload()
+
+    def renew():
+        deployment.run("keys", "renew", *deployment.directory.glob("*.credential"), "--key", new)
+        for host in set(world.everyone) - world.down:
+            world.hosts[host].reload()
+        with scene.lock:
+            for actor in world.clients:
+                actor.renew(deployment.token(world.session, actor.client, "--site", "farm", "--key", new))
+
+    def retire():
+        scene.wait(lambda: scene.run("cluster", "authority", "retire", "--force", "--key", new)[0] == 0 or time.sleep(0.5))
+        new.rename(key)
+
+    missed = world.draw.choice([add, renew, retire, None])
+    for step in (add, renew, retire):
+        if step == missed:
+            world.stop(victim)
+        step()
+        time.sleep(1.5)
+    world.reboot(victim, world.draw.choice(["kept", "rolled back", "emptied"]))
+    listen = (world.ground.options.listen[0], world.ground.options.listen[1] + 2)
+    command = [deployment.statite, "terminal", "--cluster", stale, "--listen", "%s:%d" % listen, "--bind", world.ground.spare_bind]
+    has_moved = scene.wait(lambda: scene.run("session", "move", world.session, "--to", victim, "--wait", "3s")[0] == 0 or time.sleep(1), 20)
+    scene.expect("reopens", has_moved or world.show().get("source") == victim, f"host {victim} cannot take the session after the change of key")
+    terminal = Program(command, scene.out / "terminal-stale.log")
+    thief = scene.join(world.session, 99, "thief", terminal=listen, token=stolen)
+    scene.send(thief)
+    scene.settle(thief, seconds=4)
+    scene.expect("only an operator discards", not thief.served, "a token of the retired key was served")
+    scene.leave(thief)
+    terminal.kill()
+    return SERVES
+
+
+def at_random(world, unreliable, may_leave):
+    """Anything may happen to any host, at any time, but only these can lose what is on their disks."""
+    draw, everyone = world.draw, world.everyone
+
+    def host():
+        return draw.choice(draw.choice([everyone, crew, crew]))
+
+    def spoil(host):
+        world.stop(host)
+        if (disk := draw.choice(["emptied", "rolled back", "rolled back", "rotten"])) == "rotten":
+            world.log(f"damage to {(place := draw.choice(disks.ROT_PLACES))} on {host}")
+            disks.rot(world.disk(host), place, draw)
+        else:
+            world.spoil(host, disk)
+        draw.random() < 0.7 and world.start(host)
+
+    steps = [
+        lambda: world.stop(host()),
+        lambda: world.stop(*some(world, crew)),
+        lambda: world.start(*some(world, everyone)),
+        lambda: world.start(*everyone),
+        lambda: world.pause(*{host()} - world.down),
+        lambda: world.wake(*world.frozen),
+        lambda: world.part([host()], some(world, everyone)),
+        lambda: world.part([host()], everyone, only_bulk=True),
+        world.mend_links,
+        lambda: world.back_up(*set(unreliable) - world.down - world.frozen),
+        lambda: spoil(draw.choice(unreliable)),
+        lambda: spoil(draw.choice(unreliable)),
+        lambda: threading.Thread(target=world.ask_to_drain, args=(host(), "0s")).start(),
+        lambda: world.fill_log(30) if world.clients[0].is_present and len(world.clients[0].inputs) < 100 else None,
+    ]
+    steps += [lambda: world.leave(*some(world, world.clients)), lambda: world.come_back(*some(world, world.clients))] * may_leave
+    crew = world.await_whole()
+    world.back_up(*unreliable)
+    with world.meddling():
+        for _ in range(40):
+            draw.choice(steps)()
+            world.lasting(0, 0.05, 0.3, 0.6, 1.5)
+            crew = [*{*crew[-2:], *(actor.source for actor in world.clients)} - {None}] if draw.random() < 0.2 else crew
+
+
+def one_bad_host(world):
+    """Kills, freezes, partitions, drains and absent clients at random, while one host's disk goes bad again and again."""
+    at_random(world, [world.draw.choice(world.await_whole())], may_leave=True)
+    return SERVES
+
+
+def many_bad_hosts(world):
+    """The same with any disk, and with clients that stay."""
+    world.allow_loss()
+    at_random(world, world.everyone, may_leave=False)
+    return HONEST
+
+
 def unseen_rollback(world):
     """Every disk is put back, and the only client that returns has been away since before then. By name only."""
     early, *late = world.clients[::-1]
@@ -420,4 +551,5 @@ def unseen_rollback(world):
 
 
 NAMES = """former_crew former_crew hidden_crew closed_crew absent_clients two_recoveries rotten_log rotten_log rotten_garbage unmounted long_turn
-second_disk thin_repair old_disks drain_in_recovery deposed_save documented_restore careless_operator jumping_clocks starved_recovery only_newcomers""".split()
+second_disk thin_repair old_disks drain_in_recovery deposed_save documented_restore careless_operator jumping_clocks starved_recovery only_newcomers
+interrupted_close new_key one_bad_host one_bad_host many_bad_hosts""".split()

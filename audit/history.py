@@ -189,6 +189,7 @@ class Story:
             "displaced": is_shared,
             "out_of_step": is_shared,
             "barred": is_shared,
+            "bad_token": actor.role == "thief",
             # After a recovery, a client that claims more than the log holds cannot be told from one that is right.
             "lost": actor.role == "liar" or session.will_lose,
         }
