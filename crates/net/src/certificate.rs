@@ -13,13 +13,20 @@ use crate::serde_text::serde_as_text;
 /// The year 3000. A certificate that lasts beyond it never expires.
 const NEVER: Duration = Duration::from_secs(32_503_680_000);
 
+/// After the holder's identity, a certificate's DNS names are fingerprints that end in these.
+pub(crate) const FIRST_KEY_SUFFIX: &str = ".first-key.statite";
+pub(crate) const ISSUER_SUFFIX: &str = ".issuer.statite";
+
 /// A certificate that has been read. Whether anybody trusts it is for a [`Trust`](crate::Trust) to say.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Certificate {
     pub(crate) der: CertificateDer<'static>,
     pub identity: Identity,
-    /// The fingerprint of the holder's key, which a renewal does not change.
+    /// The fingerprint of the holder's first key. A renewal has a new key and names the first, so whatever
+    /// revokes a credential revokes its renewals.
     pub fingerprint: Fingerprint,
+    /// The authority that it claims to be from. Certificates of earlier builds name none.
+    pub issuer: Option<Fingerprint>,
     pub expires: Option<SystemTime>,
 }
 
@@ -31,7 +38,9 @@ impl Certificate {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let der = CertificateDer::from(bytes.to_vec());
         let parsed = webpki::EndEntityCert::try_from(&der).ok()?;
-        let fingerprint = Fingerprint::of(&parsed.subject_public_key_info());
+        let named = |suffix| parsed.valid_dns_names().find_map(|it| it.strip_suffix(suffix)?.parse().ok());
+        let own_key = Fingerprint::of(&parsed.subject_public_key_info());
+        let (fingerprint, issuer) = (named(FIRST_KEY_SUFFIX).unwrap_or(own_key), named(ISSUER_SUFFIX));
         // `webpki` exposes the expiry time only in the error for an expired certificate, so verify at a time
         // far in the future.
         let (never, usage) = (UnixTime::since_unix_epoch(NEVER), webpki::KeyUsage::client_auth());
@@ -41,7 +50,7 @@ impl Certificate {
             }
             _ => None,
         };
-        Some(Self { identity: Identity::of(&der)?, fingerprint, expires, der })
+        Some(Self { identity: Identity::of(&der)?, fingerprint, issuer, expires, der })
     }
 
     pub fn bytes(&self) -> &[u8] {

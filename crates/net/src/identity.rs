@@ -1,4 +1,4 @@
-//! Who a certificate says its holder is. The identity is the certificate's one DNS name.
+//! Who a certificate says its holder is. The identity is the certificate's first DNS name.
 
 use std::fmt;
 

@@ -17,7 +17,7 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use statite_sky::{CellId, ProcessId, SiteName};
 
-use crate::certificate::{self, Certificate, Fingerprint};
+use crate::certificate::{self, Certificate, FIRST_KEY_SUFFIX, Fingerprint, ISSUER_SUFFIX};
 use crate::identity::{Grant, Identity};
 use crate::serde_text::serde_as_text;
 
@@ -48,6 +48,7 @@ pub struct Authority(pub(crate) CertificateDer<'static>);
 pub struct Credential {
     pub(crate) seed: Seed,
     pub(crate) certificate: Certificate,
+    issuer: Option<Authority>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -99,12 +100,13 @@ impl ClusterKey {
     }
 
     pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
-        self.certify(Seed(rand::random()), identity, expires)
+        self.certify(identity, None, expires)
     }
 
-    /// The same key with a new certificate, so whatever revokes the old credential revokes this one too.
+    /// Whatever revokes the old credential revokes this one too. It has a new key, because a host shows its
+    /// certificate to any caller, and with the same key that would renew every copy of the old credential.
     pub fn renew(&self, old: &Credential, expires: Option<SystemTime>) -> Credential {
-        self.certify(old.seed.clone(), old.identity(), expires)
+        self.certify(old.identity(), Some(old.certificate.fingerprint), expires)
     }
 
     /// [`Authority::has_signed`] checks it.
@@ -112,8 +114,16 @@ impl ClusterKey {
         self.0.sign(&document_digest(document))
     }
 
-    fn certify(&self, seed: Seed, identity: Identity, expires: Option<SystemTime>) -> Credential {
-        let mut params = CertificateParams::new([identity.dns_name()]).expect("identities are ASCII");
+    fn certify(
+        &self,
+        identity: Identity,
+        first_key: Option<Fingerprint>,
+        expires: Option<SystemTime>,
+    ) -> Credential {
+        let (seed, authority) = (Seed(rand::random()), self.authority());
+        let mut names = vec![identity.dns_name(), format!("{}{ISSUER_SUFFIX}", authority.fingerprint())];
+        names.extend(first_key.map(|key| format!("{key}{FIRST_KEY_SUFFIX}")));
+        let mut params = CertificateParams::new(names).expect("the names are ASCII");
         params.distinguished_name = common_name("peer");
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         if let Identity::Host(_) = identity {
@@ -122,7 +132,8 @@ impl ClusterKey {
         params.not_after = expires.map_or(params.not_after, |end| params.not_after.min(end.into()));
         let issuer = Issuer::new(authority_params(), self.0.key_pair());
         let certificate = params.signed_by(&seed.key_pair(), &issuer).expect("the parameters are valid");
-        Credential { seed, certificate: Certificate::parse(certificate.der()).expect("it was made just now") }
+        let certificate = Certificate::parse(certificate.der()).expect("it was made just now");
+        Credential { seed, certificate, issuer: Some(authority) }
     }
 }
 
@@ -146,6 +157,12 @@ fn common_name(name: &str) -> DistinguishedName {
 }
 
 impl Authority {
+    fn parse(bytes: Vec<u8>) -> Option<Self> {
+        let certificate = CertificateDer::from(bytes);
+        webpki::anchor_from_trusted_cert(&certificate).ok()?;
+        Some(Self(certificate))
+    }
+
     pub fn has_signed(&self, document: &[u8], signature: &[u8]) -> bool {
         certificate::has_signed(&self.0, &document_digest(document), signature)
     }
@@ -165,12 +182,27 @@ impl Credential {
         &self.certificate
     }
 
+    /// The authority that issued it, unless an earlier build wrote it. Through this a host knows the cluster's
+    /// key even when its cluster file is out of date.
+    pub fn issuer(&self) -> Option<&Authority> {
+        self.issuer.as_ref()
+    }
+
     /// What it opens, if it is a client's token.
     pub fn grant(&self) -> Option<Grant> {
         match self.identity() {
             Identity::Client(grant) => Some(grant),
             _ => None,
         }
+    }
+}
+
+/// The first certificate, and what follows it. DER gives a length above 127 as a count of bytes and those bytes.
+fn split_certificate(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    match *bytes {
+        [_, 0x81, length, ..] => bytes.split_at_checked(3 + usize::from(length)),
+        [_, 0x82, high, low, ..] => bytes.split_at_checked(4 + usize::from(u16::from_be_bytes([high, low]))),
+        _ => None,
     }
 }
 
@@ -196,11 +228,7 @@ impl FromStr for Authority {
     type Err = CredentialError;
 
     fn from_str(text: &str) -> Result<Self, CredentialError> {
-        decode(text, AUTHORITY_PREFIX, "a cluster's certificate", |bytes| {
-            let certificate = CertificateDer::from(bytes);
-            webpki::anchor_from_trusted_cert(&certificate).ok()?;
-            Some(Self(certificate))
-        })
+        decode(text, AUTHORITY_PREFIX, "a cluster's certificate", Self::parse)
     }
 }
 
@@ -209,8 +237,14 @@ impl FromStr for Credential {
 
     fn from_str(text: &str) -> Result<Self, CredentialError> {
         decode(text, CREDENTIAL_PREFIX, "a token or credential", |bytes| {
-            let (seed, certificate) = bytes.split_first_chunk()?;
-            Some(Self { seed: Seed(*seed), certificate: Certificate::parse(certificate)? })
+            let (seed, certificates) = bytes.split_first_chunk()?;
+            let (issuer, own) = match split_certificate(certificates)? {
+                (only, []) => (None, only),
+                (issuer, own) => (Some(Authority::parse(issuer.to_vec())?), own),
+            };
+            let certificate = Certificate::parse(own)?;
+            let is_whole = issuer.as_ref().is_none_or(|it| certificate.issuer == Some(it.fingerprint()));
+            is_whole.then_some(Self { seed: Seed(*seed), certificate, issuer })
         })
     }
 }
@@ -229,11 +263,9 @@ impl fmt::Display for Authority {
 
 impl fmt::Display for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{CREDENTIAL_PREFIX}{}",
-            BASE64.encode([&self.seed.0[..], self.certificate.bytes()].concat())
-        )
+        let issuer = self.issuer.as_ref().map_or(&[][..], |it| &it.0);
+        let bytes = [&self.seed.0, issuer, self.certificate.bytes()].concat();
+        write!(f, "{CREDENTIAL_PREFIX}{}", BASE64.encode(bytes))
     }
 }
 
@@ -274,13 +306,31 @@ mod tests {
     }
 
     #[test]
-    fn a_renewal_has_the_same_key_and_its_own_end() {
+    fn a_renewal_has_the_same_fingerprint_and_its_own_end() {
         let (key, end) =
             (ClusterKey::generate(), SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1 << 31));
         let old = key.operator();
         let new: Credential = key.renew(&old, Some(end)).to_string().parse().unwrap();
         assert_eq!((old.certificate.expires, new.certificate.expires), (None, Some(end)));
         assert_eq!(old.certificate.fingerprint, new.certificate.fingerprint);
+    }
+
+    #[test]
+    fn an_old_copy_of_a_credential_cannot_use_the_certificate_of_its_renewal() {
+        let (old_key, new_key) = (ClusterKey::generate(), ClusterKey::generate());
+        let old = old_key.host(HostId(2));
+        for key in [old_key, new_key] {
+            let (trust, new) = (crate::Trust::from(key.authority()), key.renew(&old, None));
+            assert_eq!(key.renew(&new, None).certificate.fingerprint, old.certificate.fingerprint);
+            assert!(trust.check(&new).is_ok());
+            assert!(trust.check(&Credential { seed: old.seed.clone(), ..new }).is_err());
+        }
+    }
+
+    #[test]
+    fn a_credential_without_its_issuer_can_still_be_read() {
+        let earlier = Credential { issuer: None, ..ClusterKey::generate().operator() };
+        assert_eq!(earlier.to_string().parse::<Credential>().unwrap(), earlier);
     }
 
     #[test]

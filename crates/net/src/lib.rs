@@ -43,6 +43,7 @@ mod shared;
 mod socket;
 mod tls;
 mod trust;
+mod verifier;
 mod version;
 mod waker;
 

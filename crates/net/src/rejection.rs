@@ -8,8 +8,11 @@ use crate::version::Versions;
 /// The codes with which a connection is closed. The reason that goes with them is text.
 const BAD_CREDENTIAL: VarInt = VarInt::from_u32(1);
 const NO_COMMON_VERSION: VarInt = VarInt::from_u32(2);
+const REVOKED_CREDENTIAL: VarInt = VarInt::from_u32(3);
 /// RFC 9001, section 4.8: these codes carry TLS alerts.
 const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
+const CERTIFICATE_REVOKED: u64 = 0x100 + 44;
+const UNKNOWN_CA: u64 = 0x100 + 48;
 const NO_APPLICATION_PROTOCOL: u64 = 0x100 + 120;
 
 /// It reads as the end of a sentence that begins with a host's name.
@@ -17,8 +20,12 @@ const NO_APPLICATION_PROTOCOL: u64 = 0x100 + 120;
 pub enum Rejection {
     #[error("and this credential belong to different clusters or cells ({0})")]
     Handshake(String),
+    /// By that host's clock or its version of the configuration. Another host may accept it.
     #[error("refuses this credential, which {0}")]
     OwnCredential(String),
+    /// The credential has been revoked or its authority retired, which no later version takes back.
+    #[error("refuses this credential, which {0}")]
+    OwnCredentialRevoked(String),
     #[error("has a credential that {0}")]
     PeerCredential(Invalid),
     #[error("speaks protocol version {theirs}, and this build speaks {ours}; upgrade the older of the two")]
@@ -26,15 +33,17 @@ pub enum Rejection {
 }
 
 impl Rejection {
-    /// The rejection that ended a connection, if one did.
-    pub(crate) fn from_error(error: &ConnectionError, ours: Versions) -> Option<Self> {
-        let code = match error {
-            ConnectionError::TransportError(error) => error.code,
-            ConnectionError::ConnectionClosed(close) => close.error_code,
+    /// The rejection that ended a connection, if one did. Anybody on the path can end a handshake, so only a peer
+    /// that `is_known` is believed about our credential.
+    pub(crate) fn from_error(error: &ConnectionError, ours: Versions, is_known: bool) -> Option<Self> {
+        let (code, is_ours) = match error {
+            ConnectionError::TransportError(error) => (error.code, true),
+            ConnectionError::ConnectionClosed(close) => (close.error_code, false),
             ConnectionError::ApplicationClosed(close) => {
                 let text = String::from_utf8_lossy(&close.reason).replace(char::is_control, " ");
                 return match close.error_code {
                     BAD_CREDENTIAL => Some(Self::OwnCredential(text)),
+                    REVOKED_CREDENTIAL => Some(Self::OwnCredentialRevoked(text)),
                     NO_COMMON_VERSION => Some(Self::Version { theirs: text, ours }),
                     _ => None,
                 };
@@ -44,6 +53,9 @@ impl Rejection {
         match u64::from(code) {
             // Only version 1 fails the handshake over ALPN. Later versions complete it, and then close the connection.
             NO_APPLICATION_PROTOCOL => Some(Self::Version { theirs: "1".into(), ours }),
+            UNKNOWN_CA if is_ours => Some(Self::PeerCredential(Invalid::UnknownAuthority)),
+            CERTIFICATE_REVOKED if is_ours => Some(Self::PeerCredential(Invalid::Retired)),
+            CERTIFICATE_REVOKED if is_known => Some(Self::OwnCredentialRevoked(Invalid::Retired.to_string())),
             code => TLS_ALERTS.contains(&code).then(|| Self::Handshake(error.to_string())),
         }
     }
@@ -51,9 +63,12 @@ impl Rejection {
     /// What the other end is told, if this end made the decision.
     pub(crate) fn close_frame(&self) -> Option<(VarInt, String)> {
         match self {
+            Self::PeerCredential(invalid @ (Invalid::Revoked | Invalid::Retired)) => {
+                Some((REVOKED_CREDENTIAL, invalid.to_string()))
+            }
             Self::PeerCredential(invalid) => Some((BAD_CREDENTIAL, invalid.to_string())),
             Self::Version { ours, .. } => Some((NO_COMMON_VERSION, ours.to_string())),
-            Self::Handshake(_) | Self::OwnCredential(_) => None,
+            Self::Handshake(_) | Self::OwnCredential(_) | Self::OwnCredentialRevoked(_) => None,
         }
     }
 }

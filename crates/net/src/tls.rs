@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn_proto::Connection;
 use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn_proto::{Connection, Side};
 use rustls::RootCertStore;
-use rustls::client::Resumption;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -16,6 +16,8 @@ use rustls::time_provider::TimeProvider;
 
 use crate::certificate::Certificate;
 use crate::keys::{Authority, Credential};
+use crate::trust::Trust;
+use crate::verifier::Verifier;
 use crate::version::{self, Versions};
 
 pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
@@ -35,13 +37,15 @@ impl TimeProvider for FixedTime {
 
 pub(crate) fn dialling(
     own: &Credential,
-    authorities: &[Authority],
+    trust: &Arc<Trust>,
     versions: Versions,
 ) -> Result<Arc<QuicClientConfig>, Error> {
-    let Credential { seed, certificate } = own;
+    let (Credential { seed, certificate, .. }, roots) = (own, roots(&trust.authorities)?);
+    let standard = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots(authorities)?)
+        .dangerous()
+        .with_custom_certificate_verifier(Verifier::new(standard, trust))
         .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn();
     config.resumption = Resumption::disabled();
@@ -50,13 +54,14 @@ pub(crate) fn dialling(
 
 pub(crate) fn accepting(
     own: &Credential,
-    authorities: &[Authority],
+    trust: &Arc<Trust>,
     versions: Versions,
 ) -> Result<Arc<QuicServerConfig>, Error> {
-    let (Credential { seed, certificate }, roots) = (own, roots(authorities)?);
+    let (Credential { seed, certificate, .. }, roots) = (own, roots(&trust.authorities)?);
+    let standard = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)
+        .with_client_cert_verifier(Verifier::new(standard, trust))
         .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn();
     config.send_tls13_tickets = 0;
@@ -87,9 +92,13 @@ pub(crate) fn agreed_version(connection: &Connection) -> Option<u16> {
 }
 
 /// What a renewed credential signs, to show that its holder is at one end of this very connection (as in RFC 9261).
-pub(crate) fn renewal_challenge(connection: &Connection) -> Option<[u8; 32]> {
-    let mut secret = [0; 32];
-    connection.crypto_session().export_keying_material(&mut secret, b"EXPORTER-statite-renewal", b"").ok()?;
+/// Each end has its own, or a copy of a host's old credential could send that host's renewal back as its own.
+pub(crate) fn renewal_challenge(connection: &Connection, holder: Side) -> Option<[u8; 32]> {
+    let (mut secret, context) = ([0; 32], [u8::from(holder.is_server())]);
+    connection
+        .crypto_session()
+        .export_keying_material(&mut secret, b"EXPORTER-statite-renewal", &context)
+        .ok()?;
     Some(secret)
 }
 

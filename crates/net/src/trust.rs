@@ -17,6 +17,8 @@ pub struct Trust {
     /// Every credential of these hosts is refused, in every cell.
     pub revoked_hosts: BTreeSet<HostId>,
     pub revoked_keys: BTreeSet<Fingerprint>,
+    /// These grant nothing. They tell a credential that is dead for good from one of a key that is not known yet.
+    pub retired: BTreeSet<Fingerprint>,
 }
 
 /// Why a credential is refused. It reads as the end of a sentence about that credential.
@@ -24,6 +26,8 @@ pub struct Trust {
 pub enum Invalid {
     #[error("was not issued by an authority that this cluster trusts")]
     UnknownAuthority,
+    #[error("was not issued by an authority that this cluster trusts, but by one that it has retired")]
+    Retired,
     #[error("has been revoked")]
     Revoked,
     #[error("expired at {}", humantime::format_rfc3339_seconds(*.0))]
@@ -32,17 +36,28 @@ pub enum Invalid {
 
 impl From<Authority> for Trust {
     fn from(authority: Authority) -> Self {
-        Self { authorities: vec![authority], revoked_hosts: BTreeSet::new(), revoked_keys: BTreeSet::new() }
+        let (revoked_hosts, revoked_keys, retired) = <_>::default();
+        Self { authorities: vec![authority], revoked_hosts, revoked_keys, retired }
     }
 }
 
 impl Trust {
     /// Whether a host would accept `credential`, apart from its expiry, which no one clock can judge.
     pub fn check(&self, credential: &Credential) -> Result<(), Invalid> {
-        if !tls::key_matches(credential) || !self.has_issued(credential.certificate()) {
+        if !tls::key_matches(credential) {
             return Err(Invalid::UnknownAuthority);
         }
+        self.check_issuer(credential.certificate())?;
         if self.has_revoked(credential.certificate()) { Err(Invalid::Revoked) } else { Ok(()) }
+    }
+
+    pub fn check_issuer(&self, certificate: &Certificate) -> Result<(), Invalid> {
+        if self.has_issued(certificate) {
+            return Ok(());
+        }
+        // A certificate that names no issuer is older than any that does.
+        let is_retired = certificate.issuer.map_or(!self.retired.is_empty(), |it| self.retired.contains(&it));
+        Err(if is_retired { Invalid::Retired } else { Invalid::UnknownAuthority })
     }
 
     pub fn has_issued(&self, certificate: &Certificate) -> bool {

@@ -144,3 +144,23 @@ fn peers_speak_their_newest_common_version_or_say_which_they_have() {
     let error = call(&mut caller(versions(6, 6)), &mut host).unwrap_err();
     assert!(error.contains("speaks protocol version 3 to 5, and this build speaks 6"), "{error}");
 }
+
+#[test]
+fn only_a_revocation_or_a_retired_key_is_reported_as_permanent() {
+    let (world, new, unknown) = (World::new(), ClusterKey::generate(), ClusterKey::generate());
+    let (revoked, retired) = (new.operator(), [world.key.authority().fingerprint()].into());
+    let trust =
+        Trust { revoked_keys: [revoked.certificate().fingerprint].into(), retired, ..new.authority().into() };
+    let mut host =
+        Party::new(Config { credential: new.host(B), trust: trust.clone().into(), ..world.host(B) });
+    let expired = new.issue(Identity::Operator, Some(SystemTime::now() - DAY));
+    for (own, is_permanent) in
+        [(revoked, true), (world.key.operator(), true), (unknown.operator(), false), (expired, false)]
+    {
+        let mut caller = Party::new(Config { trust: trust.clone().into(), ..world.caller(own) });
+        assert!(call(&mut caller, &mut host).is_err());
+        let says_so =
+            |it: &Event| matches!(it, Event::Rejected { reason: Rejection::OwnCredentialRevoked(_), .. });
+        assert_eq!(caller.events.iter().any(says_so), is_permanent, "{:?}", caller.events);
+    }
+}

@@ -37,7 +37,8 @@ impl Endpoint {
     }
 
     pub(super) fn present_renewal(&mut self, handle: ConnectionHandle) {
-        let Some(challenge) = tls::renewal_challenge(&self.links.get(handle).quic) else { return };
+        let quic = &self.links.get(handle).quic;
+        let Some(challenge) = tls::renewal_challenge(quic, quic.side()) else { return };
         let own = &self.config.credential;
         let (certificate, signature) = (own.certificate.bytes().to_vec(), own.seed.sign(&challenge));
         self.send_control(handle, &Control::Renew { certificate, signature });
@@ -111,7 +112,8 @@ impl Endpoint {
         let is_proved = |new: &Certificate| {
             new.identity == peer_info.certificate.identity
                 && trust.has_issued(new)
-                && tls::renewal_challenge(&link.quic).is_some_and(|it| new.has_signed(&it, signature))
+                && tls::renewal_challenge(&link.quic, !link.quic.side())
+                    .is_some_and(|it| new.has_signed(&it, signature))
         };
         if let Some(new) = Certificate::parse(certificate).filter(is_proved) {
             peer_info.certificate = new;

@@ -246,6 +246,12 @@ impl Endpoint {
         self.current(peer.into()).is_some()
     }
 
+    /// Whether this end dialled one of its connections to a peer, which is then known to be at the book's address.
+    pub fn has_dialled(&self, peer: Peer) -> bool {
+        let mut open = self.routes.get(&peer).into_iter().flat_map(|route| &route.open);
+        open.any(|&handle| self.links.get(handle).quic.side().is_client())
+    }
+
     /// Whether the lanes to this peer are empty and no packet is in flight. That does not prove delivery: QUIC may
     /// still hold bytes that it has yet to send, or to send again.
     pub fn is_settled(&self, peer: impl Into<Peer>) -> bool {

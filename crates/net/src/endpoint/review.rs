@@ -39,8 +39,8 @@ impl Endpoint {
             };
         };
         // TLS used the authorities that were trusted when the handshake began, and one may have been removed since.
-        if link.since <= self.authority_removed_at && !self.config.trust.has_issued(&certificate) {
-            return Err(invalid(Invalid::UnknownAuthority));
+        if link.since <= self.authority_removed_at {
+            self.config.trust.check_issuer(&certificate).map_err(invalid)?;
         }
         link.peer_info =
             Some(PeerInfo { certificate, version, has_told_time: false, renewal_checked_at: None });
@@ -119,7 +119,7 @@ impl Endpoint {
             .filter(|it| it.identity() == new.credential.identity())
             .unwrap_or(new.credential);
         let is_renewed = new.credential != self.config.credential;
-        if (is_renewed || new.trust.authorities != self.config.trust.authorities)
+        if (is_renewed || new.trust != self.config.trust)
             && let Err(error) = self.configure_tls(&new)
         {
             return tracing::error!(%error, "cannot use the new credential or authorities, so the old ones stay");
@@ -136,7 +136,7 @@ impl Endpoint {
             let trust = Arc::clone(&self.config.trust);
             self.end_links_if(now, |endpoint, handle| {
                 let peer_info = endpoint.links.get(handle).peer_info.as_ref()?;
-                (!trust.has_issued(&peer_info.certificate)).then(|| invalid(Invalid::UnknownAuthority))
+                trust.check_issuer(&peer_info.certificate).err().map(invalid)
             });
         }
     }

@@ -1,0 +1,92 @@
+//! TLS's check of a peer's certificate. It accepts just what the standard check does.
+//!
+//! It adds a reason to one kind of failure: a certificate of a retired authority gets the alert for a revoked one. So
+//! its holder can tell that it will never be accepted from meeting a host that has yet to hear of a new key.
+
+use std::sync::Arc;
+
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+
+use crate::certificate::Certificate;
+use crate::trust::{Invalid, Trust};
+
+#[derive(Debug)]
+pub(crate) struct Verifier<V: ?Sized> {
+    standard: Arc<V>,
+    trust: Arc<Trust>,
+}
+
+impl<V: ?Sized> Verifier<V> {
+    pub fn new(standard: Arc<V>, trust: &Arc<Trust>) -> Arc<Self> {
+        Arc::new(Self { standard, trust: trust.clone() })
+    }
+
+    fn explain(&self, error: Error, certificate: &CertificateDer<'_>) -> Error {
+        match Certificate::parse(certificate).map(|it| self.trust.check_issuer(&it)) {
+            Some(Err(Invalid::Retired)) => CertificateError::Revoked.into(),
+            // Every authority has the same name, so the standard check reports only a bad signature.
+            Some(Err(_)) => CertificateError::UnknownIssuer.into(),
+            _ => error,
+        }
+    }
+}
+
+/// The methods that the two traits have in common.
+macro_rules! standard_signatures {
+    () => {
+        standard_signatures!(verify_tls12_signature);
+        standard_signatures!(verify_tls13_signature);
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.standard.supported_verify_schemes()
+        }
+    };
+    ($method:ident) => {
+        fn $method(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.standard.$method(message, certificate, signature)
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier<WebPkiServerVerifier> {
+    standard_signatures!();
+
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.standard
+            .verify_server_cert(own, chain, name, ocsp, now)
+            .map_err(|error| self.explain(error, own))
+    }
+}
+
+impl ClientCertVerifier for Verifier<dyn ClientCertVerifier> {
+    standard_signatures!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.standard.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.standard.verify_client_cert(own, chain, now).map_err(|error| self.explain(error, own))
+    }
+}
