@@ -73,12 +73,20 @@ impl Cluster {
     /// Merges an offer into the newest version, and returns whether that changed. It may have to build a sky,
     /// which is slow, so do not call it on a thread that serves clients.
     pub fn learn(&self, offer: &[Signed]) -> Result<bool, Unusable> {
+        self.update(|newest| newest.merge(offer))
+    }
+
+    /// As [`learn`](Self::learn), for any change to the newest version.
+    pub fn update(
+        &self,
+        change: impl FnOnce(&Configuration) -> Result<Configuration, Unusable>,
+    ) -> Result<bool, Unusable> {
         let _one_at_a_time = self.shared.learning.lock();
         let before = self.newest();
-        let merged = before.configuration.merge(offer)?;
+        let merged = change(&before.configuration)?;
         let sky =
             if merged.file.sky == before.file.sky { before.sky } else { merged.file.sky.build()?.into() };
-        let has_changed = merged.stamp != before.configuration.stamp;
+        let has_changed = merged.stamp != before.configuration.stamp || merged.file != before.file;
         *self.shared.newest.lock() = (merged.into(), sky);
         Ok(has_changed)
     }

@@ -1,166 +1,216 @@
 //! What a process knows of the cluster's configuration.
 //!
 //! There is no master, so two operators can sign different files with the same version. Everybody then follows
-//! the one with the higher hash, but keeps and passes on the other for as long as it has a revocation that the
-//! first lacks. So merging is commutative, and processes that have seen the same versions agree, whatever the
-//! order.
+//! the one with the higher hash, but keeps and passes on the other for as long as it has a revocation or adds an
+//! authority that the first lacks. So merging is commutative, and processes that have seen the same versions agree,
+//! whatever the order.
+//!
+//! Once an authority is retired, nothing that it signed counts, whatever its version.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use statite_net::Authority;
 
+use crate::authorities::Authorities;
 use crate::file::{self, ClusterFile, FileError};
 use crate::revoked::Revoked;
 use crate::signed::{Signed, Unusable};
+use crate::stamp::{Stamp, hash};
+use crate::version::Version;
 
 #[derive(Clone, Debug)]
 pub struct Configuration {
-    /// The file in force: the newest version, with every known revocation and this machine's local settings.
+    /// The file in force: the newest version, with every known revocation and authority and this machine's local
+    /// settings.
     pub file: Arc<ClusterFile>,
     pub stamp: Stamp,
+    known: Known,
+}
+
+#[derive(Clone, Debug)]
+struct Known {
+    authorities: Authorities,
     /// The file that this process was started with, if that is not as it was signed. It applies to this process
     /// only, until a later version replaces it.
     unsigned: Option<Arc<ClusterFile>>,
-    /// The newest, and then any that revoke more.
+    /// The newest, and then any that revoke more or add an authority.
     signed: Vec<Arc<Version>>,
-}
-
-/// Enough to tell whether two processes have the same configuration, and which has more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    pub version: u64,
-    pub is_unsigned: bool,
-    text: Hash,
-    revoked: Hash,
-}
-
-type Hash = [u8; 16];
-
-#[derive(Debug)]
-struct Version {
-    file: ClusterFile,
-    signed: Signed,
-    hash: Hash,
-}
-
-impl Stamp {
-    /// Whether a process with the stamp `other` may have a version or a revocation that this one lacks. A
-    /// process with an earlier version and different revocations is asked only after it has caught up.
-    pub fn may_lack(&self, other: &Self) -> bool {
-        let is_rival = !self.is_unsigned && !other.is_unsigned && other.text > self.text;
-        other.version > self.version
-            || (other.version == self.version && (is_rival || other.revoked != self.revoked))
-    }
-
-    /// Whether this came from `statite keys new` or `statite cluster`, or is an edit of a file that did.
-    pub fn is_versioned(&self) -> bool {
-        self.version > 0
-    }
+    /// The versions in which each retired authority added its successor, newest first. They lead a process that
+    /// knows only a retired authority to the current one.
+    successions: Vec<Arc<Version>>,
 }
 
 impl Configuration {
     pub fn unsigned(file: ClusterFile) -> Self {
         let file = Arc::new(file);
-        Self::assemble(&file, Some(file.clone()), Vec::new())
+        Known { unsigned: Some(file.clone()), ..Known::new(&file, Vec::new()) }.assemble(&file)
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let (file, signed) = file::read(path)?;
         let version = signed.and_then(|signed| Version::open(Signed::from_file(signed)).ok());
         Ok(match version.filter(|version| version.file.with_local_settings_of(&file) == file) {
-            Some(version) => Self::assemble(&file, None, vec![version.into()]),
+            Some(version) => Known::new(&file, vec![version.into()]).assemble(&file),
             None => Self::unsigned(file),
         })
     }
 
+    /// The same for a process whose operator has installed `authority`, which is then believed without an
+    /// introduction, and cannot be retired by a rival.
+    pub fn with_installed(&self, authority: &Authority) -> Self {
+        let mut known = self.known.clone();
+        known.authorities.installed = authority.clone();
+        known.assemble(&self.file)
+    }
+
     /// What another process needs in order to know all that this one does, newest first.
     pub fn offer(&self) -> Vec<Signed> {
-        self.signed.iter().map(|version| version.signed.clone()).collect()
+        self.known.signed.iter().chain(&self.known.successions).map(|it| it.signed.clone()).collect()
+    }
+
+    /// Whether the newest signed version has every revocation in force, and the next authority if there is one.
+    pub fn is_in_one_version(&self) -> bool {
+        self.known.signed.first().is_some_and(|newest| {
+            !newest.file.revoked.clone().extend(&self.file.revoked)
+                && newest.file.trust().authorities.contains(self.file.newest_authority())
+        })
+    }
+
+    /// Whether a process with the stamp `other` may refuse somebody whom this one accepts.
+    pub fn may_trust_more_than(&self, other: &Stamp) -> bool {
+        let differs = (other.trust, other.authority) != (self.stamp.trust, self.stamp.authority);
+        differs && self.stamp.may_lack(other) && !self.file.revoked.authorities.contains(&other.authority)
     }
 
     /// Adds the versions that a trusted authority has signed. Fails if the newest offered version is unusable
     /// and the others change nothing.
     pub fn merge(&self, offer: &[Signed]) -> Result<Self, Unusable> {
-        let (mut merged, mut refusal) = (self.clone(), None);
-        // An older version may introduce the authority that signed a newer one.
-        for signed in offer.iter().rev() {
-            let is_trusted = signed.is_signed_by_any(&merged.file.trust().authorities);
-            match if is_trusted { Version::open(signed.clone()) } else { Err(Unusable::Untrusted) } {
-                Ok(version) => (merged, refusal) = (merged.with([version]), None),
-                Err(why) => refusal = Some(why),
-            }
-        }
-        refusal.filter(|_| merged.stamp == self.stamp).map_or(Ok(merged), Err)
+        self.take_all(offer.iter().collect(), |known, &signed| {
+            let Authorities { installed, .. } = &known.authorities;
+            // Text is parsed only if its signer may be believed.
+            signed.signer(known.authorities.trusted().chain([installed])).ok_or(Unusable::Untrusted)?;
+            known.with(Version::open(signed.clone())?.into(), false)
+        })
     }
 
     /// Adds what this process had learnt before it restarted. The stored authority may have replaced the one in
-    /// the file, so the two only need to share some authority, current or retired.
+    /// the file, so it needs no introduction. But if a key that the file has retired added one that the file does not
+    /// know, this process had followed a rival, and the file overrules that.
     pub fn recall(&self, stored: Vec<Signed>) -> Result<Self, Unusable> {
-        let versions: Vec<_> = stored.into_iter().map(Version::open).collect::<Result<_, _>>()?;
-        let own = self.file.every_authority();
-        let is_related = |version: &Version| !version.file.every_authority().is_disjoint(&own);
-        if versions.iter().all(is_related) { Ok(self.with(versions)) } else { Err(Unusable::Untrusted) }
+        let versions: Vec<_> =
+            stored.into_iter().map(|it| Version::open(it).map(Arc::new)).collect::<Result<_, _>>()?;
+        let (old, mut later): (Vec<_>, Vec<_>) =
+            versions.into_iter().partition(|it| self.known.authorities.has_retired(&it.signer));
+        let named = self.file.every_authority();
+        let (successions, rivals): (Vec<_>, Vec<_>) = (old.into_iter().filter(|it| it.adds().is_some()))
+            .partition(|it| named.contains(&it.file.newest_authority().fingerprint()));
+        later.retain(|it| rivals.is_empty() || self.known.authorities.trusts(&it.signer));
+
+        let mut start = self.clone();
+        start.known.successions.extend(successions);
+        start.take_all(later, |known, version| known.with(version.clone(), true))
+    }
+
+    /// Merges the cluster file that has been read again. Its signer counts as installed while it does.
+    pub fn reload(&self, file: &Self) -> Result<Self, Unusable> {
+        let Some(version) = file.known.signed.first() else { return Ok(self.clone()) };
+        let merged = self.with_installed(&version.signer).merge(&self.offer_from(file))?;
+        Ok(merged.with_installed(&self.known.authorities.installed))
     }
 
     /// The versions to merge when the cluster file is reloaded. There are none if the file is an older version
-    /// of this cluster's and revokes nothing new. Such a file need not be kept current, so it is not an error
-    /// that its authority has since been retired.
+    /// of this cluster's with no new revocation or authority. Such a file need not be kept current, so it is not an
+    /// error that its authority has since been retired.
     pub fn offer_from(&self, file: &Self) -> Vec<Signed> {
         let is_superseded = file.stamp.version < self.stamp.version
-            && !file.file.every_authority().is_disjoint(&self.file.every_authority())
+            && file.file.every_authority().is_subset(&self.file.every_authority())
             && !self.file.revoked.clone().extend(&file.file.revoked);
         if is_superseded { Vec::new() } else { file.offer() }
     }
 
     /// The same without local edits, if the version that they were made to is known.
     pub fn as_signed(&self) -> Option<Self> {
-        let is_known = self.signed.first().is_some_and(|newest| newest.file.version >= self.stamp.version);
-        is_known.then(|| Self::assemble(&self.file, None, self.signed.clone()))
+        let Known { authorities, signed, .. } = &self.known;
+        signed.first().filter(|newest| newest.file.version >= self.stamp.version)?;
+        let mut known = Known { unsigned: None, ..self.known.clone() };
+        let is_named = |it: &Authority| signed.iter().any(|version| version.file.newest_authority() == it);
+        known.authorities.added = authorities.added.iter().filter(|it| is_named(it)).cloned().collect();
+        Some(known.assemble(&self.file))
     }
 
-    fn with(&self, more: impl IntoIterator<Item = Version>) -> Self {
-        let signed = self.signed.iter().cloned().chain(more.into_iter().map(Arc::new));
-        Self::assemble(&self.file, self.unsigned.clone(), signed.collect())
+    /// `offer` has the newest first. Any of them may introduce the signer of another, so those that are refused are
+    /// tried again for as long as one more is taken.
+    fn take_all<T>(
+        &self,
+        offer: Vec<T>,
+        take: impl Fn(&Known, &T) -> Result<Known, Unusable>,
+    ) -> Result<Self, Unusable> {
+        let mut left: Vec<_> = offer.into_iter().enumerate().rev().collect();
+        let (mut known, mut refusal, mut left_before) = (self.known.clone(), None, usize::MAX);
+        while left.len() < std::mem::replace(&mut left_before, left.len()) {
+            refusal = None;
+            left.retain(|(at, item)| match take(&known, item) {
+                Ok(more) => {
+                    known = more;
+                    false
+                }
+                Err(why) => {
+                    refusal = Some(why).filter(|_| *at == 0);
+                    true
+                }
+            });
+        }
+        let merged = known.assemble(&self.file);
+        refusal.filter(|_| merged.stamp == self.stamp).map_or(Ok(merged), Err)
+    }
+}
+
+impl Known {
+    fn new(file: &ClusterFile, signed: Vec<Arc<Version>>) -> Self {
+        Self { authorities: Authorities::of(file), unsigned: None, signed, successions: Vec::new() }
     }
 
-    fn assemble(
-        local: &ClusterFile,
-        unsigned: Option<Arc<ClusterFile>>,
-        mut signed: Vec<Arc<Version>>,
-    ) -> Self {
-        signed.sort_by_key(|version| std::cmp::Reverse((version.file.version, version.hash)));
-        let (mut revoked, mut is_newest) = (Revoked::default(), true);
-        signed.retain(|version| revoked.extend(&version.file.revoked) | std::mem::take(&mut is_newest));
+    fn with(&self, version: Arc<Version>, is_own: bool) -> Result<Self, Unusable> {
+        let authorities = self.authorities.after(&version, is_own).ok_or(Unusable::Untrusted)?;
+        let mut known = Self { authorities, ..self.clone() };
+        let Authorities { current, .. } = &known.authorities;
+        if *current != self.authorities.current {
+            let succession = self.signed.iter().find(|it| it.adds() == Some(current));
+            known.successions.splice(..0, succession.cloned());
+            known.signed.retain(|it| known.authorities.trusts(&it.signer));
+            known.unsigned = None;
+        }
+        known.signed.push(version);
+        Ok(known)
+    }
 
-        let unsigned = unsigned.filter(|own| signed.first().is_none_or(|it| it.file.version <= own.version));
-        let (newest, text) = match &unsigned {
+    fn assemble(mut self, local: &ClusterFile) -> Configuration {
+        self.signed.sort_by_key(|version| std::cmp::Reverse((version.file.version, version.hash)));
+        let (mut revoked, mut added, mut is_newest) = (Revoked::default(), BTreeSet::new(), true);
+        self.signed.retain(|version| {
+            let adds = version.adds().filter(|it| self.authorities.added.contains(it));
+            revoked.extend(&version.file.revoked)
+                | adds.is_some_and(|it| added.insert(it.fingerprint()))
+                | std::mem::take(&mut is_newest)
+        });
+
+        self.unsigned.take_if(|own| self.signed.first().is_some_and(|it| it.file.version > own.version));
+        let (newest, text) = match &self.unsigned {
             Some(file) => (&**file, hash(&file.shared_text())),
-            None => (&signed[0].file, signed[0].hash),
+            None => (&self.signed[0].file, self.signed[0].hash),
         };
         revoked.extend(&newest.revoked);
+        let trust = (&revoked.hosts, &revoked.credentials, &revoked.clients, added);
         let stamp = Stamp {
             version: newest.version,
-            is_unsigned: unsigned.is_some(),
+            is_unsigned: self.unsigned.is_some(),
             text,
-            revoked: hash(&postcard::to_stdvec(&revoked).expect("sets know their lengths")),
+            trust: hash(&postcard::to_stdvec(&trust).expect("sets know their lengths")),
+            authority: self.authorities.current.fingerprint(),
         };
-        let file = Arc::new(ClusterFile { revoked, ..newest.with_local_settings_of(local) });
-        Self { file, stamp, unsigned, signed }
+        let file = self.authorities.apply_to(ClusterFile { revoked, ..newest.with_local_settings_of(local) });
+        Configuration { file: file.into(), stamp, known: self }
     }
-}
-
-impl Version {
-    /// Every version is signed by one of the authorities that it names.
-    fn open(signed: Signed) -> Result<Self, Unusable> {
-        let file = signed.parse()?;
-        if !signed.is_signed_by_any(&file.trust().authorities) {
-            return Err(Unusable::Untrusted);
-        }
-        Ok(Self { hash: hash(&signed.text), file, signed })
-    }
-}
-
-fn hash(bytes: &impl AsRef<[u8]>) -> Hash {
-    *blake3::hash(bytes.as_ref()).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -27,6 +27,10 @@ pub struct ClusterFile {
     /// The authority that is replacing `authority`. Both are trusted meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_authority: Option<Authority>,
+    /// In the file in force, the authorities that rival versions have added. They are trusted too, but no version
+    /// names more than two, so that signing one never vouches for what a rival added.
+    #[serde(skip)]
+    pub rival_authorities: Vec<Authority>,
     /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
     #[serde(with = "humantime_serde")]
     pub epoch: SystemTime,
@@ -65,11 +69,12 @@ pub enum FileError {
 
 impl ClusterFile {
     pub fn new(authority: Authority, epoch: SystemTime, book: AddressBook, sky: SkyConfig) -> Self {
-        let (version, next_authority, bind, site_binds, revoked) = <_>::default();
+        let (version, next_authority, rival_authorities, bind, site_binds, revoked) = <_>::default();
         Self {
             version,
             authority,
             next_authority,
+            rival_authorities,
             epoch,
             mtu: default_mtu(),
             bind,
@@ -98,7 +103,13 @@ impl ClusterFile {
             authorities,
             revoked_hosts: self.revoked.hosts.clone(),
             revoked_keys: self.revoked.credentials.clone(),
+            retired: self.revoked.authorities.clone(),
         }
+    }
+
+    /// The authority that is replacing the other, or else the only one.
+    pub fn newest_authority(&self) -> &Authority {
+        self.next_authority.as_ref().unwrap_or(&self.authority)
     }
 
     /// Whether sessions can be placed on a process.
@@ -143,7 +154,7 @@ impl ClusterFile {
     }
 
     fn authorities(&self) -> impl Iterator<Item = &Authority> {
-        [&self.authority].into_iter().chain(&self.next_authority)
+        [&self.authority].into_iter().chain(&self.next_authority).chain(&self.rival_authorities)
     }
 }
 

@@ -3,6 +3,7 @@
 //! A [`ClusterFile`] is one version of it. A [`Configuration`] is what a process has learnt of the versions that
 //! operators have signed, by [`gossip`]. A [`Cluster`] is that, ready for use.
 
+mod authorities;
 mod cluster;
 mod configuration;
 mod file;
@@ -11,11 +12,14 @@ mod revoked;
 mod secret;
 mod signature_line;
 mod signed;
+mod stamp;
+mod version;
 mod wall_clock;
 
 pub use cluster::Cluster;
-pub use configuration::{Configuration, Stamp};
+pub use configuration::Configuration;
 pub use file::{ClusterFile, FileError, replace_file};
 pub use revoked::{Revoked, RevokedClient};
 pub use secret::{read_secret, write_secret};
 pub use signed::{Signed, Unusable};
+pub use stamp::Stamp;

@@ -38,8 +38,12 @@ impl Signed {
         Self { text, signature }
     }
 
-    pub(crate) fn is_signed_by_any(&self, authorities: &[Authority]) -> bool {
-        authorities.iter().any(|authority| authority.has_signed(self.text.as_bytes(), &self.signature))
+    /// The one of `authorities` that has signed it.
+    pub(crate) fn signer<'a>(
+        &self,
+        authorities: impl IntoIterator<Item = &'a Authority>,
+    ) -> Option<&'a Authority> {
+        authorities.into_iter().find(|authority| authority.has_signed(self.text.as_bytes(), &self.signature))
     }
 
     pub(crate) fn parse(&self) -> Result<ClusterFile, Unusable> {

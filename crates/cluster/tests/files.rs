@@ -130,3 +130,92 @@ fn reloading_a_file_from_before_an_authority_was_retired_is_no_error_unless_some
     assert!(reload(&version(&foreign, 2), &foreign).is_err());
     assert!(reload(&revoking(7, version(&new, 2)), &new).unwrap().file.revoked.hosts.contains(&HostId(7)));
 }
+
+fn adding(key: &ClusterKey, new: &ClusterKey, number: u64) -> ClusterFile {
+    ClusterFile { next_authority: Some(new.authority()), ..version(key, number) }
+}
+
+fn retiring(old: &[&ClusterKey], new: &ClusterKey, number: u64) -> ClusterFile {
+    let mut file = version(new, number);
+    file.revoked.authorities.extend(old.iter().map(|key| key.authority().fingerprint()));
+    file
+}
+
+fn after(start: &Configuration, versions: &[(&ClusterFile, &ClusterKey)]) -> Configuration {
+    versions.iter().fold(start.clone(), |it, (file, key)| it.merge(&[Signed::new(file, key)]).unwrap())
+}
+
+fn keys<const N: usize>() -> [ClusterKey; N] {
+    [(); N].map(|()| ClusterKey::generate())
+}
+
+#[test]
+fn a_process_that_has_missed_any_number_of_keys_can_follow_a_peers_offer() {
+    let [first, second, third] = keys();
+    let start = loaded(&version(&first, 1), &first, |text| text);
+    let adds_third =
+        ClusterFile { next_authority: Some(third.authority()), ..retiring(&[&first], &second, 5) };
+    let steps = [
+        (&adding(&first, &second, 2), &first),
+        (&revoking(7, adding(&first, &second, 3)), &second),
+        (&revoking(7, retiring(&[&first], &second, 4)), &second),
+        (&revoking(7, adds_third), &second),
+        (&revoking(7, retiring(&[&first, &second], &third, 6)), &third),
+    ];
+    for ahead in 1..=steps.len() {
+        let peer = after(&start, &steps[..ahead]);
+        for behind in 0..ahead {
+            let own = after(&start, &steps[..behind]);
+            assert!(own.may_trust_more_than(&peer.stamp) && !peer.may_trust_more_than(&own.stamp));
+            assert_eq!(own.merge(&peer.offer()).unwrap().file, peer.file, "from {behind} to {ahead}");
+        }
+        assert_eq!(start.recall(peer.offer()).unwrap().offer(), peer.offer());
+    }
+}
+
+#[test]
+fn a_rival_version_does_not_undo_an_added_key() {
+    let [old, new] = keys();
+    let start = loaded(&version(&old, 1), &old, |text| text);
+    let (added, rival) = ((&adding(&old, &new, 2), &old), (&revoking(7, version(&old, 3)), &old));
+    let [one, other] = [[added, rival], [rival, added]].map(|order| after(&start, &order));
+    assert_eq!((one.stamp, one.file.version), (other.stamp, 3));
+    assert_eq!(one.file.trust().authorities, [old.authority(), new.authority()]);
+    assert_eq!(start.recall(one.offer()).unwrap().file, one.file);
+    assert!(after(&start, &[rival]).stamp.may_lack(&one.stamp) && !one.is_in_one_version());
+}
+
+#[test]
+fn nothing_that_a_leaked_key_has_signed_outlasts_its_retirement() {
+    let [old, new, thief] = keys();
+    let start = loaded(&adding(&old, &new, 2), &old, |text| text);
+    let mut forged = revoking(1, adding(&old, &thief, 1000));
+    forged.revoked.authorities.insert(new.authority().fingerprint());
+    let misled = after(&start, &[(&forged, &old)]);
+    assert!(misled.file.trust().authorities.contains(&new.authority()));
+    let takeover = Signed::new(&retiring(&[&old, &new], &thief, 1001), &thief);
+    assert!(misled.merge(std::slice::from_ref(&takeover)).is_err());
+
+    let honest = after(&start, &[(&retiring(&[&old], &new, 3), &new)]);
+    assert!(misled.may_trust_more_than(&honest.stamp) && !honest.may_trust_more_than(&misled.stamp));
+    assert_eq!(misled.merge(&honest.offer()).unwrap().file, honest.file);
+    assert!(honest.merge(&[vec![takeover], misled.offer()].concat()).is_err());
+}
+
+#[test]
+fn what_the_operator_installs_takes_a_host_back_from_the_holder_of_a_leaked_key() {
+    let [old, new, thief] = keys();
+    let (start, current) = (loaded(&version(&old, 1), &old, |text| text), retiring(&[&old], &new, 3));
+    let taken =
+        |retired| after(&start, &[(&adding(&old, &thief, 8), &old), (&retiring(retired, &thief, 9), &thief)]);
+    let (unaware, aware) = ([&old], [&old, &new]);
+
+    let renewed = start.with_installed(&new.authority()).recall(taken(&unaware).offer()).unwrap();
+    assert_eq!(*after(&renewed, &[(&current, &new)]).file, current);
+    let given_file = loaded(&current, &new, |text| text);
+    assert_eq!(*given_file.recall(taken(&aware).offer()).unwrap().file, current);
+    assert_eq!(*start.reload(&given_file).unwrap().file, current);
+
+    let foreign = Signed::new(&version(&new, 9), &new);
+    assert!(start.with_installed(&new.authority()).merge(&[foreign]).is_err());
+}

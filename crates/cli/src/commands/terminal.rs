@@ -64,7 +64,9 @@ fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
     let mut signals = Signals::new([SIGHUP]).into_diagnostic()?;
     let reload = move || -> Result<u64> {
         let file = Configuration::load(&path).into_diagnostic()?;
-        cluster.learn(&cluster.newest().configuration.offer_from(&file)).into_diagnostic()?;
+        let reload =
+            |known: &Configuration| Ok(known.reload(&file)?.with_installed(file.file.newest_authority()));
+        cluster.update(reload).into_diagnostic()?;
         Ok(cluster.newest().file.version)
     };
     thread::spawn(move || {

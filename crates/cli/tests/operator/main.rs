@@ -5,6 +5,7 @@ mod configuration;
 mod credentials;
 mod endings;
 mod fleet;
+mod leak;
 mod load;
 mod metrics;
 mod orbits;

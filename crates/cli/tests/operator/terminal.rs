@@ -2,10 +2,11 @@
 
 #[allow(dead_code, reason = "the terminal's own tests use the rest")]
 #[path = "../headset/headset.rs"]
-mod headset;
+pub mod headset;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
 use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
@@ -16,15 +17,21 @@ use self::headset::Connection;
 use crate::fleet::{Fleet, Process, eventually};
 use crate::service::Service;
 
+impl Fleet {
+    pub fn terminal(&self, cluster_file: &str) -> (Process, SocketAddr) {
+        let log = fs::File::create(self.path("terminal.log")).unwrap();
+        let command = &mut self.command(&format!("terminal --listen 127.0.0.1:0 --cluster {cluster_file}"));
+        let mut terminal = Process(command.stdout(Stdio::piped()).stderr(log).spawn().unwrap());
+        let greeting = BufReader::new(terminal.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        (terminal, greeting.split('/').nth(2).unwrap().parse().unwrap())
+    }
+}
+
 #[test]
 fn an_idle_terminal_takes_a_new_key_on_sighup_and_its_headsets_renew_expire_and_are_revoked() {
     let (fleet, service) = (Fleet::start(), Service::start());
     fleet.create_probe("job", &service);
-    let log = fs::File::create(fleet.path("terminal.log")).unwrap();
-    let command = &mut fleet.command("terminal --listen 127.0.0.1:0");
-    let mut terminal = Process(command.stdout(Stdio::piped()).stderr(log).spawn().unwrap());
-    let greeting = BufReader::new(terminal.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let address = greeting.split('/').nth(2).unwrap().parse().unwrap();
+    let (terminal, address) = fleet.terminal("cluster.toml");
     let token = |arguments| fleet.text(&format!("token job --key new.key {arguments}")).trim().to_owned();
     let open = |arguments| Connection::open(address, &token(arguments), Value::Null);
 

@@ -1,30 +1,32 @@
-//! Finds the peers that have a newer configuration, and decides when a restarted host may admit clients and operators.
+//! Finds the peers that have a newer configuration, and fetches it.
 //!
-//! A host that has just started may have missed a revocation. It cannot wait until it is sure, because it may
-//! be the only host left. So it asks its neighbours for their versions, and waits up to a second for answers.
-//! If it has no peer by then, it admits everybody, which lets an operator save its sessions. That is safe,
-//! because serving a client takes a majority, and therefore a peer. Once the first peer connects, the host
-//! ignores clients until it has caught up with that peer's configuration.
+//! Each peer is asked by itself, and has at most one offer in the worker's queue. So a peer that claims a version and
+//! never sends it, or sends nonsense, does not keep another's from being taken.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use statite_cluster::gossip::{LANE, Message};
-use statite_cluster::{Cluster, ClusterFile, Stamp};
-use statite_net::{CellId, Endpoint, Peer, ProcessId};
+use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
+use statite_net::{CellId, Endpoint, Invalid, Peer, ProcessId, Rejection};
 
 use super::Configurator;
+use super::admission::{Admission, Admits};
 use crate::mail::{Mail, Mailbox};
 use crate::threads::{Spawner, Worker};
 
-/// How long a host that starts waits for its neighbours.
-const NEIGHBOURS_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this, the next peer is asked.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A second peer with the same stamp is asked after this long. Every peer reports a change at once, and one copy of the
+/// file is enough.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(100);
 const SHORTEST_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
+const NEEDS_FILE: &str = "this host's credential is from a key that its configuration lacks, so it serves nobody until a \
+                          peer has sent that; if none does, give it the current cluster file and send SIGHUP";
+const NEEDS_CREDENTIAL: &str = "other hosts use a key that this one lacks, or have revoked its credential or retired its \
+                                key, so it serves nobody; give it a credential of the current key (`statite keys host`) \
+                                and the current cluster file, and send SIGHUP";
 
 pub(crate) struct Gossip {
     /// The version that the live thread uses.
@@ -33,153 +35,213 @@ pub(crate) struct Gossip {
     configurator: Arc<Configurator>,
     mailbox: Mailbox,
     worker: Worker,
-    /// Hosts that may have a newer configuration, and have not been asked for it yet.
-    ahead: BTreeMap<Peer, Stamp>,
-    fetch: Option<Fetch>,
+    admission: Admission,
+    /// What is wrong with this host's credential by its own configuration.
+    credential_problem: Option<Invalid>,
+    /// What it last said that it needs.
+    logged_need: Option<&'static str>,
+    /// Hosts that may have a newer configuration.
+    ahead: BTreeMap<Peer, Claim>,
+    /// Hosts whose offer is being checked, each with the latest that it has sent since.
+    checking: BTreeMap<Peer, Option<Vec<Signed>>>,
     /// Peers that have been sent this version on their current connection. It is sent only once.
     offered: BTreeSet<Peer>,
-    progress: Progress,
-    /// During startup: the neighbours that have not reported their version, and the deadline for them.
-    awaited: Option<(Vec<ProcessId>, Instant)>,
-    /// The neighbours that have not been told of this version, and when they are next dialled.
+    /// The hosts that have not been told of this version or that refuse this one, and when they are next dialled.
     to_notify: Vec<ProcessId>,
     dial_at: Instant,
     backoff: Duration,
     store_time_at: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Fetch {
-    Asked { peer: Peer, until: Instant },
-    Learning,
-}
-
-/// How far this host has got, since it started, in catching up with a peer's configuration.
-#[derive(Clone, Copy, PartialEq)]
-enum Progress {
-    Alone,
-    Connected,
-    Compared,
-    CaughtUp,
+struct Claim {
+    process: ProcessId,
+    stamp: Stamp,
+    /// `None` once the host has been asked.
+    ask_at: Option<Instant>,
 }
 
 impl Gossip {
     pub fn new(own: ProcessId, configurator: Arc<Configurator>, mailbox: Mailbox, spawner: &Spawner) -> Self {
         let (cluster, now) = (configurator.cluster(), Instant::now());
-        let is_versioned = cluster.configuration.stamp.is_versioned();
-        let neighbours = if is_versioned { neighbours(&cluster.file, own) } else { Vec::new() };
+        let neighbours = cluster.configuration.stamp.is_versioned().then(|| neighbours(&cluster.file, own));
+        if neighbours.is_none() {
+            configurator.finish_starting();
+        }
         Self {
-            awaited: is_versioned.then(|| (neighbours.clone(), now + NEIGHBOURS_TIMEOUT)),
-            to_notify: neighbours,
+            admission: Admission::new(neighbours.clone(), now),
+            credential_problem: configurator.own_credential_problem(),
+            logged_need: None,
+            to_notify: neighbours.unwrap_or_default(),
             cluster,
             own,
             configurator,
             mailbox,
             worker: Worker::new("configuration", spawner),
             ahead: BTreeMap::new(),
-            fetch: None,
+            checking: BTreeMap::new(),
             offered: BTreeSet::new(),
-            progress: Progress::Alone,
             dial_at: now,
             backoff: SHORTEST_BACKOFF,
-            store_time_at: now + 2 * NEIGHBOURS_TIMEOUT,
+            store_time_at: now + SHORTEST_BACKOFF,
         }
     }
 
+    /// The same goes for operators.
     pub fn admits_clients(&self) -> bool {
-        self.awaited.is_none() && matches!(self.progress, Progress::Alone | Progress::CaughtUp)
+        self.admission.admits() == Admits::Everybody
     }
 
-    pub fn admits_operators(&self) -> bool {
-        self.awaited.is_none() && self.progress != Progress::Compared
+    pub fn admits_hosts(&self) -> bool {
+        self.admission.admits() != Admits::Nobody
+    }
+
+    /// What an operator must do before this host can rejoin the others, if anything.
+    pub fn need(&self) -> Option<&'static str> {
+        match self.credential_problem {
+            _ if self.lacks_own_issuer() => Some(NEEDS_FILE),
+            Some(Invalid::Retired | Invalid::Revoked) => Some(NEEDS_CREDENTIAL),
+            _ if self.admission.is_shut_out() => Some(NEEDS_CREDENTIAL),
+            _ => (!self.admits_hosts()).then_some(
+                "other hosts have a configuration that this one cannot take, so it serves nobody; give it the current \
+                 cluster file and send SIGHUP, or upgrade it",
+            ),
+        }
+    }
+
+    fn lacks_own_issuer(&self) -> bool {
+        self.credential_problem == Some(Invalid::UnknownAuthority) && self.admission.is_starting()
     }
 
     pub fn on_connected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
         self.offered.remove(&peer);
-        self.to_notify.retain(|&neighbour| endpoint.peer_for(neighbour) != peer);
         self.tell(peer, endpoint);
-        if matches!(peer, Peer::Host(_)) && self.progress == Progress::Alone {
-            self.progress = Progress::Connected;
+        if matches!(peer, Peer::Host(_)) {
+            self.admission.on_connected(Instant::now());
         }
     }
 
     pub fn on_disconnected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
         self.offered.remove(&peer);
-        self.fetch.take_if(|fetch| matches!(*fetch, Fetch::Asked { peer: asked, .. } if asked == peer));
         if endpoint.is_connected(peer) {
             // The peer had two connections, and whatever was queued on the closed one is lost.
             self.tell(peer, endpoint);
-        } else {
-            self.ahead.remove(&peer);
+            self.ahead.entry(peer).and_modify(|claim| claim.ask_at = Some(Instant::now()));
+        } else if let Some(claim) = self.ahead.remove(&peer) {
+            self.admission.on_caught_up_with(claim.process);
         }
-        if self.progress != Progress::CaughtUp && !endpoint.peers().any(|it| matches!(it, Peer::Host(_))) {
-            self.progress = Progress::Alone;
+    }
+
+    pub fn on_rejected(&mut self, host: ProcessId, reason: &Rejection) {
+        // While two keys are known, one that is not trusted may be the older, which is not trusted at the start.
+        let has_one_key = self.cluster.file.next_authority.is_none() && !self.lacks_own_issuer();
+        let is_out_of_date = match reason {
+            Rejection::OwnCredentialRevoked(_) => true,
+            Rejection::PeerCredential(Invalid::UnknownAuthority) => has_one_key,
+            _ => false,
+        };
+        if is_out_of_date && self.stamp().is_versioned() {
+            self.admission.set_refusing(host, true);
+            if !self.to_notify.contains(&host) {
+                self.to_notify.push(host);
+            }
         }
     }
 
     pub fn on_message(&mut self, from: Peer, message: Message, endpoint: &mut Endpoint) {
-        let is_host = endpoint.process_of(from).is_some();
-        match message {
-            Message::Have(stamp) if is_host => {
-                self.ahead.insert(from, stamp);
-                if let Some((awaited, _)) = &mut self.awaited {
-                    awaited.retain(|&neighbour| endpoint.peer_for(neighbour) != from);
-                }
-                if matches!(from, Peer::Host(_)) && self.progress == Progress::Connected {
-                    self.progress = Progress::Compared;
-                }
-            }
-            Message::Want if self.offered.insert(from) => {
+        match (message, endpoint.process_of(from)) {
+            (Message::Have(stamp), Some(process)) => self.on_report(from, process, stamp, endpoint),
+            (Message::Want, _) if self.offered.insert(from) => {
                 let (configuration, mailbox) = (self.cluster.configuration.clone(), self.mailbox.clone());
                 self.worker.run(move || {
                     mailbox
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            // An offer is accepted even after its timeout, so a slow link only delays the update.
-            Message::Offer(offer) if is_host && self.worker.backlog() < 4 => {
-                self.fetch = Some(Fetch::Learning);
-                let (configurator, mailbox) = (self.configurator.clone(), self.mailbox.clone());
-                self.worker.run(move || {
-                    if let Err(error) = configurator.learn(&offer) {
-                        tracing::error!(?from, %error, "cannot take a peer's configuration");
-                    }
-                    mailbox.post(Mail::OfferHandled);
-                });
-            }
+            (Message::Offer(offer), Some(_)) => match self.checking.get_mut(&from) {
+                Some(next) => *next = Some(offer),
+                None => self.check(from, offer),
+            },
             _ => {}
         }
     }
 
-    pub fn on_offer_handled(&mut self) {
-        self.fetch.take_if(|fetch| *fetch == Fetch::Learning);
+    fn on_report(&mut self, from: Peer, process: ProcessId, stamp: Stamp, endpoint: &mut Endpoint) {
+        // The holder of a retired key can call in any host's name, so only the host at its own address takes a refusal back.
+        if self.admission.is_refused_by(process) && !endpoint.has_dialled(from) {
+            endpoint.disconnect(from);
+            let _ = endpoint.send_datagram(from, &[]);
+            return self.on_disconnected(from, endpoint);
+        }
+        self.admission.set_refusing(process, false);
+        self.to_notify.retain(|&it| it != process);
+
+        let now = Instant::now();
+        let is_ahead = self.cluster.configuration.may_trust_more_than(&stamp);
+        self.admission.on_report(process, is_ahead, matches!(from, Peer::Host(_)), now);
+        self.ahead.remove(&from);
+        if self.stamp().may_lack(&stamp) {
+            let earlier = self.ahead.values().filter(|claim| claim.stamp == stamp).count() as u32;
+            self.ahead
+                .insert(from, Claim { process, stamp, ask_at: Some(now + earlier * ASK_ANOTHER_AFTER) });
+        }
+    }
+
+    fn check(&mut self, from: Peer, offer: Vec<Signed>) {
+        let (configurator, mailbox) = (self.configurator.clone(), self.mailbox.clone());
+        let claimed = self.ahead.get(&from).filter(|claim| claim.ask_at.is_none()).map(|claim| claim.stamp);
+        self.checking.insert(from, None);
+        self.worker.run(move || {
+            let taken = configurator.learn(&offer);
+            if let Err(error) = &taken {
+                tracing::error!(?from, %error, "cannot take a peer's configuration");
+            }
+            mailbox.post(Mail::OfferHandled { from, settled: claimed.filter(|_| taken.is_ok()) });
+        });
+    }
+
+    /// `settled` is the stamp that the peer had reported, if this host now has all that the peer had then.
+    pub fn on_offer_handled(&mut self, from: Peer, settled: Option<Stamp>) {
+        if let Some(Some(next)) = self.checking.remove(&from) {
+            self.check(from, next);
+        }
+        if let Some(claim) = self.ahead.get(&from).filter(|claim| Some(claim.stamp) == settled) {
+            self.admission.on_caught_up_with(claim.process);
+            self.ahead.remove(&from);
+        }
     }
 
     /// Takes the newest version into use, and tells everybody who is connected.
     pub fn on_reconfigured(&mut self, endpoint: &mut Endpoint) {
         self.cluster = self.cluster.newest();
+        self.credential_problem = self.configurator.own_credential_problem();
         self.offered.clear();
+        let configuration = &self.cluster.configuration;
+        for claim in self.ahead.values().filter(|claim| !configuration.may_trust_more_than(&claim.stamp)) {
+            self.admission.on_caught_up_with(claim.process);
+        }
+        self.ahead.retain(|_, claim| configuration.stamp.may_lack(&claim.stamp));
+        self.admission.on_new_version();
         endpoint.peers().collect::<Vec<_>>().into_iter().for_each(|peer| self.tell(peer, endpoint));
-        self.to_notify = neighbours(&self.cluster.file, self.own);
-        self.to_notify.retain(|&neighbour| !endpoint.is_connected(endpoint.peer_for(neighbour)));
+        self.notify_neighbours(endpoint);
+    }
+
+    fn notify_neighbours(&mut self, endpoint: &Endpoint) {
+        self.to_notify.retain(|&it| self.admission.is_refused_by(it));
+        let mut neighbours = neighbours(&self.cluster.file, self.own);
+        neighbours
+            .retain(|&it| !endpoint.is_connected(endpoint.peer_for(it)) && !self.to_notify.contains(&it));
+        self.to_notify.extend(neighbours);
         (self.dial_at, self.backoff) = (Instant::now(), SHORTEST_BACKOFF);
     }
 
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.configurator.check_clock();
-        self.fetch.take_if(|fetch| matches!(*fetch, Fetch::Asked { until, .. } if until <= now));
-        while self.fetch.is_none()
-            && let Some((peer, stamp)) = self.ahead.pop_first()
-        {
-            if self.stamp().may_lack(&stamp) && endpoint.send(peer, LANE, Message::Want.encode()).is_ok() {
-                self.fetch = Some(Fetch::Asked { peer, until: now + OFFER_TIMEOUT });
+        for (&peer, claim) in &mut self.ahead {
+            if claim.ask_at.take_if(|at| *at <= now).is_some() {
+                let _ = endpoint.send(peer, LANE, Message::Want.encode());
             }
         }
-        self.awaited
-            .take_if(|(awaited, until)| *until <= now || (awaited.is_empty() && self.fetch.is_none()));
-        if self.progress == Progress::Compared && self.fetch.is_none() && self.awaited.is_none() {
-            self.progress = Progress::CaughtUp;
-        }
+        self.update_admission(now, endpoint);
 
         if !self.to_notify.is_empty() && self.dial_at <= now {
             // Sending a datagram, even an empty one, dials a host that is not connected.
@@ -194,11 +256,28 @@ impl Gossip {
         }
     }
 
+    fn update_admission(&mut self, now: Instant, endpoint: &Endpoint) {
+        let was_starting = self.admission.is_starting();
+        self.admission.poll(now, self.lacks_own_issuer());
+        if was_starting && !self.admission.is_starting() {
+            self.configurator.finish_starting();
+            if self.cluster.file.next_authority.is_some() {
+                self.notify_neighbours(endpoint);
+            }
+        }
+        let need = self.need();
+        match (std::mem::replace(&mut self.logged_need, need), need) {
+            (before, Some(need)) if before != Some(need) => tracing::error!("{need}"),
+            (Some(_), None) => tracing::info!("this host has what it needed"),
+            _ => {}
+        }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        let offer = if let Some(Fetch::Asked { until, .. }) = self.fetch { Some(until) } else { None };
+        let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at);
-        [offer, dial, store, self.awaited.as_ref().map(|it| it.1)].into_iter().flatten().min()
+        [ask, dial, store, self.admission.deadline()].into_iter().flatten().min()
     }
 
     /// Sends this host's stamp. Hosts of this cell always get it, because a host that is starting waits for it.

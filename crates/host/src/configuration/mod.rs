@@ -1,18 +1,21 @@
 //! The cluster's configuration and this host's credential, as they change while it runs.
 //!
 //! [`Configurator`] does the slow work: it verifies an offered version, applies it and stores it. [`Gossip`]
-//! runs on the live thread, and finds the peers that have a newer version.
+//! runs on the live thread, and finds the peers that have a newer version. Its [`admission`] decides whether the
+//! host knows enough to serve anybody.
 
+mod admission;
 mod gossip;
 mod stored;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use statite_admin::HostInfo;
-use statite_cluster::{Cluster, Configuration, Signed, read_secret};
-use statite_net::{Credential, Identity, Invalid, Shared, Versions};
+use statite_cluster::{Cluster, Configuration, Signed, Unusable, read_secret};
+use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
 
 pub(crate) use self::gossip::Gossip;
 pub(crate) use self::stored::Stored;
@@ -26,6 +29,7 @@ pub(crate) struct Configurator {
     config: HostConfig,
     /// Locked throughout a change, so that versions reach the endpoints and the disk in order.
     stored: Mutex<Stored>,
+    is_starting: AtomicBool,
     mailbox: Mailbox,
 }
 
@@ -39,24 +43,54 @@ impl Configurator {
         mailbox: Mailbox,
     ) -> Arc<Self> {
         let (credential, stored) = (Mutex::new(credential), Mutex::new(stored));
-        Arc::new(Self { cluster, net, credential, config: config.clone(), stored, mailbox })
+        Arc::new(Self {
+            cluster,
+            net,
+            credential,
+            config: config.clone(),
+            stored,
+            is_starting: true.into(),
+            mailbox,
+        })
     }
 
     pub fn cluster(&self) -> Cluster {
         self.cluster.newest()
     }
 
-    /// A new version is in force even if it cannot be stored, since it may revoke something.
     pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
+        self.update(|newest| newest.merge(offer))
+    }
+
+    /// A new version is in force even if it cannot be stored, since it may revoke something.
+    fn update(
+        &self,
+        change: impl FnOnce(&Configuration) -> Result<Configuration, Unusable>,
+    ) -> Result<(), HostError> {
         let mut stored = self.stored.lock();
-        let has_changed = self.cluster.learn(offer)?;
+        let has_changed = self.cluster.update(change)?;
         let Cluster { file, configuration, .. } = self.cluster();
         if has_changed {
-            self.net.set_cluster(file.book.clone(), file.trust());
+            self.set_trust();
             self.mailbox.post(Mail::Reconfigured);
             tracing::info!(version = file.version, "the cluster's configuration has changed");
         }
         Ok(stored.save(&configuration)?)
+    }
+
+    /// The host has compared versions with its neighbours, and now trusts all that its configuration does.
+    pub fn finish_starting(&self) {
+        self.is_starting.store(false, Ordering::SeqCst);
+        self.set_trust();
+    }
+
+    fn set_trust(&self) {
+        // The lock keeps an older trust from overtaking a newer one.
+        let credential = self.credential.lock();
+        let cluster = self.cluster();
+        let is_starting = self.is_starting.load(Ordering::SeqCst);
+        let trust = if is_starting { trust_at_start(&cluster, &credential) } else { cluster.file.trust() };
+        self.net.set_cluster(cluster.file.book.clone(), trust);
     }
 
     /// Reads the cluster file and the credential again. A problem with one does not prevent reloading the other.
@@ -75,7 +109,7 @@ impl Configurator {
                 "the cluster file is not signed, so it is not reloaded; use `statite cluster apply`"
             );
         }
-        self.learn(&self.cluster().configuration.offer_from(&file))
+        self.update(|newest| newest.reload(&file))
     }
 
     fn reload_credential(&self) -> Result<(), HostError> {
@@ -85,7 +119,10 @@ impl Configurator {
             .and(expiry.map_or(Ok(()), |end| Err(Invalid::Expired(end))))
             .map_err(HostError::Credential)?;
         if std::mem::replace(&mut *self.credential.lock(), new.clone()) != new {
+            self.cluster.update(|newest| Ok(with_issuer_installed(newest, &new)))?;
+            self.set_trust();
             self.net.set_credential(new);
+            self.mailbox.post(Mail::Reconfigured);
             tracing::info!("the credential has been renewed");
         }
         Ok(())
@@ -120,8 +157,7 @@ impl Configurator {
             (self.credential.lock().certificate().clone(), self.cluster().file.trust());
         match certificate.expires.filter(|&end| end <= self.net.time()) {
             _ if trust.has_revoked(&certificate) => Some(Invalid::Revoked),
-            _ if !trust.has_issued(&certificate) => Some(Invalid::UnknownAuthority),
-            end => end.map(Invalid::Expired),
+            end => trust.check_issuer(&certificate).err().or(end.map(Invalid::Expired)),
         }
     }
 
@@ -133,6 +169,27 @@ impl Configurator {
             certificate: self.credential.lock().certificate().bytes().to_vec(),
             time: self.net.time(),
         }
+    }
+}
+
+/// A credential is replaced whenever the key is, and a cluster file is not. So it is the credential that says which key
+/// the operator has. A cluster that has never had a signed file has no gossip to bring that up to date.
+pub(crate) fn with_issuer_installed(configuration: &Configuration, credential: &Credential) -> Configuration {
+    let issuer = credential.issuer().filter(|_| configuration.stamp.is_versioned());
+    issuer.map_or_else(|| configuration.clone(), |issuer| configuration.with_installed(issuer))
+}
+
+/// If this host's credential is from a newer key than the configuration's first, that one may have been retired while
+/// the host was down. Its holder must not be the one who brings the host up to date, so only the newer is trusted.
+pub(crate) fn trust_at_start(cluster: &Cluster, credential: &Credential) -> Trust {
+    let trust = cluster.file.trust();
+    match credential.issuer().filter(|_| cluster.configuration.stamp.is_versioned()) {
+        Some(issuer)
+            if *issuer != cluster.file.authority && !trust.retired.contains(&issuer.fingerprint()) =>
+        {
+            Trust { authorities: vec![issuer.clone()], ..trust }
+        }
+        _ => trust,
     }
 }
 

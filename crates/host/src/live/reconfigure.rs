@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use statite_admin::Call;
 use statite_cluster::RevokedClient;
 use statite_net::Peer;
 use statite_protocol::wire::{self, ClientMessage, HostMessage, Reason, Refusal, Request};
@@ -16,12 +17,12 @@ impl Live {
     pub(super) fn follow_configuration(&mut self, now: Instant) {
         self.gossip.poll(now, &mut self.endpoint);
         if !self.gossip.admits_clients() {
-            // These clients were admitted while the host had no peer.
+            // Any of these may have been revoked.
             Vec::from_iter(self.clients.values().copied())
                 .into_iter()
                 .for_each(|it| self.drop_client(self.clock.now(), it));
         }
-        if !self.early_calls.is_empty() && self.gossip.admits_operators() {
+        if !self.early_calls.is_empty() && self.gossip.admits_clients() {
             // This closes the connections of those that are revoked.
             self.endpoint.flush();
             for (operator, call) in std::mem::take(&mut self.early_calls) {
@@ -32,7 +33,17 @@ impl Live {
         }
     }
 
+    /// A configuration holds no secret and is checked by its signature, and may be just what this host waits for.
+    pub(super) fn must_defer(&self, call: &[u8]) -> bool {
+        !self.gossip.admits_clients()
+            && !matches!(
+                wire::decode(call),
+                Ok(Call::HostInfo | Call::GetConfiguration | Call::PutConfiguration(_))
+            )
+    }
+
     pub(super) fn defer_call(&mut self, operator: Peer, call: &Bytes) {
+        self.early_calls.retain(|(earlier, _)| self.endpoint.is_connected(*earlier));
         if self.early_calls.len() < MOST_EARLY_CALLS {
             self.early_calls.push((operator, call.clone()));
         } else {

@@ -17,6 +17,8 @@ pub(crate) struct LiveStats {
     pub version: u64,
     pub credential_expires: Option<SystemTime>,
     pub credential_problem: Option<Invalid>,
+    /// What this host must be given before it can rejoin the others.
+    pub configuration_need: Option<&'static str>,
     /// The site of a session held here, if the cluster file lacks it.
     pub unknown_site: Option<SiteName>,
 }
@@ -32,6 +34,7 @@ pub(crate) fn health_problem(live_stats: Option<&LiveStats>) -> Option<String> {
         Some(LiveStats { credential_problem: Some(problem), .. }) => {
             Some(format!("this host's credential {problem}"))
         }
+        Some(LiveStats { configuration_need: Some(need), .. }) => Some((*need).into()),
         Some(live_stats) if live_stats.status.draining => Some("draining".into()),
         Some(live_stats) => live_stats.unknown_site.map(unknown_site),
     }

@@ -48,7 +48,9 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force:
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
     }
     change.updates_cluster_file |= path == out.cluster_path();
-    let is_signed = !change.operator.cluster().configuration.stamp.is_unsigned;
+    // What rival versions have added is signed into one, so that a single file has it all.
+    let known = &change.operator.cluster().configuration;
+    let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
     let outcome = if changes.is_empty() && is_signed { change.repeat() } else { change.commit(file)? };
     let mut json = outcome.json();
     json["changes"] = json!(changes);
@@ -76,6 +78,12 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     }
 
     file.revoked.extend(&old.file.revoked);
+    // Like a revocation, an authority that another operator has added stays.
+    let trusted = old.file.trust().authorities;
+    if file.authority == old.file.authority && trusted.contains(file.newest_authority()) {
+        file.next_authority.clone_from(&old.file.next_authority);
+        file.rival_authorities.clone_from(&old.file.rival_authorities);
+    }
     let new = Cluster::new(file.clone(), sky);
     let changes = differences(&old.file, &file);
     Ok(Review {

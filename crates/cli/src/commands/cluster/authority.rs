@@ -52,7 +52,10 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
     );
     match &file.trust().authorities[..] {
         trusted if trusted.contains(&new) => Ok(change.repeat()),
-        [only] => change.commit(ClusterFile { authority: only.clone(), next_authority: Some(new), ..file }),
+        // Another key may have been added already, by whoever else holds this one. That must not stop the operator.
+        [first, ..] if *first == change.key.authority() => {
+            change.commit(ClusterFile { next_authority: Some(new), ..file })
+        }
         _ => bail!("the cluster trusts two keys already; run `statite cluster authority retire` first"),
     }
 }
@@ -64,14 +67,18 @@ fn retire(change: &mut Change, force: bool) -> Result<Outcome> {
         "the cluster has one key; run `statite cluster authority add` first"
     );
     ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
+    // What the old key alone has signed will no longer count, so every host's revocations are collected first.
+    change.operator.catch_up_with(&file.book.processes());
+    file = change.current();
     let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
     ensure!(
         cut_off.is_empty(),
         "nothing was changed. Renew these under the new key, or use --force:\n{}",
         cut_off.join("\n")
     );
-    file.revoked.authorities.insert(file.authority.fingerprint());
-    change.commit(ClusterFile { authority: new, next_authority: None, ..file })
+    let others = file.trust().authorities.into_iter().filter(|it| *it != new);
+    file.revoked.authorities.extend(others.map(|it| it.fingerprint()));
+    change.commit(ClusterFile { authority: new, next_authority: None, rival_authorities: Vec::new(), ..file })
 }
 
 /// Describes each host, connected client and forwarder that might be rejected if only `trust` were accepted.

@@ -55,7 +55,9 @@ impl<'a> Change<'a> {
     /// Signs `file` as the next version and sends it to the hosts. All earlier revocations are kept.
     pub fn commit(&mut self, mut file: ClusterFile) -> Result<Outcome> {
         let old = self.operator.cluster().clone();
-        file.version = old.file.version + 1;
+        // Versions under a retired key do not count, so its holder gains nothing by using up the numbers.
+        let is_renumbered = file.authority != old.file.authority && old.file.version > u32::MAX.into();
+        file.version = if is_renumbered { 1 << 32 } else { old.file.version.saturating_add(1) };
         file.revoked.extend(&old.file.revoked);
         let is_trusted = |file: &ClusterFile| file.trust().authorities.contains(&self.key.authority());
         ensure!(

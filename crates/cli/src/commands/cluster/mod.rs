@@ -119,6 +119,11 @@ fn pull(out: &OperatorArgs, force: bool) -> Result<ExitCode> {
     let newest = operator.cluster().configuration.clone();
     let signed = newest.offer().into_iter().next().filter(|_| !newest.stamp.is_unsigned);
     let signed = signed.ok_or_else(|| miette!("no host has a signed version that is as new as this file"))?;
+    ensure!(
+        newest.is_in_one_version(),
+        "rival versions are in force, and no one file has all of their keys and revocations; run `statite cluster \
+         apply` to sign one that does"
+    );
     signed.save(path, &local.file).into_diagnostic()?;
     let version = newest.stamp.version;
     out.print(json!({ "version": version }), &format!("{} is at version {version}", path.display()));

@@ -1,0 +1,265 @@
+//! Replacing a key that has leaked, as docs/changing-a-cluster.md says, while hosts are down and its holder interferes.
+
+use std::fs;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use statite_client::{ClusterKey, Credential, ProcessId};
+use statite_cluster::{ClusterFile, read_secret};
+use statite_net::{Config, Endpoint, Event, Identity, Plane, Trust};
+
+use crate::fleet::{Fleet, HOSTS, eventually};
+use crate::load::Load;
+use crate::service::Service;
+use crate::terminal::headset::Connection;
+
+/// What a host comes back with.
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Own,
+    Old,
+    Empty,
+}
+
+impl Fleet {
+    fn copy(&self, from: &str, to: &str) {
+        let line = format!("cp -a {from} {to}");
+        assert!(
+            Command::new("sh").args(["-c", &line]).current_dir(self.path("")).status().unwrap().success()
+        );
+    }
+
+    /// Copies the operator's files as they are now.
+    fn copy_keys(&self, to: &str) {
+        fs::create_dir(self.path(to)).unwrap();
+        self.copy("cluster.toml cluster.key *.credential", to);
+    }
+
+    fn log_of(&self, process: u32) -> String {
+        fs::read_to_string(self.path(&format!("host-{process}.log"))).unwrap()
+    }
+
+    /// Renews every credential under `new.key`, and waits until `running` have taken theirs.
+    fn renew_under_new_key(&self, running: impl IntoIterator<Item = u32>) {
+        let of_hosts =
+            (0..self.hosts.len()).map(|at| format!("host-{}", ProcessId::at_index(at, HOSTS).number()));
+        let files: Vec<_> = of_hosts.chain(["operator".into()]).map(|it| it + ".credential").collect();
+        self.text(&format!("keys renew --key new.key {}", files.join(" ")));
+        for process in running {
+            self.signal(process, Signal::SIGHUP);
+            eventually("the host has its new credential", || self.log_of(process).contains("renewed"));
+        }
+    }
+
+    fn await_everybody(&self) {
+        eventually("every process answers, and has the newest version", || {
+            let shown: Value =
+                serde_json::from_str(&self.output("cluster show --json").1).unwrap_or_default();
+            let is_current = |all: &Vec<Value>| all.iter().all(|it| it["configuration"] == "current");
+            shown["hosts"].as_array().is_some_and(is_current) && self.output("status").0 == Some(0)
+        });
+    }
+
+    /// Calls a port with a credential, trusting whatever key the host has, and returns the host's refusal.
+    #[track_caller]
+    fn refusal_of(&self, process: ProcessId, plane: Plane, credential: &Credential) -> String {
+        let file = ClusterFile::load(&self.path("cluster.toml")).unwrap();
+        let old = ClusterFile::load(&self.path("installed.toml")).unwrap().authority;
+        let trust = Trust { authorities: vec![file.newest_authority().clone(), old.clone()], ..old.into() };
+        let config = file.endpoint(([127, 0, 0, 1], 0).into(), plane, credential.clone());
+        let (mut endpoint, mut events) =
+            (Endpoint::bind(Config { trust: trust.into(), ..config }).unwrap(), Vec::new());
+        let mut refusal = None;
+        eventually(&format!("{process} refuses {credential:?}"), || {
+            let _ = endpoint.send_datagram(endpoint.peer_for(process), &[]);
+            endpoint.flush();
+            endpoint.receive(&mut events);
+            for event in events.drain(..) {
+                assert!(!matches!(event, Event::Message { .. }), "{process} has accepted {credential:?}");
+                if let Event::Rejected { reason, .. } = event {
+                    refusal = Some(reason.to_string());
+                }
+            }
+            refusal.is_some()
+        });
+        refusal.unwrap()
+    }
+}
+
+/// Host `n` is down, in both cells, during step `n`.
+fn replace_a_leaked_key(disk: Disk) {
+    let (mut fleet, service) = (Fleet::with_cells(2), Service::start());
+    fleet.create_probe("first", &service);
+    let other_cell = 1 - fleet.show("first")["cell"].as_u64().unwrap();
+    fleet.create_probe(&format!("second --cell {other_cell}"), &service);
+    let sessions = ["first", "second"];
+    let loads = sessions.map(|name| Load::start(fleet.client(name, 0)));
+    let tokens = sessions.map(|name| fleet.token(&format!("{name} --client 1")));
+    let (_terminal, terminal) = fleet.terminal("installed.toml");
+    fleet.copy_keys("leaked");
+    for process in (0..2 * HOSTS).filter(|_| disk == Disk::Old) {
+        fleet.signal(process, Signal::SIGSTOP);
+        fleet.copy(&format!("data-{process}"), &format!("old-{process}"));
+        fleet.signal(process, Signal::SIGCONT);
+    }
+
+    let add = |fleet: &Fleet| {
+        // The key's holder is first, with a key of their own.
+        fleet.json("cluster authority add leaked/thief.key --cluster leaked/cluster.toml");
+        fleet.json("cluster authority add new.key");
+    };
+    let renew = |fleet: &Fleet| {
+        // These clients learn of the new key from hosts that they still trust.
+        loads.iter().for_each(Load::await_progress);
+        fleet.renew_under_new_key((0..2 * HOSTS).filter(|it| it % HOSTS != 1));
+        for (load, name) in loads.iter().zip(sessions) {
+            load.session.renew(fleet.token(&format!("{name} --key new.key"))).unwrap();
+        }
+    };
+    let revoke = |fleet: &Fleet| {
+        fleet.json("cluster revoke credential leaked/operator.credential --key new.key");
+        fleet.text("keys operator --key new.key --out operator.credential");
+    };
+    let retire = |fleet: &Fleet| _ = fleet.json("cluster authority retire --force --key new.key");
+    for (host, step) in (0..).zip([&add as &dyn Fn(&Fleet), &renew, &revoke, &retire]) {
+        _ = sessions.map(|name| fleet.crew(name));
+        let processes = [host, HOSTS + host];
+        processes.into_iter().for_each(|it| if disk == Disk::Own { fleet.kill(it) } else { fleet.wipe(it) });
+        step(&fleet);
+        for process in processes {
+            if disk == Disk::Old {
+                fleet.copy(&format!("old-{process}"), &format!("data-{process}"));
+            }
+            fleet.hosts[process as usize] = fleet.spawn(process);
+        }
+        fleet.await_everybody();
+        loads.iter().for_each(Load::await_progress);
+    }
+
+    // The old key signs a later version than the one that retired it.
+    for fingerprint in 1..=4 {
+        fleet.output(&format!("cluster revoke credential {fingerprint:032} --cluster leaked/cluster.toml"));
+    }
+    _ = sessions.map(|name| fleet.crew(name));
+    (0..2 * HOSTS).for_each(|process| fleet.kill(process));
+    (0..2 * HOSTS).for_each(|process| fleet.hosts[process as usize] = fleet.spawn(process));
+    loads.iter().for_each(Load::await_progress);
+    fleet.await_everybody();
+    assert_eq!(fleet.json("cluster show")["version"], 5);
+
+    let keys = ["leaked/cluster.key", "leaked/thief.key"]
+        .map(|it| read_secret::<ClusterKey>(&fleet.path(it)).unwrap());
+    for process in (0..2 * HOSTS as usize).map(|at| ProcessId::at_index(at, HOSTS)) {
+        let neighbour = ProcessId { host: statite_net::HostId((process.host.0 + 1) % HOSTS), ..process };
+        let host =
+            read_secret(&fleet.path(&format!("leaked/host-{}.credential", neighbour.number()))).unwrap();
+        let token = tokens.iter().find(|it| it.identity().cell() == Some(process.cell)).unwrap();
+        assert!(fleet.refusal_of(process, Plane::Bulk, &host).contains("retired"));
+        for credential in
+            [host, token.clone(), keys[0].operator(), keys[1].issue(Identity::Host(neighbour), None)]
+        {
+            assert!(fleet.refusal_of(process, Plane::Live, &credential).contains("retired"));
+        }
+    }
+    // The terminal has had the first cluster file all along, and no headset.
+    let mut headset = Connection::open(terminal, &tokens[0].to_string(), Value::Null);
+    headset.input(1, b".");
+    assert_eq!(headset.expect("refused")["reason"], "unreachable");
+    loads.into_iter().for_each(|load| _ = load.finish());
+}
+
+#[test]
+fn a_leaked_key_is_replaced_while_hosts_come_back_with_their_own_disks() {
+    replace_a_leaked_key(Disk::Own);
+}
+
+#[test]
+fn a_leaked_key_is_replaced_while_hosts_come_back_with_old_disks() {
+    replace_a_leaked_key(Disk::Old);
+}
+
+#[test]
+fn a_leaked_key_is_replaced_while_hosts_come_back_with_empty_disks() {
+    replace_a_leaked_key(Disk::Empty);
+}
+
+#[test]
+fn a_host_with_a_new_credential_and_the_first_file_refuses_the_old_key_even_when_it_is_alone() {
+    let mut fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.json("cluster authority add new.key");
+    fleet.renew_under_new_key(0..HOSTS);
+    fleet.json("cluster authority retire --key new.key");
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    fleet.wipe(3);
+    fleet.restart(3);
+    eventually("it says what it needs", || fleet.log_of(3).contains("give it the current cluster file"));
+    let old = read_secret(&fleet.path("leaked/host-2.credential")).unwrap();
+    fleet.refusal_of(statite_net::HostId(3).into(), Plane::Live, &old);
+
+    fleet.restart(0);
+    eventually("it has rejoined", || fleet.output("status").1.contains("2 of 4"));
+    assert_eq!(fleet.version_of(3), 3);
+}
+
+#[test]
+fn a_host_that_missed_every_step_serves_nobody_and_says_what_it_needs() {
+    let mut fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.kill(3);
+    fleet.json("cluster authority add new.key");
+    fleet.renew_under_new_key(0..3);
+    fleet.json("cluster authority retire --force --key new.key");
+    fleet.copy("leaked/host-3.credential", ".");
+    fleet.restart(3);
+    eventually("it says what it needs", || {
+        fleet.log_of(3).contains("give it a credential of the current key")
+    });
+    assert!(fleet.metrics(3).contains("statite_healthy 0"));
+    let file = statite_client::Cluster::load(&fleet.path("leaked/cluster.toml")).unwrap();
+    let credential = read_secret(&fleet.path("leaked/operator.credential")).unwrap();
+    let mut thief = statite_admin::Operator::new(&file, credential, None).unwrap();
+    thief.timeout = std::time::Duration::from_secs(4);
+    assert!(thief.status_of(&[statite_net::HostId(3)])[0].is_err());
+    assert!((0..3).all(|host| fleet.metrics(host).contains("statite_healthy 1")));
+
+    fleet.text("keys host 3 --key new.key --out host-3.credential");
+    fleet.copy("cluster.toml", "installed.toml");
+    fleet.signal(3, Signal::SIGHUP);
+    eventually("it has rejoined", || fleet.output("status").1.contains("4 of 4"));
+}
+
+#[test]
+fn a_host_that_missed_a_new_key_takes_the_revocations_that_it_has_signed() {
+    let mut fleet = Fleet::start();
+    fleet.text("keys operator --out stolen.credential");
+    fleet.kill(3);
+    fleet.json("cluster authority add new.key");
+    fleet.json("cluster revoke credential stolen.credential --key new.key");
+    fleet.restart(3);
+    eventually("it answers", || fleet.output("status").1.contains("4 of 4"));
+    eventually("it has caught up", || fleet.version_of(3) == 3);
+    assert!(fleet.failure(2, "status --credential stolen.credential").contains("has been revoked"));
+}
+
+#[test]
+fn a_rival_version_keeps_a_key_that_hosts_have_been_renewed_under() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let load = Load::start(fleet.client(&fleet.create_probe("job", &service), 0));
+    fleet.copy_keys("other");
+    let mut rival = ClusterFile { version: 3, ..ClusterFile::load(&fleet.path("cluster.toml")).unwrap() };
+    rival.revoked.credentials.insert(format!("{:032}", 1).parse().unwrap());
+    let key = read_secret(&fleet.path("cluster.key")).unwrap();
+    statite_cluster::Signed::new(&rival, &key).save(&fleet.path("other/cluster.toml"), &rival).unwrap();
+
+    fleet.json("cluster authority add new.key");
+    load.await_progress();
+    fleet.renew_under_new_key(0..3);
+    assert_eq!(fleet.json("cluster apply --cluster other/cluster.toml")["confirmed"], 4);
+    fleet.json("cluster pull");
+    let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
+    assert_eq!((file.trust().authorities.len(), file.revoked), (2, rival.revoked));
+    fleet.await_everybody();
+    load.finish();
+}

@@ -1,0 +1,31 @@
+//! A signed version whose signature has been checked against the authorities that it names itself.
+
+use statite_net::Authority;
+
+use crate::file::ClusterFile;
+use crate::signed::{Signed, Unusable};
+use crate::stamp::{Hash, hash};
+
+#[derive(Debug)]
+pub(crate) struct Version {
+    pub file: ClusterFile,
+    pub signed: Signed,
+    pub signer: Authority,
+    pub hash: Hash,
+}
+
+impl Version {
+    pub fn open(signed: Signed) -> Result<Self, Unusable> {
+        let file = signed.parse()?;
+        let signer = signed.signer(&file.trust().authorities).ok_or(Unusable::Untrusted)?.clone();
+        Ok(Self { hash: hash(&signed.text), file, signed, signer })
+    }
+
+    /// The authority that its signer adds. A key that has only been added cannot add another.
+    pub fn adds(&self) -> Option<&Authority> {
+        self.file
+            .next_authority
+            .as_ref()
+            .filter(|&next| self.signer == self.file.authority && *next != self.signer)
+    }
+}
