@@ -54,6 +54,7 @@ fn exercise(machine: &mut Machine<Wasm>) -> Ran {
     let (position, host) = (after(&machine.base_metadata), statite_protocol::HostId(0));
     machine.run(Batch {
         position,
+        log_end: Default::default(),
         host,
         events,
         notes: Vec::new(),

@@ -30,7 +30,10 @@ pub(crate) enum Need {
     },
     DropCopy(SessionId),
     FetchBase(Fetch),
-    SaveBase(SessionId),
+    SaveBase {
+        session: SessionId,
+        is_repair: bool,
+    },
     DropBase(SessionId, Position),
     /// The session has left, so its copy, its transfers and its bases go.
     Forget(SessionId),

@@ -158,8 +158,15 @@ fn an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replay
         !fleet.path(&format!("after/{hash}.bundle")).exists()
     });
 
-    fleet.kill(other);
+    // The laggard's disk could not rebuild the session, so the answer waits for the other follower's.
     let last = client.ask(".");
+    fleet.kill(other);
+    eventually("the laggard has the whole log", || {
+        let shown = fleet.show("job");
+        let holders = shown["holders"].as_array().unwrap();
+        let is_committed = |it: &serde_json::Value| it["committed"] == holders[0]["log_end"]["index"];
+        holders.len() == 2 && holders.iter().all(is_committed)
+    });
     (0..HOSTS).for_each(|host| fleet.kill(host));
     fs::rename(&hidden, &bases).unwrap();
     fleet.restart(laggard);

@@ -29,6 +29,7 @@ pub(super) struct Incoming {
     purpose: Purpose,
     due: Duration,
     vital: bool,
+    is_repair: bool,
     received: u64,
     /// The numbers of the striped pieces that have arrived.
     stripes: BTreeSet<u64>,
@@ -62,12 +63,19 @@ impl Process {
         copy: CopyId,
         turns: u64,
     ) {
-        let fetch = Fetch { session, donor, within: Duration::ZERO, vital: false };
+        let fetch = Fetch {
+            session,
+            donor,
+            within: Duration::ZERO,
+            vital: false,
+            is_repair: false,
+            stored_from: None,
+        };
         self.ask(env, fetch, Purpose::DeltaSync(copy), Payload { receiver_turns: Some(turns), cut: None });
     }
 
     fn ask(&mut self, env: &mut Environment, fetch: Fetch, purpose: Purpose, payload: Payload) {
-        let (Fetch { session, donor, within, vital }, now) = (fetch, env.now());
+        let (Fetch { session, donor, within, vital, is_repair, .. }, now) = (fetch, env.now());
         let id = TransferId(env.random.u64(..));
         env.payloads.insert(id, payload);
         self.fetches.insert(
@@ -78,6 +86,7 @@ impl Process {
                 purpose,
                 due: now + within,
                 vital,
+                is_repair,
                 received: 0,
                 stripes: BTreeSet::new(),
                 heard: now,
@@ -89,11 +98,16 @@ impl Process {
         self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
     }
 
-    pub(super) fn hurry(&mut self, env: &mut Environment, Fetch { session, within, vital, .. }: Fetch) {
+    pub(super) fn hurry(
+        &mut self,
+        env: &mut Environment,
+        Fetch { session, within, vital, is_repair, .. }: Fetch,
+    ) {
         let Some(id) = self.base_fetch(session) else { return };
-        self.fetches
-            .entry(id)
-            .and_modify(|it| (it.due, it.vital) = (it.due.min(env.now() + within), it.vital || vital));
+        self.fetches.entry(id).and_modify(|it| {
+            it.due = it.due.min(env.now() + within);
+            (it.vital, it.is_repair) = (it.vital || vital, it.is_repair || is_repair);
+        });
         self.say_waiting(env, id);
     }
 
@@ -118,9 +132,14 @@ impl Process {
     }
 
     fn say_waiting(&self, env: &mut Environment, id: TransferId) {
-        let Incoming { donor, due, vital, received, .. } = self.fetches[&id];
-        let waiting =
-            ToDonor::Waiting { id, consumed: received, within: due.saturating_sub(env.now()), vital };
+        let Incoming { donor, due, vital, is_repair, received, .. } = self.fetches[&id];
+        let waiting = ToDonor::Waiting {
+            id,
+            consumed: received,
+            within: due.saturating_sub(env.now()),
+            vital,
+            is_repair,
+        };
         send(env, self.id, donor, Message::Donor(waiting));
     }
 

@@ -49,9 +49,11 @@ impl Transfers {
         actions.push(Action::FetchBase(transfer, fetch));
     }
 
-    pub fn save(&mut self, session: SessionId, actions: &mut Vec<Action>) {
+    /// A session that has no base here goes first.
+    pub fn save(&mut self, session: SessionId, is_repair: bool, actions: &mut Vec<Action>) {
         let transfer = self.begin(session, None, actions);
-        self.waiting_saves.push_back((session, transfer));
+        let place = if is_repair { 0 } else { self.waiting_saves.len() };
+        self.waiting_saves.insert(place, (session, transfer));
     }
 
     /// A save is abandoned when the copy that it is cut from is dropped.
@@ -158,7 +160,14 @@ mod tests {
             let mut transfers = Transfers::default();
             for donor in [1, 2].map(HostId) {
                 transfers.fetch(
-                    Fetch { session: A, donor, within: Duration::ZERO, vital: false },
+                    Fetch {
+                        session: A,
+                        donor,
+                        within: Duration::ZERO,
+                        vital: false,
+                        is_repair: false,
+                        stored_from: None,
+                    },
                     &mut Vec::new(),
                 );
             }
@@ -171,9 +180,17 @@ mod tests {
     }
 
     #[test]
+    fn a_missing_base_is_saved_before_one_that_only_shortens_a_log() {
+        let mut transfers = Transfers::default();
+        transfers.save(A, false, &mut Vec::new());
+        transfers.save(B, true, &mut Vec::new());
+        assert!(matches!(poll(&mut transfers)[..], [Action::SaveBase { session: B, .. }]));
+    }
+
+    #[test]
     fn a_save_waits_for_the_one_before_even_if_that_was_given_up() {
         let mut transfers = Transfers::default();
-        [A, B].into_iter().for_each(|session| transfers.save(session, &mut Vec::new()));
+        [A, B].into_iter().for_each(|session| transfers.save(session, false, &mut Vec::new()));
         assert!(matches!(poll(&mut transfers)[..], [Action::SaveBase { session: A, .. }]));
         transfers.copy_dropped(A, &mut Vec::new());
         assert!(poll(&mut transfers).is_empty());

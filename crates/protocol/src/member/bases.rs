@@ -6,13 +6,13 @@ use super::consensus::Consensus;
 use super::outline::Verdict;
 use super::requirements::Urgency;
 use crate::context::{Context, Need};
-use crate::{Fetch, HostId, Notice, Position, Time};
+use crate::{Fetch, HostId, Notice, Origin, Position, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum BaseJob {
-    Fetch { donor: HostId, due: Time, vital: bool },
+    Fetch { donor: HostId, due: Time, urgency: Urgency },
     Save,
 }
 
@@ -55,6 +55,14 @@ impl Bases {
         self.suspect = Some(base);
     }
 
+    pub fn trusts(&self, origin: Origin) -> bool {
+        match origin {
+            Origin::Genesis => self.suspect != Some(Position::GENESIS),
+            Origin::Base(base) => self.suspect != Some(base),
+            Origin::Fetch => true,
+        }
+    }
+
     pub fn is_outgrown(&self, ctx: &Context, consensus: &Consensus, state_bytes: u64) -> bool {
         let grown = consensus.log().appended_bytes.saturating_sub(self.log_bytes_then);
         grown > ctx.host.settings.longest_log_bytes(state_bytes, ctx.host.replicas)
@@ -88,22 +96,23 @@ impl Bases {
         if let BaseJob::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
     }
 
-    /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital.
+    /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital or a repair.
     pub fn hurry(&mut self, ctx: &mut Context, urgency: Urgency) {
-        if let Some(BaseJob::Fetch { donor, due, vital }) = self.job
-            && (due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER || (urgency.vital && !vital))
-        {
+        let Some(BaseJob::Fetch { donor, due, urgency: asked }) = self.job else { return };
+        let goes_sooner = (urgency.vital && !asked.vital) || (urgency.is_repair && !asked.is_repair);
+        if goes_sooner || due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER {
             self.ask(ctx, donor, Urgency { within: urgency.within.min(due.since(ctx.now)), ..urgency });
         }
     }
 
-    fn ask(&mut self, ctx: &mut Context, donor: HostId, Urgency { within, vital }: Urgency) {
-        self.job = Some(BaseJob::Fetch { donor, due: ctx.now + within, vital });
-        ctx.need(Need::FetchBase(Fetch { session: ctx.session, donor, within, vital }));
+    fn ask(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
+        let (Urgency { within, vital, is_repair, stored_from }, session) = (urgency, ctx.session);
+        self.job = Some(BaseJob::Fetch { donor, due: ctx.now + within, urgency });
+        ctx.need(Need::FetchBase(Fetch { session, donor, within, vital, is_repair, stored_from }));
     }
 
-    pub fn save(&mut self, ctx: &mut Context) {
-        ctx.need(Need::SaveBase(ctx.session));
+    pub fn save(&mut self, ctx: &mut Context, is_repair: bool) {
+        ctx.need(Need::SaveBase { session: ctx.session, is_repair });
         self.job = Some(BaseJob::Save);
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{BundleHash, Crew, HostId, MemberId, Position, SessionId, SessionSpec};
+use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec};
 
 /// What a restarted host must know to interpret a log.
 #[derive(Serialize, Deserialize)]
@@ -32,11 +32,35 @@ pub(crate) struct Versions {
     /// The newest that is known to have been committed.
     pub current: BundleHash,
     others: Vec<BundleHash>,
+    pub unseen: Option<Unseen>,
+}
+
+/// The log needs a bundle that is not known to be on this disk. A copy that has reached `from` has loaded it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unseen {
+    pub from: Index,
+    /// `None` if it is not known which, or if there may be several.
+    pub bundle: Option<BundleHash>,
 }
 
 impl Versions {
     pub fn only(current: BundleHash) -> Self {
-        Self { current, others: Vec::new() }
+        Self { current, others: Vec::new(), unseen: Some(Unseen { from: Index(0), bundle: None }) }
+    }
+
+    pub fn without_others(&self, current: BundleHash) -> Self {
+        Self { current, others: Vec::new(), unseen: self.unseen }
+    }
+
+    /// These, in a log that needs `bundle` from an index on.
+    pub fn needing(&self, from: Index, bundle: Option<BundleHash>) -> Self {
+        let is_the_only_one = self.unseen.is_none_or(|earlier| earlier.bundle == bundle);
+        let unseen = Unseen { from, bundle: bundle.filter(|_| is_the_only_one) };
+        Self { unseen: Some(unseen), ..self.with(self.current, bundle) }
+    }
+
+    pub fn all_seen(&self) -> Self {
+        Self { unseen: None, ..self.clone() }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = BundleHash> {
@@ -48,6 +72,6 @@ impl Versions {
         let mut others: Vec<_> = self.iter().chain(more).filter(|&it| it != current).collect();
         others.sort();
         others.dedup();
-        Self { current, others }
+        Self { current, others, unseen: self.unseen }
     }
 }

@@ -8,7 +8,7 @@ use crate::{Index, Outcome, Time, Usage};
 const WINDOW: Duration = Duration::from_millis(150);
 
 /// One order should keep a copy busy for about this long. Nothing else can be asked of the copy
-/// meanwhile, and a source can neither fence nor change its crew.
+/// meanwhile, and a source cannot fence.
 const ORDER_TIME: Duration = Duration::from_millis(5);
 /// The size of an order to a copy that has not been timed yet.
 const FIRST_ORDER: usize = 8;

@@ -20,4 +20,7 @@ pub(crate) struct Requirements<'a> {
 pub(crate) struct Urgency {
     pub within: Duration,
     pub vital: bool,
+    /// As in [`Fetch`](crate::Fetch).
+    pub is_repair: bool,
+    pub stored_from: Option<Index>,
 }

@@ -105,6 +105,7 @@ pub(super) fn from_raft(message: &pb::Message) -> RaftMessage {
         crew: snapshot.and_then(crew_in_snapshot).map(Box::new),
         stamp: None,
         promised: None,
+        can_rebuild: false,
     }
 }
 

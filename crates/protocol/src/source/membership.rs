@@ -62,16 +62,17 @@ impl MembershipManager {
         self.invitations.remove(&host).is_some()
     }
 
-    pub fn reconfigure(
+    /// Sends the invitations that are due, and returns the crew to propose now, if any.
+    pub fn next_crew(
         &mut self,
         ctx: &mut Context,
-        member: &mut Member,
+        member: &Member,
         tracker: &mut FollowerTracker,
         placement: &mut Placement,
-    ) {
+    ) -> Option<Crew> {
         let now = ctx.now;
         if !member.consensus.can_change_crew(now) || !placement.has_advice() {
-            return;
+            return None;
         }
         tracker.observe(now, &member.consensus);
         let crew = member.consensus.crew().clone();
@@ -79,28 +80,27 @@ impl MembershipManager {
             for (gone, _) in tracker.iter().filter(|(m, f)| !crew.voters.contains(m) && f.is_missing(now)) {
                 placement.exclude(ctx, gone.host(), Exclusion::Silent);
             }
-            return member.consensus.propose_crew(ctx, Crew { outgoing: Vec::new(), ..crew });
+            return Some(Crew { outgoing: Vec::new(), ..crew });
         }
 
         let settling = now < self.settled_at
             && placement.early_cause(ctx).is_none()
             && placement.is_in_range(ctx.host.id, now);
         if settling && !tracker.iter().any(|(_, follower)| follower.is_lost(now)) {
-            return;
+            return None;
         }
         if self.awaits_hot_voter(ctx, &crew, tracker, placement) {
-            return;
+            return None;
         }
         let wanted = wanted_hosts(member, tracker, placement);
         // A host that will be wanted soon is seeded as a learner, and does not vote until then.
         let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
         self.invite(ctx, member, tracker, placement, &expected);
         let next = swap(now, member, tracker, placement, &wanted)
-            .or_else(|| self.remove_learner(ctx, &crew, tracker, placement, &expected));
-        if let Some(next) = next.or_else(|| self.add_learner(&crew, &expected)) {
-            self.resend_at = now;
-            member.consensus.propose_crew(ctx, next);
-        }
+            .or_else(|| self.remove_learner(ctx, &crew, tracker, placement, &expected))
+            .or_else(|| self.add_learner(&crew, &expected))?;
+        self.resend_at = now;
+        Some(next)
     }
 
     /// No fence can be sent during a change, which takes several round trips. A voter whose log has only just caught
@@ -135,8 +135,7 @@ impl MembershipManager {
         let is_member =
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
         // A host that waits for its base is not sent the log either, unless its vote is needed.
-        let voters = &member.consensus.crew().voters;
-        let lacks_voter = tracker.iter().any(|(it, follower)| voters.contains(&it) && follower.is_lost(now));
+        let lacks_voter = tracker.lacks_voter(now, member.consensus.crew());
         let can_wait =
             |host| placement.must_wait(host) && !(lacks_voter && placement.wanted().contains(&host));
         let missing: Vec<_> =
@@ -197,6 +196,10 @@ impl MembershipManager {
         let holders =
             tracker.iter().filter(|(_, follower)| follower.has_base() && !follower.is_lost(ctx.now));
         let start = holders.map(|(_, follower)| follower.matched).fold(consensus.applied(), Index::min);
+        // No base can be cut during a turn, so a replacement must be able to use one that is on a disk already.
+        let is_held_up = member.has_long_turns(ctx.now) && tracker.is_degraded(member);
+        let stored = tracker.bases(member).into_iter().map(|(_, base)| base).filter(|_| is_held_up);
+        let start = stored.fold(start, Index::min);
         let start = outline.position(start).unwrap_or(outline.start);
         for (newcomer, _) in
             tracker.iter().filter(|(_, follower)| follower.report.is_none() && !follower.is_dead())

@@ -19,6 +19,7 @@ fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
     let position = Position { term: Term(1), index: machine.base_metadata.position.index.next() };
     Batch {
         position,
+        log_end: LogEnd::default(),
         host: HostId(0),
         events,
         notes: Vec::new(),

@@ -21,6 +21,7 @@ mod log_paths;
 mod machine;
 mod owners;
 mod recovery;
+mod redundancy;
 mod repair;
 mod slow_hosts;
 mod stage;

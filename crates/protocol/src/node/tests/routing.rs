@@ -154,6 +154,8 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     let session = spec.id();
     alone.node.operate(ms(0), Request::Found(spec));
     let directive = Directive {
+        is_repair: false,
+        prefers_stored: false,
         via_site: false,
         bundle: None,
         term: Term(0),

@@ -78,6 +78,8 @@ pub struct Host {
     /// The disk syncs only once in this many milliseconds.
     pub sync_interval: u128,
     pub copy_stalled: bool,
+    /// The copy is stalled, and cannot be cut either.
+    pub is_in_a_turn: bool,
     pub transfers_stalled: bool,
     /// What a turn costs here. A restart forgets it.
     pub turn_cost: Duration,
@@ -93,6 +95,7 @@ pub struct Host {
     pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
     /// The donor of the base being fetched, and whether a copy is to be built from it.
     pub fetch: Option<(TransferId, HostId, bool)>,
+    pub stored_from: Option<Index>,
     /// What that donor cut, and when it will arrive.
     pub in_transit: Option<(Option<Base>, u64)>,
     /// Reports on orders that have been carried out, and when the copy will have had the time for them.
@@ -102,6 +105,13 @@ pub struct Host {
 impl Host {
     pub fn cut(&self) -> Option<Base> {
         self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
+    }
+
+    /// What it sends as a donor: `None` while that has to wait for a turn, and then `None` if it has nothing.
+    pub fn donate(&self, stored_from: Option<Index>) -> Option<Option<Base>> {
+        let newest = self.disk.bases.last_key_value().filter(|_| self.node.is_some());
+        let stored = newest.filter(|(base, _)| stored_from.is_some_and(|from| base.index >= from));
+        stored.map(|(_, base)| Some(base.clone())).or((!self.is_in_a_turn).then(|| self.cut()))
     }
 
     pub fn restore(&mut self, (app, base_metadata): Base) {
@@ -124,7 +134,8 @@ impl Host {
                 self.inbox.push_back(Input::Synced(ticket));
             }
         }
-        while !self.copy_stalled
+        let is_stalled = self.copy_stalled || self.is_in_a_turn;
+        while !is_stalled
             && let Some(copy) = &mut self.copy
             && let Some(machine) = copy.machine_mut()
             && let Some(Job { number, order }) = self.jobs.pop_front()
@@ -145,7 +156,7 @@ impl Host {
             let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
             self.reports.push_back((begins + busy, Input::Copy(report)));
         }
-        if let Some(transfer) = self.save.take_if(|_| !self.copy_stalled && !self.transfers_stalled) {
+        if let Some(transfer) = self.save.take_if(|_| !is_stalled && !self.transfers_stalled) {
             self.store(session, transfer, self.cut());
         }
         while let Some((_, report)) = self.reports.pop_front_if(|(ends, _)| *ends <= now) {

@@ -1,0 +1,149 @@
+//! Nothing is acknowledged until two disks can each rebuild it, and a third is brought in whatever the app is doing.
+
+use std::time::Duration;
+
+use statite_protocol::wire::Request;
+use statite_protocol::{HostId, Notice, Position, Upgrade};
+
+use crate::stage::{Disk, Stage};
+
+/// Every log has been trimmed, so a newcomer needs a base.
+fn trimmed() -> Stage {
+    let mut stage = Stage::serving();
+    stage.payload = "a long input, so that the log soon outgrows its base and is trimmed";
+    stage.run_until("the logs are trimmed", |stage| {
+        stage.hosts[..3].iter().all(|host| host.disk.start != Position::GENESIS)
+    });
+    stage
+}
+
+fn has_base(stage: &mut Stage, host: usize) -> bool {
+    stage.status(host).is_some_and(|status| status.base.is_some())
+}
+
+/// The host comes back with an empty disk, and can fetch nothing.
+fn empty(stage: &mut Stage, host: usize) {
+    let before = stage.status(0).unwrap().crew.voters;
+    stage.restart_with(host, Disk::default());
+    stage.hosts[host].transfers_stalled = true;
+    stage.run_until("it votes again", |stage| {
+        stage.voters(0) == Some(vec![0, 1, 2]) && stage.status(0).unwrap().crew.voters != before
+    });
+}
+
+#[test]
+fn nothing_is_acknowledged_while_only_the_source_has_a_base() {
+    let mut stage = trimmed();
+    empty(&mut stage, 1);
+    stage.expect_service();
+    empty(&mut stage, 2);
+    stage.expect_no_service_for(3000);
+    stage.hosts[2].transfers_stalled = false;
+    stage.expect_service();
+}
+
+#[test]
+fn an_entry_that_a_voter_without_a_base_has_committed_waits_for_the_other_voters_disk() {
+    let mut stage = trimmed();
+    empty(&mut stage, 1);
+    stage.hosts[2].disk_stalled = true;
+    stage.expect_no_service_for(600);
+    stage.hosts[2].disk_stalled = false;
+    stage.expect_service();
+}
+
+/// Followers apply whatever is committed, so the winner's ledger is ahead of anything that may be emitted.
+#[test]
+fn nor_does_a_new_source_acknowledge_what_only_its_own_disk_can_rebuild() {
+    let mut stage = trimmed();
+    empty(&mut stage, 2);
+    stage.hosts[0].disk_stalled = true;
+    stage.expect_no_service_for(200);
+    stage.kill(0);
+    stage.expect_no_service_for(3000);
+    assert_eq!(stage.source(), Some(1));
+    stage.hosts[2].transfers_stalled = false;
+    stage.expect_service();
+}
+
+#[test]
+fn a_voter_that_lacks_an_upgrades_bundle_is_not_the_second_disk() {
+    let (mut stage, bundle) = (Stage::serving(), [7; 32]);
+    stage.hosts[0].disk.bundles.push(bundle);
+    // It can neither fetch the bundle, nor find out by replaying that it is missing.
+    (stage.hosts[2].transfers_stalled, stage.hosts[2].copy_stalled) = (true, true);
+    let request = Request::Upgrade { session: stage.spec.id(), upgrade: Upgrade { number: 1, bundle } };
+    stage.run_until("the app is upgraded", |stage| {
+        stage.operate(0, request.clone());
+        stage.status(0).unwrap().bundle == bundle
+    });
+    stage.kill(1);
+    stage.expect_no_service_for(2000);
+    stage.hosts[2].transfers_stalled = false;
+    stage.expect_service();
+}
+
+#[test]
+fn a_session_with_one_base_left_can_still_be_closed_by_force() {
+    let mut stage = trimmed();
+    [1, 2].into_iter().for_each(|host| empty(&mut stage, host));
+    stage.operate(0, Request::Close { session: stage.spec.id(), force: true });
+    stage.run_until("it is deleted", |stage| stage.hosts[..3].iter().all(|host| host.disk.is_retired()));
+}
+
+#[test]
+fn two_lost_disks_are_replaced_during_one_turn() {
+    let mut stage = trimmed();
+    stage.hosts[0].is_in_a_turn = true;
+    stage.run(300);
+    for host in [1, 2] {
+        empty(&mut stage, host);
+        stage.hosts[host].transfers_stalled = false;
+        stage.run_until("it has a base", |stage| has_base(stage, host));
+    }
+    // The turn is logged after the changes of crew, and every copy agrees on where.
+    stage.hosts[0].is_in_a_turn = false;
+    stage.expect_service();
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    stage.expect_service();
+    assert!(!stage.noticed(0, |notice| matches!(notice, Notice::CopyFailed(_))));
+}
+
+#[test]
+fn a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn() {
+    let mut stage = trimmed();
+    stage.wanted = vec![0, 1, 2, 3];
+    stage.run(500);
+    stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run(300);
+    stage.kill(2);
+    stage.run_until("host 3 votes, with a base", |stage| {
+        stage.voters(0) == Some(vec![0, 1, 3]) && has_base(stage, 3)
+    });
+    stage.hosts.iter_mut().for_each(|host| host.is_in_a_turn = false);
+    stage.expect_service();
+}
+
+#[test]
+fn a_replacements_base_is_not_queued_behind_planned_ones() {
+    let mut stage = trimmed();
+    (stage.wanted, stage.notice_period) = (vec![0, 1, 3], Duration::from_secs(60));
+    stage.queued = vec![HostId(3)];
+    stage.kill(2);
+    stage.run(2000);
+    assert!(stage.voters(0) == Some(vec![0, 1, 3]) && has_base(&mut stage, 3));
+}
+
+#[test]
+fn a_voter_whose_log_is_damaged_saves_a_base_although_its_copy_is_behind() {
+    let mut stage = trimmed();
+    stage.run(100);
+    let damaged = stage.hosts[2].disk.entries.last().unwrap().position;
+    stage.run(100);
+    stage.hosts[2].turn_cost = Duration::from_millis(3);
+    stage.run(500);
+    stage.rot(2, damaged);
+    stage.run(200);
+    assert!(stage.status(2).unwrap().base.is_some_and(|base| base >= damaged));
+}
