@@ -1,0 +1,39 @@
+"""A save that is marked as confirmed must have every input that was acknowledged before the command began.
+
+A source is parted from its crew, and freezes. Its successor acknowledges 100 inputs. The old source wakes as an
+operator, who can reach only it, saves the session.
+"""
+
+import json
+import threading
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+
+
+@case("O4")
+@expected_to_fail("the save is marked as confirmed")
+def from_a_deposed_source():
+    cluster = Cluster(partable=True)
+    _, client = cluster.serve("turbine", apps.probe())
+    client.must_be_served(*[b"note"] * 10)
+    time.sleep(1)
+    deposed = client.source
+    cluster.part(deposed)
+    cluster.freeze(deposed)
+    wait_for(lambda: client.source != deposed, "a successor")
+    client.must_be_served(*[b"note"] * 100)
+    time.sleep(2)
+    client.leave()
+
+    cluster.freeze(*(host for host in cluster.hosts if host != deposed))
+    threading.Timer(0.2, cluster.thaw, [deposed]).start()
+    save = cluster.attempt("session", "save", "turbine", "--out", cluster.directory / "saved", "--json")
+    if save.status:
+        return f"the save failed: {save.text}"
+    # Two of the turns are the start and the client's joining.
+    inputs = json.loads(machine.run("replay", cluster.directory / "saved", "--json"))["turns"] - 2
+    demand(
+        inputs >= client.acknowledged or not json.loads(save.output)["confirmed"],
+        f"the save is marked as confirmed, and has {inputs} of {client.acknowledged} acknowledged inputs",
+    )

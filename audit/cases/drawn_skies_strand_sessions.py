@@ -1,0 +1,28 @@
+"""No session may be refused for good in a drawn scenario, and overload must be contained.
+
+These are dry runs. What a draw does changes with the protocol, so each bug shows for as long as any of its draws fails.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import case, demand, expected_to_fail, scenarios
+
+
+def dry_runs(draws):
+    with ThreadPoolExecutor(4) as pool:
+        return dict(zip(draws, pool.map(lambda draw: scenarios.finished("dry-run", "--draw", draw), draws)))
+
+
+@case("T6", seconds=60, cores=4)
+@expected_to_fail("sessions were refused for good")
+def refused_for_good():
+    figures = {draw: scenarios.figure(run.output, "refused for good") for draw, run in dry_runs([77, 100, 165, 189]).items()}
+    stranded = {draw: figure for draw, figure in figures.items() if not figure.startswith("0,")}
+    demand(not stranded, f"sessions were refused for good. By draw: {stranded}")
+
+
+@case("T6", seconds=40, cores=4)
+@expected_to_fail("overload was not contained")
+def not_contained():
+    missed = [draw for draw, run in dry_runs([30, 69, 180, 189]).items() if run.status]
+    demand(not missed, f"overload was not contained in draws {missed}")

@@ -1,0 +1,34 @@
+// The project's JavaScript client. Each line in is a payload to send once or at a rate, and each line out its progress.
+import { createInterface } from "node:readline";
+import { Session } from "../../../headset/public/client.js";
+
+const progress = { offered: 0, acknowledged: 0, outputs: 0, ending: null };
+const [url, token] = process.argv.slice(2);
+const session = new Session(url, token, {
+  acknowledged: (through) => (progress.acknowledged = through),
+  output: (number) => (progress.outputs = number),
+  refused: (refusal) => (progress.ending ??= refusal.can_reopen ? null : refusal.reason),
+  failed: (code) => (progress.ending ??= code),
+});
+setInterval(() => console.log(JSON.stringify(progress)), 50);
+
+function send(payload) {
+  if (!session.isClosed) progress.offered = session.send(Buffer.from(payload)) ?? progress.offered;
+}
+
+function stream(payload, rate) {
+  const began = performance.now();
+  let sent = 0;
+  return setInterval(() => {
+    for (; sent < ((performance.now() - began) * rate) / 1000; sent++) send(payload);
+  }, 2);
+}
+
+let streaming;
+for await (const line of createInterface({ input: process.stdin })) {
+  const { payload, rate } = JSON.parse(line);
+  clearInterval(streaming);
+  if (rate === undefined) send(payload);
+  else streaming = stream(payload, rate);
+}
+process.exit(0);

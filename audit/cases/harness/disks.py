@@ -1,0 +1,56 @@
+"""Faults of disks, and what is on them."""
+
+import errno
+
+from .outcomes import NotSetUp
+
+SEGMENT_MAGIC = b"STATLOG\n"
+
+
+def bases(cluster):
+    """How many bases each host has."""
+    return [len(list((cluster.data(host) / "bases").glob("*.base"))) for host in cluster.hosts]
+
+
+def fill(directory):
+    """Takes every free byte of a directory's file system, as another program might."""
+    with open(directory / "filler", "ab", buffering=0) as filler:
+        try:
+            for _ in range(1 << 16):
+                filler.write(bytes(1 << 16))
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                return
+    raise NotSetUp(f"{directory} did not fill")
+
+
+def flip_a_bit(paths, within, offset=0):
+    """Flips one bit of `within`, at its first place in the first of the files that has it."""
+    for path in paths:
+        if (at := path.read_bytes().find(within)) >= 0:
+            with open(path, "r+b") as file:
+                file.seek(at + offset)
+                file.write(bytes([within[offset] ^ 1]))
+            return
+    raise NotSetUp(f"no file holds {within}")
+
+
+def segments(cluster, host):
+    """The files of a host's log, oldest first."""
+    heads = {}
+    for path in (cluster.data(host) / "log").glob("*.log"):
+        with open(path, "rb") as file:
+            heads[path] = file.read(24)
+    in_use = [path for path, head in heads.items() if head.startswith(SEGMENT_MAGIC)]
+    return sorted(in_use, key=lambda path: int.from_bytes(heads[path][16:], "little"))
+
+
+def holds(directory, secret):
+    """Whether any file under a directory has these bytes. A running host may delete files meanwhile."""
+    for path in directory.rglob("*"):
+        try:
+            if secret in path.read_bytes():
+                return True
+        except (IsADirectoryError, FileNotFoundError):
+            pass
+    return False

@@ -1,0 +1,94 @@
+"""The project's JavaScript client under Node.js, and the radio link between it and its terminal."""
+
+import contextlib
+import json
+import queue
+import socket
+import subprocess
+import threading
+import time
+
+from . import machine
+
+RADIO_PORT = 7250
+
+
+def in_background(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+class Headset:
+    def __init__(self, radio, token):
+        self.offered = self.acknowledged = self.outputs = 0
+        self.ending = None
+        url = "ws://%s:%d/v1/session" % radio.address
+        self.process = subprocess.Popen(
+            ["node", "--no-warnings", "--experimental-websocket", machine.FILES / "headset.mjs", url, token],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
+        )
+        machine.programs.append(self.process)
+        in_background(self.listen)
+
+    def listen(self):
+        for told in map(json.loads, self.process.stdout):
+            self.offered, self.acknowledged, self.outputs = told["offered"], told["acknowledged"], told["outputs"]
+            self.ending = told["ending"]
+
+    def send(self, payload):
+        print(json.dumps({"payload": payload}), file=self.process.stdin)
+
+    def stream(self, rate, payload=""):
+        print(json.dumps({"payload": payload, "rate": rate}), file=self.process.stdin)
+
+    def __str__(self):
+        return f"{self.acknowledged} of {self.offered} inputs acknowledged, {self.outputs} outputs, ending {self.ending}"
+
+
+class Radio:
+    """The way down can be delayed or limited. A connection that has faded carries nothing more, and is not closed."""
+
+    def __init__(self, cluster):
+        self.address, self.terminal = (cluster.ground_ip, RADIO_PORT), cluster.address("t0")
+        self.delay_down_s, self.bytes_a_second_down = 0, None
+        self.is_faded, self.fades, self.kept_open = False, 0, []
+        in_background(self.accept, socket.create_server(self.address))
+
+    def fade(self):
+        self.is_faded, self.fades = True, self.fades + 1
+
+    def accept(self, listener):
+        while True:
+            near, far = listener.accept()[0], socket.socket()
+            self.kept_open += [near, far]
+            if self.is_faded:
+                continue
+            # A large buffer here would take the outputs off the terminal's hands, as no radio does.
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+            far.connect(self.terminal)
+            for source, target in ((near, far), (far, near)):
+                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                in_flight = queue.Queue()
+                in_background(self.take, source, in_flight, source is far, self.fades)
+                in_background(self.deliver, in_flight, target, self.fades)
+
+    def take(self, source, in_flight, is_down, fades):
+        while fades == self.fades:
+            data = b""
+            with contextlib.suppress(OSError):
+                data = source.recv(16384)
+            in_flight.put((time.time() + self.delay_down_s * is_down, data))
+            if not data:
+                return
+            if is_down and self.bytes_a_second_down:
+                time.sleep(len(data) / self.bytes_a_second_down)
+
+    def deliver(self, in_flight, target, fades):
+        with contextlib.suppress(OSError):
+            while True:
+                due, data = in_flight.get()
+                time.sleep(max(0, due - time.time()))
+                if fades != self.fades:
+                    return
+                if not data:
+                    return target.shutdown(socket.SHUT_WR)
+                target.sendall(data)

@@ -1,0 +1,59 @@
+"""The process in which one case runs:  python3 -m harness.inside FILE FUNCTION DIRECTORY RESULTS
+
+It writes `outcome.json` and the programs' logs to RESULTS.
+"""
+
+import importlib
+import json
+import multiprocessing
+import os
+import shutil
+import sys
+import threading
+import traceback
+from pathlib import Path
+
+from . import machine
+from .cluster import clusters
+from .outcomes import Broken, NotSetUp, one_line
+
+
+def outcome_of(function):
+    errors = []
+    threading.excepthook = lambda failure: errors.append(failure.exc_value)
+    try:
+        outcome = "kept", function() or ""
+    except Broken as why:
+        outcome = "broken", str(why)
+    except NotSetUp as why:
+        outcome = "error", f"could not be set up: {why}"
+    except Exception as why:
+        errors.append(why)
+    crashes = [each for it in clusters if not it.may_crash for each in [*it.crashes, *it.crashed().items()]]
+    if crashes:
+        return "error", f"processes crashed, with these statuses: {crashes}"
+    if errors:
+        traceback.print_exception(errors[0])
+        return "error", f"the case itself crashed: {errors[0]!r}"
+    return outcome
+
+
+def keep_logs(directory, results):
+    for log in directory.glob("*/*.log"):
+        shutil.copy(log, results / f"{log.parent.name}-{log.name}")
+
+
+def main(file, name, directory, results):
+    machine.enter(Path(directory))
+    kind, text = outcome_of(getattr(importlib.import_module(file), name))
+    for program in [*machine.programs, *multiprocessing.active_children()]:
+        program.kill()
+    keep_logs(Path(directory), Path(results))
+    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600)]))
+    sys.stdout.flush()
+    # The clients' and the service's threads are still running.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
