@@ -10,8 +10,8 @@ use crate::Promise;
 pub struct Coverage {
     /// How many observations could have broken each promise. A promise with none is absent.
     pub samples: BTreeMap<Promise, u64>,
-    /// How many inputs, outputs or effects the record can neither confirm nor refute, because their session was still
-    /// refused when the record ended.
+    /// How many inputs, outputs, effects, final states or reopenings the record can neither confirm nor refute, because
+    /// their session was not being served when the record ended.
     pub unchecked: BTreeMap<Promise, u64>,
 }
 

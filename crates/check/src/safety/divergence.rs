@@ -80,6 +80,7 @@ impl<O: Oracle> Divergence<O> {
             final_state || end_state != EndState::Served,
             "the session never showed its final state; {equal} outputs and effects were compared"
         );
+        coverage.left_unchecked(Promise::NoDivergence, u64::from(!final_state));
         end_state.judge_missing(Promise::NoDivergence, left_over, coverage, || {
             format!("{left_over} outputs and effects could not be compared")
         })

@@ -28,7 +28,8 @@ impl Overhead {
     }
 }
 
-/// Inputs may stay unserved only if the client was refused. Promise 11 judges the refusal.
+/// Inputs may stay unserved only if the client was refused. Promise 11 judges the refusal, and the inputs count as
+/// unchecked.
 pub(crate) fn judge(due: u64, served: u64, refused: bool) -> Check {
     require!(served >= due || refused, "{} of {due} inputs were neither served nor refused", due - served);
     Ok(())

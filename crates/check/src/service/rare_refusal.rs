@@ -45,6 +45,11 @@ impl RareRefusal {
         !self.in_force.is_empty()
     }
 
+    /// How many refusals must still end. Whether they would have done so in time cannot be told from the record.
+    pub fn unfinished(&self, end: SkyTime, faults: &Faults) -> u64 {
+        if faults.fatal_by(end) { 0 } else { self.in_force.len() as u64 }
+    }
+
     pub fn episodes(&self) -> impl Iterator<Item = &Episode> {
         self.past.iter().chain(self.in_force.values())
     }
@@ -77,7 +82,8 @@ impl Episode {
         let overdue = until.saturating_sub(cause_ended);
         require!(
             overdue.as_secs_f64() <= limits.reopen_s,
-            "\"{reason}\" was still in force {overdue:.1?} after its cause ended"
+            "\"{reason}\" was still in force {overdue:.1?} after its cause ended{}",
+            if self.reopened.is_none() { ", and never ended" } else { "" }
         );
         Ok(())
     }

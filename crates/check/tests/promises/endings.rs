@@ -82,6 +82,40 @@ fn what_a_refused_session_still_owes_is_never_reported_as_kept() {
     assert_eq!(unchecked(late_outputs, NoDivergence), 5);
 }
 
+/// An outage begins at 10 s and ends at `until`, and the session never serves again.
+fn never_reopens(story: Story, until: u64) -> Verdict {
+    let story = story.hit(10_020..until, Severity::Outage).refused(10_500, Reason::Unreachable, 1_000);
+    story.tampered(|at, event| at < ms(10_020) || outlasts_service(event))
+}
+
+#[test]
+fn inputs_that_wait_behind_a_refusal_at_the_end_are_not_reported_as_served() {
+    let verdict = never_reopens(Story::new(), 31_000);
+    assert_breaks(&verdict, &[]);
+    assert!(verdict.untested.contains(&Overhead), "promise 12 is reported as kept");
+    assert_eq!(verdict.coverage.unchecked[&Overhead], 2_000);
+}
+
+#[test]
+fn a_final_state_that_was_never_shown_is_not_reported_as_equal() {
+    let story = || Story { hides_final_state: true, ..Story::new() };
+    assert_breaks(&story().verdict(), &[NoDivergence]);
+    let verdict = never_reopens(story(), 31_000);
+    assert_breaks(&verdict, &[]);
+    assert!(verdict.untested.contains(&NoDivergence), "promise 6 is reported as kept");
+}
+
+#[test]
+fn a_refusal_that_never_ends_is_reported_as_such() {
+    let not_yet_due = never_reopens(Story::new(), 25_000);
+    assert_breaks(&not_yet_due, &[]);
+    assert!(not_yet_due.untested.contains(&RefusalIsRare), "promise 11 is reported as kept");
+
+    let overdue = never_reopens(Story::new(), 12_000);
+    let violation = overdue.violations.iter().find(|it| it.promise == RefusalIsRare).unwrap();
+    assert!(violation.what.ends_with("and never ended"), "{}", violation.what);
+}
+
 #[test]
 fn a_disputed_log_may_lack_acknowledged_inputs_only_if_every_copy_was_destroyed() {
     let broken = |severity, held| {
@@ -112,7 +146,7 @@ fn a_session_that_never_served_tests_only_its_refusal() {
         .tampered(|_, event| outlasts_service(event));
     assert_breaks(&verdict, &[]);
     let kept: Vec<_> = Promise::ALL.into_iter().filter(|it| !verdict.untested.contains(it)).collect();
-    assert_eq!(kept, [CompleteRecord, HonestRefusal, AbruptLoss, RefusalIsRare]);
+    assert_eq!(kept, [CompleteRecord, HonestRefusal, AbruptLoss]);
 }
 
 #[test]

@@ -28,6 +28,7 @@ pub struct Echo {
     inputs: Vec<Bytes>,
     echoed: u64,
     last_effect: u64,
+    hides_final_state: bool,
 }
 
 impl Oracle for Echo {
@@ -51,7 +52,11 @@ impl Oracle for Echo {
 
     fn finish(&mut self) -> Result<Comparison, String> {
         let left_over = self.last_effect.saturating_sub(self.echoed.div_ceil(100));
-        Ok(Comparison { equal: self.echoed, left_over, final_state: self.echoed > 0 })
+        Ok(Comparison {
+            equal: self.echoed,
+            left_over,
+            final_state: self.echoed > 0 && !self.hides_final_state,
+        })
     }
 }
 
@@ -74,12 +79,15 @@ pub struct Story {
     /// Each host's window, in seconds.
     pub windows: Vec<Range<f64>>,
     pub limits: Limits,
+    /// The session never shows the digest of its final state.
+    pub hides_final_state: bool,
 }
 
 impl Story {
     pub fn new() -> Self {
         let (length, windows, limits) = (30_000, vec![0.0..1000.0; 3], Limits::default());
-        Self { length, moves: vec![], stalls: vec![], latency: LATENCY, extra: vec![], windows, limits }
+        let (moves, stalls, extra) = (vec![], vec![], vec![]);
+        Self { length, moves, stalls, latency: LATENCY, extra, windows, limits, hides_final_state: false }
     }
 
     pub fn moving(mut self, at: u64) -> Self {
@@ -155,7 +163,8 @@ impl Story {
         };
         let passes = (0..).zip(&self.windows).map(pass).collect();
         let sky = SkyConfig { sites: vec!["farm".into()], passes, ..SkyConfig::default() }.build().unwrap();
-        let mut check = SessionCheck::new(SUBJECT, Arc::new(sky), self.limits.clone(), Echo::default());
+        let echo = Echo { hides_final_state: self.hides_final_state, ..Echo::default() };
+        let mut check = SessionCheck::new(SUBJECT, Arc::new(sky), self.limits.clone(), echo);
         events.iter().for_each(|(at, event)| check.observe(*at, event));
         check.finish()
     }
