@@ -4,6 +4,8 @@
 mod excuses;
 mod impostors;
 mod refusals;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
