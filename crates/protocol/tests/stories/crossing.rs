@@ -81,3 +81,21 @@ fn a_successor_without_a_near_voter_keeps_the_route_but_not_for_ever() {
     stage.run(6000);
     assert!(stage.mesh.copies.last().is_some_and(|&last| last + 1000 < stage.now));
 }
+
+/// A recovery asks only the voters' hosts, so a swap that left them one base could lose the session.
+#[test]
+fn the_third_voter_is_not_swapped_at_the_fence_while_it_has_one_of_only_two_bases() {
+    let mut stage = approaching(Some(THROUGH_THE_SITE));
+    for host in [3, 4] {
+        stage.hosts[host].transfers_stalled = true;
+        let end = stage.hosts[host].disk.entries.last().unwrap().position;
+        stage.rot(host, end);
+    }
+    stage.run(300);
+    stage.notice_period = Duration::ZERO;
+    for _ in 0..3000 {
+        stage.run(1);
+        let crew = stage.status(0).unwrap().crew;
+        assert!(crew.voters.iter().any(|voter| voter.host() == HostId(1)), "{crew:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Of a session and its restored copies only one may run, and the hosts of the one that may decide who is next.
 
 use statite_protocol::wire::{Request, Response, Resume, State, Trace};
-use statite_protocol::{ClientId, Owner, SessionId};
+use statite_protocol::{ClientId, Owner, SessionId, Tenure};
 
 use crate::stage::{Pid, Stage};
 
@@ -111,6 +111,26 @@ fn the_state_is_given_away_only_by_a_commit_and_stays_so_until_it_is_given_back(
     assert_eq!(stage.resume(Resume::default()), Response::Done);
     stage.await_state(|state| *state == State::Serving);
     assert!(stage.processes[pid].refusal().is_none_or(|refusal| refusal.can_reopen()));
+}
+
+/// The stage founds no restored sessions, so this one's bases are made to say what a restored one's would.
+#[test]
+fn a_copy_runs_no_turn_until_it_has_been_made_the_owner() {
+    let mut stage = Stage::serving();
+    stage.run_until("the logs are trimmed", |stage| stage.disks().iter().all(|it| it.start.index.0 > 0));
+    let mut disks = stage.disks();
+    for (_, base) in disks.iter_mut().flat_map(|disk| disk.bases.values_mut()) {
+        base.ledger.ownership.tenure = Tenure::Never;
+    }
+    stage.restart_with_disks(disks);
+    stage.await_state(|state| *state == State::Restoring);
+    let turns = stage.history().len();
+    stage.run(2000);
+    assert_eq!(stage.history().len(), turns);
+
+    let own = Owner { epoch: 1, session: stage.spec.id() };
+    log(&mut stage, own);
+    stage.expect_service();
 }
 
 #[test]

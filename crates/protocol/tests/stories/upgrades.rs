@@ -1,7 +1,7 @@
 //! Moving a session to a new version of its app, while its client offers 500 inputs a second.
 
 use statite_protocol::wire::{Request, Response, Resume, State};
-use statite_protocol::{BundleHash, Event, Upgrade};
+use statite_protocol::{BundleHash, EntryKind, Event, Upgrade};
 
 use crate::stage::{BROKEN, Stage};
 
@@ -77,6 +77,24 @@ fn nothing_is_logged_until_a_majority_has_the_bundle() {
     assert_eq!(ask_for(&mut stage, 1500, 1, SECOND), Response::Pending, "the standby is waited for a while");
     upgrade(&mut stage, 1, SECOND);
     assert!(stage.worst_wait < 50, "{} ms", stage.worst_wait);
+}
+
+#[test]
+fn nor_until_a_majority_of_a_crew_that_has_only_been_proposed_has_it() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 2, 3];
+    let changes =
+        |stage: &Stage| stage.hosts[0].disk.entries.iter().filter(|it| it.kind == EntryKind::Crew).count();
+    stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
+    let before = changes(&stage);
+    stage.run_until("host 3 is proposed in place of host 1", |stage| changes(stage) > before);
+    stage.stall_followers(true);
+
+    // Hosts 0 and 1 get the bundle. They are a majority of the crew, but not of the next.
+    stage.hosts[2..].iter_mut().for_each(|host| host.transfers_stalled = true);
+    assert_eq!(ask_for(&mut stage, 2500, 1, SECOND), Response::Pending);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]), "the change was committed");
+    assert!(upgrades(&mut stage).is_empty());
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod election;
 mod fence;
 mod lease;
 mod log;
+mod relay;
 mod replication;
 mod translate;
 

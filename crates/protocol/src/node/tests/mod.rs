@@ -5,6 +5,7 @@ mod bases;
 mod offers;
 mod recovery;
 mod routing;
+mod tombstones;
 
 use std::sync::Arc;
 
