@@ -10,6 +10,8 @@ pub enum Error {
     Cancelled,
     #[error("the donor has stopped answering; try another")]
     Lost,
+    #[error("the donor answers, but has sent nothing for too long; try another")]
+    Stalled,
     #[error("the donor refused: {0}")]
     Refused(String),
     /// What arrived does not verify, or this host has no room for it.

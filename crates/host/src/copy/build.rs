@@ -1,6 +1,7 @@
 //! How a copy gets its state: as a fresh instance, from a base, or by a delta sync from a donor.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use statite_membrane::{Bindings, Program, Wasm};
 use statite_protocol::{BaseMetadata, BundleHash, CopySpec, HostId, Machine, Position, wire};
@@ -37,8 +38,10 @@ impl Instance {
         let Machine { app, base_metadata, .. } = machine;
         let program = app.program().clone();
         let mut image = app.into_image().map_err(|error| error.to_string())?;
+        let (status, manager) = (self.status.clone(), &self.dependencies.transfer_manager);
+        let is_discarded = move || status.discarded.load(Ordering::Relaxed);
         let (position, ledger) = match self
-            .fetch(|| self.dependencies.transfer_manager.delta_sync(self.session, donor, &mut image))
+            .fetch(|| manager.delta_sync_unless(self.session, donor, &mut image, is_discarded))
         {
             Ok(reached) => reached,
             Err(error) if error.spoiled => return Err(format!("a delta sync to {donor} broke off: {error}")),
