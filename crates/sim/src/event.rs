@@ -33,16 +33,23 @@ pub(crate) enum Event {
 pub enum HostEvent {
     Wake,
     Thaw,
+    /// The live thread has taken all that was waiting, and polls.
+    EndOfRound,
     DiskFailing,
     Input(Input),
     Flush(Ticket),
     Sync(Ticket),
-    Read { session: SessionId, from: Index, max_bytes: usize },
+    Read {
+        session: SessionId,
+        from: Index,
+        max_bytes: usize,
+    },
     PendingOperation(SessionId, PendingOperation),
 }
 
 #[derive(Debug)]
 pub enum PendingOperation {
+    EndLongTurn,
     Cut(TransferId),
     Arrive(TransferId),
     Store(TransferId, Option<Base>),

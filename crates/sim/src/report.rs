@@ -95,6 +95,7 @@ impl fmt::Display for Tally {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     pub seed: u64,
+    pub is_harsh: bool,
     pub intensity: Intensity,
     /// Simulated time until the end, or until the violation.
     pub elapsed: Duration,
@@ -105,8 +106,8 @@ pub struct Report {
 }
 
 /// The command that runs a seed again.
-pub(crate) fn command(seed: u64) -> String {
-    format!("statite sim --seed {seed} --trace")
+pub(crate) fn command((seed, is_harsh): (u64, bool)) -> String {
+    format!("statite sim --seed {seed}{} --trace", if is_harsh { " --harsh" } else { "" })
 }
 
 impl fmt::Display for Report {
@@ -119,7 +120,7 @@ impl fmt::Display for Report {
                 write!(
                     f,
                     "seed {seed} ({intensity:?}) failed at {seconds:.6} s: {violation}\n  repeat it with: {}",
-                    command(*seed)
+                    command((*seed, self.is_harsh))
                 )
             }
         }

@@ -21,7 +21,7 @@ pub struct Sweep {
 }
 
 thread_local! {
-    static RUNNING: Cell<Option<u64>> = const { Cell::new(None) };
+    static RUNNING: Cell<Option<(u64, bool)>> = const { Cell::new(None) };
 }
 
 /// Runs every seed, and calls `finished` after each.
@@ -71,12 +71,13 @@ fn name_seed_on_panic() {
 }
 
 fn run_guarded(plan: Plan) -> Report {
-    let Plan { seed, intensity, .. } = plan;
-    RUNNING.set(Some(seed));
+    let Plan { seed, is_harsh, intensity, .. } = plan;
+    RUNNING.set(Some((seed, is_harsh)));
     panic::catch_unwind(|| World::new(plan, Trace::off()).finish()).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Report {
             seed,
+            is_harsh,
             intensity,
             elapsed: Duration::ZERO,
             fingerprint: Default::default(),

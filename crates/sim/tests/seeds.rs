@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use statite_sim::{Detail, Plan, ResourceUse, Trace, World, run, sweep, sweep_plans};
+use statite_sim::{Detail, Plan, Promise, Report, ResourceUse, Trace, World, run, sweep, sweep_plans};
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
@@ -55,6 +55,19 @@ fn so_does_a_set_with_every_kind_of_incident() {
     ] {
         assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
     }
+}
+
+#[test]
+fn harsh_seeds_abort_no_host() {
+    let sweep = sweep_plans(Plan::harsh, 0..400, 4, |_| {});
+    let is_unsafe =
+        |report: &&Report| report.violation.as_ref().is_some_and(|it| it.promise >= Promise::Contract);
+    let failures: Vec<_> = sweep.failures.iter().filter(is_unsafe).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+
+    let kinds = sweep.tally.counts.keys().filter(|what| what.starts_with("harsh faults: ")).count();
+    assert_eq!(kinds, 6, "\n{}", sweep.tally);
+    assert!(sweep.tally.get("inputs that followed another without a poll") > 0);
 }
 
 /// Each of these once refused a session that could have been served, or left its crew unsound. A seed

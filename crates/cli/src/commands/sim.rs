@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use statite_sim::{Detail, Report, Trace};
+use statite_sim::{Detail, Plan, Report, Trace, World};
 
 use crate::exit;
 use crate::output::print_line;
@@ -32,6 +32,9 @@ pub struct Args {
     /// How many seeds to run at once [default: one per core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Draw more kinds of damage to disks, and long turns, and give hosts several inputs between two polls
+    #[arg(long)]
+    harsh: bool,
     /// Print the run line by line
     #[arg(long, num_args = 0..=1, default_missing_value = "story", conflicts_with = "count")]
     trace: Option<Level>,
@@ -46,22 +49,24 @@ enum Level {
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
-    let passed = if args.count.get() == 1 { run_one(args.seed, args.trace) } else { run_many(&args) };
+    let plan = if args.harsh { Plan::harsh } else { Plan::draw };
+    let passed =
+        if args.count.get() == 1 { run_one(plan(args.seed), args.trace) } else { run_many(plan, &args) };
     Ok(exit::verdict(passed))
 }
 
-fn run_one(seed: u64, level: Option<Level>) -> bool {
+fn run_one(plan: Plan, level: Option<Level>) -> bool {
     let trace = match level {
         None => Trace::off(),
         Some(Level::Story) => Trace::to(Detail::Story, print_line),
         Some(Level::Everything) => Trace::to(Detail::Everything, print_line),
     };
-    let report = statite_sim::run(seed, trace);
+    let report = World::new(plan, trace).finish();
     print_line(&format!("{}\n{report}", report.tally));
     report.violation.is_none()
 }
 
-fn run_many(args: &Args) -> bool {
+fn run_many(plan: fn(u64) -> Plan, args: &Args) -> bool {
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (began, done) = (Instant::now(), AtomicU64::new(0));
     let progress = |_: &Report| {
@@ -70,7 +75,12 @@ fn run_many(args: &Args) -> bool {
             eprintln!("{done} of {} seeds", args.count);
         }
     };
-    let sweep = statite_sim::sweep(args.seed..args.seed.saturating_add(args.count.get()), threads, progress);
+    let sweep = statite_sim::sweep_plans(
+        plan,
+        args.seed..args.seed.saturating_add(args.count.get()),
+        threads,
+        progress,
+    );
     print_line(&sweep.tally.to_string());
     sweep.failures.iter().take(FAILURES_SHOWN).for_each(|report| print_line(&report.to_string()));
     print_line(&format!(

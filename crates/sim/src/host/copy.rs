@@ -28,6 +28,8 @@ pub struct LiveCopy {
     pub swaps_reports: bool,
     jobs: VecDeque<Job>,
     busy_until: Duration,
+    /// An injected fault: it neither finishes a job nor can be cut.
+    is_in_long_turn: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +40,13 @@ pub(super) enum Await {
 }
 
 impl LiveCopy {
+    fn is_free(&self) -> bool {
+        self.awaits.is_none() && !self.is_in_long_turn
+    }
+
     /// A copy cannot be cut while it is being patched.
     pub(super) fn cut(&self) -> Option<Base> {
-        let machine = self.runner.machine().filter(|_| self.awaits.is_none())?;
+        let machine = self.runner.machine().filter(|_| self.is_free())?;
         let bytes = wire::encode(&(&machine.base_metadata, &machine.app.state));
         Some(Base { position: machine.base_metadata.position, bytes })
     }
@@ -61,6 +67,7 @@ impl World {
             swaps_reports: false,
             jobs: VecDeque::new(),
             busy_until: Duration::ZERO,
+            is_in_long_turn: false,
         };
         self.process(id).map(|process| process.copies.insert(session, live));
         let base = match from {
@@ -100,6 +107,16 @@ impl World {
         self.work(id, session);
     }
 
+    pub(crate) fn begin_long_turn(&mut self, id: HostId, session: SessionId, lasts: Duration) {
+        self.copy(id, session).into_iter().for_each(|copy| copy.is_in_long_turn = true);
+        self.later(id, lasts, HostEvent::PendingOperation(session, PendingOperation::EndLongTurn));
+    }
+
+    pub(super) fn end_long_turn(&mut self, id: HostId, session: SessionId) {
+        self.copy(id, session).into_iter().for_each(|copy| copy.is_in_long_turn = false);
+        self.work(id, session);
+    }
+
     pub(super) fn order(&mut self, id: HostId, session: SessionId, job: Job) {
         self.copy(id, session).expect("only a live copy is given jobs").jobs.push_back(job);
         self.work(id, session);
@@ -118,7 +135,7 @@ impl World {
         };
         loop {
             let environment = self.environment(id, session);
-            let Some(copy) = self.copy(id, session).filter(|copy| copy.awaits.is_none()) else { return };
+            let Some(copy) = self.copy(id, session).filter(|copy| copy.is_free()) else { return };
             let (Some(Job { number, order }), Some(machine)) =
                 (copy.jobs.pop_front(), copy.runner.machine_mut())
             else {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId, TransferId};
+use statite_protocol::{CopyId, Fetch, HostId, Index, Input, SessionId, TransferId};
 
 use super::copy::Await;
 use super::disk::Base;
@@ -19,13 +19,14 @@ const TIMEOUT: Duration = ms(1_000);
 pub struct Incoming {
     transfer: TransferId,
     donor: HostId,
+    stored_from: Option<Index>,
     /// What the donor cut, and in which incarnation of its process.
     cut: Option<(Base, u32)>,
 }
 
 impl World {
     pub(super) fn fetch(&mut self, id: HostId, transfer: TransferId, fetch: Fetch) {
-        let incoming = Incoming { transfer, donor: fetch.donor, cut: None };
+        let incoming = Incoming { transfer, donor: fetch.donor, stored_from: fetch.stored_from, cut: None };
         self.process(id).map(|process| process.fetches.insert(fetch.session, incoming));
         self.later(
             id,
@@ -76,9 +77,13 @@ impl World {
         operation: PendingOperation,
     ) -> Checked {
         match operation {
+            PendingOperation::EndLongTurn => self.end_long_turn(id, session),
             PendingOperation::Cut(transfer) => _ = self.cut_for_fetch(id, session, transfer),
             PendingOperation::Arrive(transfer) => _ = self.finish_fetch(id, session, transfer),
-            PendingOperation::Store(transfer, base) => self.finish_storing(id, session, transfer, base),
+            PendingOperation::Store(transfer, base) => {
+                self.finish_storing(id, session, transfer, base);
+                self.note_disk(id, session)?;
+            }
             PendingOperation::Restore { copy, base } if self.is_copy(id, session, copy) => {
                 self.restore(id, session, base.as_ref());
             }
@@ -111,8 +116,10 @@ impl World {
     }
 
     fn cut_for_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
-        let donor = self.incoming(id, session, transfer)?.donor;
-        match self.cut_at(id, donor, session) {
+        let &mut Incoming { donor, stored_from, .. } = self.incoming(id, session, transfer)?;
+        let stored_from = stored_from.filter(|_| self.reaches(id, donor));
+        let stored = stored_from.and_then(|from| self.host(donor).disk.newest_sound_base(session, from));
+        match stored.or_else(|| self.cut_at(id, donor, session)) {
             Some(base) => self.incoming(id, session, transfer)?.cut = Some((base, self.host(donor).boot)),
             None => {
                 let delay = if self.reaches(id, donor) { self.network.hop() } else { TIMEOUT };

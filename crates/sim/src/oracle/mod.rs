@@ -40,6 +40,8 @@ pub struct Oracle {
     /// Clients that saw something which a recovery then left out. They must never be served again.
     contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
+    /// The furthest that each host's own base and log have ever reached. A source cannot know of later damage.
+    rebuildable: BTreeMap<HostId, Index>,
 }
 
 /// A history whose end was lost with its disks.
@@ -60,6 +62,7 @@ impl Oracle {
             emitter: None,
             forgets,
             may_lose: false,
+            rebuildable: BTreeMap::new(),
             seen: BTreeMap::new(),
             sink_seen: Index(0),
             contradicted: BTreeSet::new(),
@@ -123,6 +126,11 @@ impl Oracle {
         self.entries.synced(host, entries);
     }
 
+    pub fn can_rebuild(&mut self, host: HostId, through: Index) {
+        let furthest = self.rebuildable.entry(host).or_default();
+        *furthest = through.max(*furthest);
+    }
+
     /// A host whose log ends at `log` sends a client a message.
     pub fn replied(
         &mut self,
@@ -146,6 +154,15 @@ impl Oracle {
         self.justify(host, log, |history| {
             history.inputs(client) >= emit.acknowledged && history.outputs(client) >= last
         })?;
+        let entry =
+            self.history.clients.get(&client).map(|streams| streams.inputs.index_of(emit.acknowledged));
+        let disks = self.rebuildable.values().filter(|&&through| Some(through) >= entry).count();
+        ensure!(
+            disks >= 2,
+            AcknowledgedMeansKept,
+            "host {} acknowledges what {disks} disks can rebuild",
+            host.0
+        );
         (0..)
             .zip(&emit.outputs)
             .try_for_each(|(i, payload)| self.history.check_output(client, emit.first + i, payload).map(drop))

@@ -116,8 +116,8 @@ impl World {
             "recoveries that lost an unseen tail",
             self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),
         );
-        let Self { plan: Plan { seed, intensity, .. }, fingerprint, tally, .. } = self;
-        Report { seed, intensity, elapsed: self.agenda.now(), fingerprint, tally, violation }
+        let Self { plan: Plan { seed, is_harsh, intensity, .. }, fingerprint, tally, .. } = self;
+        Report { seed, is_harsh, intensity, elapsed: self.agenda.now(), fingerprint, tally, violation }
     }
 
     /// Runs until there have been this many handovers in all.
