@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use statite_cluster::{Cluster, Configuration, Signed};
+use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
 use statite_net::{Certificate, ProcessId};
 
 use super::{Call, HostInfo, Operator, OperatorError, Reply, done};
@@ -17,7 +17,8 @@ impl Operator {
         hosts.iter().zip(self.call_each(hosts, &Call::HostInfo)).map(info).collect()
     }
 
-    /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed.
+    /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed. Edits to the
+    /// operator's own file are set aside, since they are not in force.
     pub fn catch_up_with(&mut self, hosts: &[ProcessId]) -> bool {
         let stamps = self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp));
         let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
@@ -31,8 +32,28 @@ impl Operator {
             }
         }
         let before = self.cluster.configuration.stamp;
-        self.use_cluster(self.cluster.newest());
+        let newest = self.cluster.newest();
+        let signed = newest.configuration.as_signed().filter(|_| newest.configuration.stamp.is_unsigned);
+        self.use_cluster(signed.and_then(|signed| Cluster::build(signed).ok()).unwrap_or(newest));
         self.cluster.configuration.stamp != before
+    }
+
+    /// The newest configuration that any of `hosts` is using. The operator's own is later, if it was signed while no host
+    /// answered.
+    pub fn in_force_on(&mut self, hosts: &[ProcessId]) -> Result<Cluster, OperatorError> {
+        let stamps = self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp));
+        let (stamp, &host) = stamps.zip(hosts).max().ok_or(OperatorError::NoHostAnswers)?;
+        if stamp == Some(self.cluster.configuration.stamp) {
+            return Ok(self.cluster.clone());
+        }
+        let theirs = match self.configuration_of(host)? {
+            (_, Some(text)) => toml::from_str(&text).ok().map(Configuration::unsigned),
+            (signed, None) => {
+                let unversioned = ClusterFile { version: 0, ..ClusterFile::clone(&self.cluster.file) };
+                Configuration::unsigned(unversioned).recall(signed).ok()
+            }
+        };
+        theirs.and_then(|it| Cluster::build(it).ok()).ok_or(OperatorError::Garbled(host.host))
     }
 
     /// The signed versions that a host holds, and the text of its file if it is using an unsigned one.

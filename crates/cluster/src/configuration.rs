@@ -130,10 +130,10 @@ impl Configuration {
         if is_superseded { Vec::new() } else { file.offer() }
     }
 
-    /// The same without local edits, if the version that they were made to is known.
+    /// The same without local edits, if any signed version is known. An edit may have raised `version` too.
     pub fn as_signed(&self) -> Option<Self> {
         let Known { authorities, signed, .. } = &self.known;
-        signed.first().filter(|newest| newest.file.version >= self.stamp.version)?;
+        signed.first()?;
         let mut known = Known { unsigned: None, ..self.known.clone() };
         let is_named = |it: &Authority| signed.iter().any(|version| version.file.newest_authority() == it);
         known.authorities.added = authorities.added.iter().filter(|it| is_named(it)).cloned().collect();

@@ -33,6 +33,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let bundle = movable_bundle(&args.project)?;
     let mut operator = args.operator.connect()?;
+    // This brings the operator's configuration up to date.
+    operator.survey().into_diagnostic()?;
     let hosts = operator.cluster().file.book.processes();
     let (mut holding, mut silent, mut refusals) = (Vec::new(), Vec::new(), Vec::new());
     for (&host, result) in hosts.iter().zip(operator.upload(&hosts, bundle.bytes())) {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use statite_admin::Operator;
@@ -12,18 +13,21 @@ use statite_protocol::SessionId;
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster, signing_key};
 use crate::lifetime::Lifetime;
 
+const HOSTS_ASKED: usize = 8;
+const ANSWER_TIME: Duration = Duration::from_millis(500);
+
 /// Print a token that opens one session as one client. Another for the same client renews it
 #[derive(clap::Args)]
 #[command(
-    after_help = "No host is asked if the session's whole id is given, and its site and cell are given or are the only ones.
+    after_help = "No host has to answer if the session's whole id is given, and its site and cell are given or are the only ones.
 
 Examples:
   statite token turbine-7
-  statite token 5f0c --client 1 --expires 12h
+  statite token turbine-7 --client 1 --expires 12h
   statite token 5f0c2b1e9a7d4c38b6e1f2a3d4c5b6a7 --site north"
 )]
 pub struct Args {
-    /// The session's name, its id, or the start of its id
+    /// The session's name or its id
     session: String,
     /// The client's number. Each headset of a session needs its own
     #[arg(long, default_value_t = 0, value_name = "N")]
@@ -49,6 +53,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
     let key = signing_key(&cluster, &args.cluster, args.key.as_deref())?;
     let mut operator = Operator::new(&cluster, key.operator(), None).into_diagnostic()?;
+    if args.site.is_none() || args.cell.is_none() {
+        catch_up_briefly(&mut operator);
+    }
+    let cluster = operator.cluster().clone();
     let cells = cluster.file.book.cells();
     ensure!(args.cell.is_none_or(|cell| cell < cells), "the cluster has {cells} cells, numbered from 0");
     let cell = args.cell.or((cells == 1).then_some(0)).map(CellId);
@@ -74,4 +82,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let grant = Grant { session: session.0, client: args.client, site, cell };
     println!("{}", key.issue(Identity::Client(grant), args.expires.end(operator.time())));
     Ok(ExitCode::SUCCESS)
+}
+
+/// The file's only site or cell may no longer be the cluster's only one. A token can be issued with no host in reach, so
+/// this does not wait for long.
+fn catch_up_briefly(operator: &mut Operator) {
+    let hosts: Vec<_> = operator.cluster().file.book.processes().into_iter().take(HOSTS_ASKED).collect();
+    let usual = std::mem::replace(&mut operator.timeout, ANSWER_TIME);
+    operator.catch_up_with(&hosts);
+    operator.timeout = usual;
 }

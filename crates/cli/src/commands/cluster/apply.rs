@@ -66,16 +66,9 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     warn_of(&sky);
 
     let survey = operator.survey().into_diagnostic()?;
-    let mut old = operator.cluster().clone();
+    let in_force = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
     // Before the first signed version, only hosts can say what the file was before it was edited.
-    if old.configuration.stamp.is_unsigned
-        && let Some((host, _)) = survey.answering().next()
-        && let (_, Some(text)) = operator.configuration_of(host).into_diagnostic()?
-    {
-        let theirs: ClusterFile = toml::from_str(&text).into_diagnostic()?;
-        let sky = theirs.sky.build().into_diagnostic()?;
-        old = Cluster::new(theirs, sky);
-    }
+    let old = if operator.cluster().configuration.stamp.is_unsigned { &in_force } else { operator.cluster() };
 
     file.revoked.extend(&old.file.revoked);
     // Like a revocation, an authority that another operator has added stays.
@@ -88,7 +81,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     let changes = differences(&old.file, &file);
     Ok(Review {
         mistakes: if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new) },
-        stranded: stranded(&survey, &old, &new, old.sky_time(Instant::now())),
+        stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
         changes,
         file,
     })

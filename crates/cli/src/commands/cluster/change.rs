@@ -151,9 +151,9 @@ pub fn catch_up(operator: &mut Operator) -> Result<()> {
     let mut hosts = by_urgency(operator.cluster());
     hosts.truncate(ASKED);
     operator.catch_up_with(&hosts);
-    let known = operator.cluster().configuration.clone();
-    if let Some(signed) = known.as_signed().filter(|_| known.stamp.is_unsigned) {
-        operator.use_cluster(Cluster::build(signed).into_diagnostic()?);
+    // Without a host to say what is in force, edits that nobody has checked would pass for that.
+    if operator.cluster().configuration.stamp.is_unsigned {
+        operator.survey().into_diagnostic()?;
     }
     Ok(())
 }

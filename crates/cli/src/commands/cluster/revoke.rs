@@ -23,7 +23,7 @@ const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Target {
     /// One client of a session, whichever token it holds
     Client {
-        /// The session's name, or the start of its id
+        /// The session's name or its id
         session: String,
         number: u32,
     },
