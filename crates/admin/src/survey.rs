@@ -10,6 +10,8 @@ use super::{Callee, Operator, OperatorError};
 
 /// How many hosts a survey asks for their configuration.
 const COMPARED: usize = 8;
+/// Fewer digits than this are never taken for the start of an id.
+const SHORTEST_START: usize = 6;
 
 /// Hosts are asked at slightly different instants, so a session in mid-move may show two sources.
 /// The one with the later term counts.
@@ -30,7 +32,9 @@ pub struct SessionSurvey {
 pub enum NameError {
     #[error("no host that answers holds a session `{0}`; see `statite session list`")]
     Unknown(String),
-    #[error("`{name}` could be any of {}; give the start of one of these", .ids.join(", "))]
+    #[error("no session is called `{name}`; if you mean session {id}, give that whole id")]
+    Partial { name: String, id: SessionId },
+    #[error("`{name}` could be any of {}; give one of these", .ids.join(", "))]
     Ambiguous { name: String, ids: Vec<String> },
 }
 
@@ -108,16 +112,37 @@ impl Survey {
         self.sessions().into_iter().find(|surveyed| surveyed.id() == session)
     }
 
-    /// Finds a session by its name or by the start of its id. A name that has been used again
-    /// means the session that has not ended.
+    /// Finds a session by its whole id or its name. A name that has been used again means the session that has not
+    /// ended.
+    ///
+    /// The start of an id will not do: any name that no session has any longer could be the start of another's id.
     pub fn find(&self, name: &str) -> Result<SessionSurvey, NameError> {
-        let mut found = self.sessions();
-        let named = |surveyed: &SessionSurvey| surveyed.status().name == name;
-        if found.iter().any(named) {
-            found.retain(named);
-        } else {
-            found.retain(|surveyed| !name.is_empty() && surveyed.id().to_string().starts_with(name));
+        let (sessions, id) = (self.sessions(), name.parse::<SessionId>().ok());
+        let is_meant = |it: &&SessionSurvey| id.map_or(it.status().name == name, |id| it.id() == id);
+        let found: Vec<_> = sessions.iter().filter(is_meant).cloned().collect();
+        match &self.with_ids_from(name)[..] {
+            [only] if found.is_empty() => Err(NameError::Partial { name: name.into(), id: only.id() }),
+            _ => Self::only(found, name),
         }
+    }
+
+    /// Like [`find`](Self::find), but takes the start of an id too. This is only for commands that change nothing.
+    pub fn look_up(&self, name: &str) -> Result<SessionSurvey, NameError> {
+        match self.find(name) {
+            Err(NameError::Unknown(_) | NameError::Partial { .. }) => {
+                Self::only(self.with_ids_from(name), name)
+            }
+            found => found,
+        }
+    }
+
+    fn with_ids_from(&self, start: &str) -> Vec<SessionSurvey> {
+        let mut sessions = self.sessions();
+        sessions.retain(|it| start.len() >= SHORTEST_START && it.id().to_string().starts_with(start));
+        sessions
+    }
+
+    fn only(mut found: Vec<SessionSurvey>, name: &str) -> Result<SessionSurvey, NameError> {
         if found.iter().any(SessionSurvey::is_open) {
             found.retain(SessionSurvey::is_open);
         }

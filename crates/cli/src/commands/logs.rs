@@ -40,7 +40,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let (mut survey, mut surveyed) = (operator.survey().into_diagnostic()?, Instant::now());
-    let session = args.session.as_deref().map(|name| survey.find(name)).transpose().into_diagnostic()?;
+    let session = args.session.as_deref().map(|name| survey.look_up(name)).transpose().into_diagnostic()?;
     let topic = if args.notices { Topic::Notices } else { Topic::AppLogs };
     let mut reader = Reader::new(topic, session.as_ref().map(|session| session.id()));
     loop {
