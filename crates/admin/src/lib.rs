@@ -4,6 +4,7 @@ mod calls;
 mod cells;
 mod configuration;
 mod create;
+mod discard;
 mod exchange;
 mod feed;
 mod history;
@@ -12,6 +13,7 @@ mod restore;
 mod stranding;
 mod survey;
 mod upgrade;
+mod waiting;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
@@ -24,6 +26,7 @@ use statite_protocol::{HostId, SessionId};
 pub use self::calls::*;
 pub use self::cells::Callee;
 pub use self::create::NewSession;
+pub use self::discard::Discarded;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
@@ -67,6 +70,8 @@ pub struct Operator {
     cell: CellId,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
+    /// No call lasts beyond this.
+    deadline: Option<Instant>,
 }
 
 impl Operator {
@@ -87,6 +92,7 @@ impl Operator {
             net,
             cell: CellId::FIRST,
             timeout: Duration::from_secs(30),
+            deadline: None,
         })
     }
 
@@ -150,13 +156,6 @@ impl Operator {
     /// agreed to it.
     pub fn close(&mut self, session: SessionId) -> Result<HostId, OperatorError> {
         self.tell_source(session, &Request::Close { session, force: false })
-    }
-
-    /// Deletes a session from every host that was seen to hold it, with no source's help.
-    pub fn discard(&mut self, session: &SessionSurvey) -> Result<(), OperatorError> {
-        let holders = session.processes();
-        let replies = self.call_each(&holders, &Call::Node(Request::Discard(session.id())));
-        holders.into_iter().zip(replies).try_for_each(|(holder, reply)| done(holder.host, reply))
     }
 
     /// Makes a host hand its sessions on and decline new ones in every cell, or stop doing so.

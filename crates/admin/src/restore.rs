@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Trace};
-use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec};
+use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
 use statite_sky::ProcessId;
 
 use super::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey, done};
@@ -76,6 +76,16 @@ impl Operator {
             _ => None,
         };
         hosts.iter().zip(replies).filter_map(trace).collect()
+    }
+
+    /// The latest term in which a session is known to have had a source.
+    pub fn last_term(&mut self, survey: &Survey, session: SessionId) -> Term {
+        let held = survey.get(session).map(|it| it.status().log_end.term);
+        let ended = self.traces(survey, session).into_iter().filter_map(|(_, trace)| match trace {
+            Trace::Retired(tombstone) => tombstone.ending.map(|_| tombstone.crew.since.term),
+            Trace::Held { .. } | Trace::Nothing => None,
+        });
+        held.or(ended.max()).unwrap_or_default()
     }
 
     pub fn liveness(&mut self, survey: &Survey, session: SessionId) -> Liveness {

@@ -82,9 +82,9 @@ impl Backlog {
         items.skip(self.inherited.beyond(self.settled) as usize).fold(self.digest, Digest::chain)
     }
 
-    /// An empty stream whose next items will be this one's unsettled ones, and whose digest starts after those.
-    pub(crate) fn emptied_for_restore(&self) -> Self {
-        Self { settled: self.settled, inherited: self.last(), ..Self::default() }
+    /// An empty stream whose next items will be this one's after `settled`, and whose digest starts after those.
+    pub(crate) fn emptied_for_restore(&self, settled: Seq) -> Self {
+        Self { settled, inherited: self.last(), ..Self::default() }
     }
 
     pub(crate) fn push(&mut self, item: &[u8]) {
@@ -176,7 +176,7 @@ mod tests {
     fn the_digest_of_a_restored_stream_leaves_out_the_items_that_it_inherited() {
         let mut original = of(&["answered", "inherited"]);
         original.settle(Seq(1));
-        let mut restored = original.emptied_for_restore();
+        let mut restored = original.emptied_for_restore(original.settled());
         ["inherited", "own"].iter().for_each(|item| restored.push(item.as_bytes()));
         assert!(restored.accounts_for(Seq(2), Some(Digest::default())));
         assert!(restored.accounts_for(Seq(3), Some(Digest::default().chain(b"own"))));

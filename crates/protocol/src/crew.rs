@@ -29,6 +29,8 @@ pub struct Ancestor {
     pub session: SessionId,
     /// The last effect that the app had made when it was saved from there, by the app's count.
     pub effects: Seq,
+    /// The latest term that it was known to have reached when it was restored.
+    pub term: Term,
 }
 
 impl SessionSpec {

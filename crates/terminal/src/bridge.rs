@@ -71,6 +71,8 @@ struct Bridge<'a> {
     driver: Driver,
     registration: Registration<'a>,
     next_input: Seq,
+    /// The last output that has been written to the socket. Each ping carries it, so a pong shows that it has arrived.
+    last_output: Seq,
     digest: Digest,
     warned: bool,
     heard_at: Instant,
@@ -107,10 +109,14 @@ impl<'a> Bridge<'a> {
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
-        let driver = Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
-            OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
-            _ => Code::BadToken.because(error),
-        })?;
+        let mut driver =
+            Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
+                OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
+                _ => Code::BadToken.because(error),
+            })?;
+
+        let last_output = if let Start::At { outputs, .. } = start { outputs } else { Seq(0) };
+        driver.set_forwarded(last_output);
 
         let registration =
             shared.registry.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
@@ -127,6 +133,7 @@ impl<'a> Bridge<'a> {
             driver,
             registration,
             next_input,
+            last_output,
             digest,
             warned: false,
             heard_at: now,
@@ -174,8 +181,13 @@ impl<'a> Bridge<'a> {
         for _ in 0..MESSAGES_PER_STEP {
             let Some(message) = blocked(self.socket.read())? else { return Ok(false) };
             self.heard_at = Instant::now();
-            if matches!(&message, Message::Pong(answer) if *answer == self.ping_payload()) {
-                self.driver.displace();
+            if let Message::Pong(echo) = &message
+                && let Some((arrived, answer)) = echo.split_first_chunk()
+            {
+                self.driver.set_forwarded(self.last_output.min(Seq(u64::from_be_bytes(*arrived))));
+                if *answer == self.ping_payload() {
+                    self.driver.displace();
+                }
             }
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
@@ -213,7 +225,7 @@ impl<'a> Bridge<'a> {
         let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
         let message = match event {
             ClientEvent::Output { number, payload } => {
-                self.digest = self.digest.chain(&payload);
+                (self.last_output, self.digest) = (number, self.digest.chain(&payload));
                 messages::output(number, self.digest, &payload)
             }
             ClientEvent::Moved { term, host } => {
@@ -247,7 +259,8 @@ impl<'a> Bridge<'a> {
     }
 
     fn ping(&mut self) -> Result<(), End> {
-        blocked(self.socket.write(Message::Ping(self.ping_payload()))).map(drop)
+        let payload = [&self.last_output.0.to_be_bytes()[..], &self.ping_payload()].concat();
+        blocked(self.socket.write(Message::Ping(payload.into()))).map(drop)
     }
 
     /// The token's holder may be this headset's next connection, if it has given this one up without a word. So

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
 use statite_host::{Host, HostConfig, RealEnvironment};
 use statite_lab::FaultInjector;
-
-use statite_protocol::wire::Role;
+use statite_protocol::wire::SessionStatus;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -128,6 +127,8 @@ fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
 
 fn drain(args: &Drain) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
+    // The hosts' configuration may have cells that the operator's file lacks.
+    operator.survey().into_diagnostic()?;
     let processes = args.host.processes(operator.cluster().file.book.cells());
     let (host, cells) = (processes[0].host, processes.iter().map(|it| it.cell).collect::<Vec<_>>());
     let name = match args.host {
@@ -146,10 +147,14 @@ fn drain(args: &Drain) -> Result<ExitCode> {
     let give_up = Instant::now() + args.wait;
     let remaining = loop {
         let mut sessions = Vec::new();
-        for status in operator.status_of(&processes) {
-            sessions.extend(status.into_diagnostic()?.sessions);
+        for (&process, status) in processes.iter().zip(operator.status_of(&processes)) {
+            let status = status.into_diagnostic()?;
+            ensure!(
+                status.draining,
+                "{process} has restarted or been told to take sessions again; drain it anew"
+            );
+            sessions.extend(status.sessions.into_iter().filter(SessionStatus::needs_host));
         }
-        sessions.retain(|held| held.role != Role::Recovered && !held.is_closed());
         if sessions.is_empty() || Instant::now() >= give_up {
             break sessions;
         }

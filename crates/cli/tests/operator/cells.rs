@@ -51,7 +51,7 @@ fn no_command_needs_to_be_told_a_sessions_cell() {
     let rows = status["hosts"].as_array().unwrap().iter().filter(|row| row["host"] == source);
     assert_eq!(rows.filter(|row| row["state"] == "draining" && row["follower_of"] == 0).count(), 2);
     eventually("the client is served", is_served);
-    assert_eq!(fleet.json("session close job")["closed"], true);
+    assert_eq!(fleet.json("session close job --discard-unsaved")["closed"], true);
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn a_session_in_another_cell_is_resumed_and_discarded() {
 
     let [source, follower, _] = fleet.crew("job");
     [source, follower].into_iter().for_each(|host| fleet.kill(HOSTS + host));
-    let closed = fleet.json("session close job --force --wait 0s");
+    let closed = fleet.failed_json("session close job --force --wait 0s");
     assert_eq!(closed["unreached"].as_array().unwrap().len(), 2, "{closed}");
     assert!(fleet.json("session list").as_array().unwrap().iter().all(|it| it["state"] == "closed"));
 }

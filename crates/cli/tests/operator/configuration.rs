@@ -28,7 +28,7 @@ impl Fleet {
     }
 
     /// Starts a process that the cluster file has just gained, with that file.
-    fn add_process(&mut self, process: ProcessId) {
+    pub fn add_process(&mut self, process: ProcessId) {
         let (number, name) = (self.hosts.len() as u32, process.number());
         let HostAddress { live, bulk, .. } = self.spare_address(process);
         self.text(&format!("keys host {name} --out host-{name}.credential"));
@@ -44,7 +44,7 @@ impl Fleet {
     }
 
     /// On host 0's machine.
-    fn spare_address(&self, ProcessId { host, cell }: ProcessId) -> HostAddress {
+    pub fn spare_address(&self, ProcessId { host, cell }: ProcessId) -> HostAddress {
         let ip = ClusterFile::load(&self.path("installed.toml")).unwrap().book.hosts[0].live.ip();
         let port = 7500 + 100 * cell.0 + 2 * host.0 as u16;
         HostAddress { host, cell, live: (ip, port).into(), bulk: (ip, port + 1).into() }

@@ -11,7 +11,8 @@ use std::{fs, thread};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
-use statite_client::ProcessId;
+use statite_admin::Operator;
+use statite_client::{Cluster, ProcessId};
 use tempfile::TempDir;
 
 pub const HOSTS: u32 = 4;
@@ -158,6 +159,18 @@ impl Fleet {
         let (code, text) = self.output(line);
         assert_eq!(code, Some(status), "statite {line}: {text}");
         text.split_whitespace().filter(|word| !["│", "|"].contains(word)).collect::<Vec<_>>().join(" ")
+    }
+
+    /// Runs a command that must exit with 1.
+    #[track_caller]
+    pub fn failed_json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.failure(1, &format!("{line} --json"))).unwrap()
+    }
+
+    /// For a test that does part of a command's work itself.
+    pub fn operator(&self) -> Operator {
+        let credential = fs::read_to_string(self.path("operator.credential")).unwrap().parse().unwrap();
+        Operator::new(&Cluster::load(&self.path("cluster.toml")).unwrap(), credential, None).unwrap()
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -1,6 +1,7 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
 mod cells;
+mod commands;
 mod configuration;
 mod credentials;
 mod endings;
@@ -13,6 +14,7 @@ mod owners;
 mod probe;
 mod recovery;
 mod restore;
+mod saves;
 mod service;
 mod terminal;
 mod upgrades;
@@ -83,7 +85,7 @@ fn an_operator_runs_a_session_from_deploying_to_closing() {
     );
     eventually("the client is served", is_served);
 
-    assert_eq!(fleet.json("session close job")["closed"], true);
+    assert_eq!(fleet.json("session close job --discard-unsaved")["closed"], true);
     eventually("the client is told", || client.refusal().is_some_and(|refusal| !refusal.can_reopen()));
 
     // Nothing but an operator's credential of this cluster will do.

@@ -1,11 +1,9 @@
 //! Of a session and its restored copies, only one ever serves.
 
-use std::fs;
 use std::process::Stdio;
 
 use serde_json::Value;
-use statite_admin::{Call, Operator};
-use statite_cluster::Cluster;
+use statite_admin::Call;
 use statite_host::archive::Archive;
 use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Owner, SiteId};
@@ -103,9 +101,7 @@ fn a_restore_that_was_cut_short_runs_nothing_and_can_be_repeated_or_finished() {
     service.fail_with(None);
 
     // Each is created, and its command stops there. One tombstone already names the first.
-    let credential = fs::read_to_string(fleet.path("operator.credential")).unwrap().parse().unwrap();
-    let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
-    let mut operator = Operator::new(&cluster, credential, None).unwrap();
+    let mut operator = fleet.operator();
     let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
     let [named, ..] = ["named", "abandoned", "finished"].map(|name| {
         let spec = state.restore(&mut operator, name, SiteId(0)).unwrap();
@@ -126,4 +122,18 @@ fn a_restore_that_was_cut_short_runs_nothing_and_can_be_repeated_or_finished() {
     fleet.json("session close again");
     assert_eq!(fleet.json("session resume finished")["state"], "serving");
     assert_eq!(names_in_state(&fleet, "restoring"), ["named"]);
+}
+
+#[test]
+fn a_restore_that_was_cut_short_can_be_repeated_under_its_name() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask("..");
+    fleet.json("session close job --save saved --wait 60s");
+    let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
+    state.restore(&mut fleet.operator(), "job", SiteId(0)).unwrap();
+    fleet.await_state("job", "restoring");
+
+    let restored = fleet.json("session restore job --from saved");
+    eventually("the name means the second", || fleet.show("job")["id"] == restored["id"]);
+    assert_eq!(fleet.client("job", 0).ask("?").count, 2);
 }

@@ -32,7 +32,7 @@ fn a_restored_session_keeps_its_state_and_its_effects_keys_through_moves_wipes_a
     service.fail_with(None);
     client.ask("E..");
     eventually("the original's effects are applied", || service.applied(&original) == [2, 3, 4, 5]);
-    fleet.json("session close job");
+    fleet.json("session close job --discard-unsaved");
     // As after many recoveries, so that the restored session's own terms stay below the original's.
     service.raise_term(&original, 1 << 40);
 

@@ -61,6 +61,10 @@ impl Service {
         self.state.lock().sessions.get_mut(session).unwrap().term = term;
     }
 
+    pub fn term(&self, session: &str) -> u64 {
+        self.state.lock().sessions[session].term
+    }
+
     /// The counts that the probe sent under this session's keys, from number 1 on.
     #[track_caller]
     pub fn applied(&self, session: &str) -> Vec<u64> {

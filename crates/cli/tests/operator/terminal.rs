@@ -66,3 +66,31 @@ fn an_idle_terminal_takes_a_new_key_on_sighup_and_its_headsets_renew_expire_and_
     fleet.json("cluster revoke client job 0");
     eventually("it is barred", || renewed.expect("refused")["reason"] == "barred");
 }
+
+#[test]
+fn a_close_waits_until_outputs_have_reached_the_headset_and_not_just_its_terminal() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let (_terminal, address) = fleet.terminal("cluster.toml");
+    let mut headset = Connection::open(address, fleet.text("token job").trim(), Value::Null);
+    headset.expect("moved");
+    headset.input(1, b"E");
+    // It reads nothing meanwhile, as on a slow link, and shows that it is still there.
+    let mut stay_until = |what, holds: &mut dyn FnMut() -> bool| {
+        eventually(what, || {
+            headset.control(json!({ "type": "confirm", "through": 0 }));
+            holds()
+        })
+    };
+    let id = fleet.show("job")["id"].as_str().unwrap().to_owned();
+    stay_until("the input has run", &mut || service.applied(&id) == [1]);
+    let mut close =
+        Process(fleet.command("session close job --wait 3s").stdout(Stdio::null()).spawn().unwrap());
+    stay_until("the command has ended", &mut || close.0.try_wait().unwrap().is_some());
+    assert_eq!(close.0.wait().unwrap().code(), Some(1));
+
+    // It need not confirm them.
+    assert_eq!(headset.output()[..8], 1u64.to_le_bytes());
+    while headset.expect("refused")["reason"] != "closed" {}
+    fleet.json(&format!("session close {id}"));
+}

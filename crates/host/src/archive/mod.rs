@@ -3,9 +3,11 @@
 //! `docs/formats.md` describes the files. They hold all that the app has in memory, so only their
 //! owner may read them.
 
+mod plan;
 mod replay;
 mod restore;
 mod save;
+mod summary;
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
@@ -13,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
-use statite_protocol::{BundleHash, Divergence, HostId, Position, SessionSpec, wire};
+use statite_protocol::{BundleHash, Divergence, HostId, Index, Position, SessionSpec, Term};
 
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
@@ -25,6 +27,8 @@ const BASE: &str = "state.base";
 const LOG: &str = "turns.log";
 /// Written last, so a directory that has it holds a whole save.
 const SUMMARY: &str = "session.summary";
+/// There while a save is being made. If nothing has the directory locked, that save was cut short.
+const UNFINISHED: &str = "unfinished";
 
 fn upgrade_file(bundle: BundleHash) -> String {
     format!("{}.bundle", blake3::Hash::from(bundle))
@@ -38,6 +42,8 @@ pub enum ArchiveError {
     Occupied(PathBuf),
     #[error("{} is damaged ({problem}); save the session again", path.display())]
     Damaged { path: PathBuf, problem: String },
+    #[error("{} is a save of version {found}, and this build reads version {wanted}; use the build that made it", path.display())]
+    Version { path: PathBuf, found: u32, wanted: u32 },
     #[error("the app cannot be run here: {0}")]
     App(String),
     #[error("the save cannot be restored, because its replay {0}")]
@@ -61,6 +67,12 @@ pub struct Saved {
     /// True if a source had committed the whole log, and had acknowledged nothing beyond it when the save
     /// began. Otherwise the save may be stale, and its last entries may never have been committed.
     pub confirmed: bool,
+    /// It is confirmed, and the session had stopped for good, so no later save could hold more.
+    pub is_last: bool,
+    /// The log is known to have been committed up to here.
+    pub committed: Index,
+    /// The term in which the session was last recovered from disks; zero if it never was.
+    pub reformed: Term,
 }
 
 #[derive(Clone)]
@@ -71,16 +83,6 @@ pub struct Archive {
 impl Archive {
     pub fn at(directory: &Path) -> Self {
         Self { directory: directory.to_owned() }
-    }
-
-    pub fn summary(&self) -> Result<Saved, ArchiveError> {
-        let bytes = self.read(SUMMARY)?;
-        let (hash, summary) =
-            bytes.split_first_chunk().ok_or_else(|| self.damaged(SUMMARY, "it is short"))?;
-        if blake3::hash(summary) != *hash {
-            return Err(self.damaged(SUMMARY, "it does not match its hash"));
-        }
-        wire::decode(summary).map_err(|problem| self.damaged(SUMMARY, problem))
     }
 
     fn read(&self, name: &str) -> Result<Vec<u8>, ArchiveError> {

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
 use statite_protocol::{
-    BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position,
+    BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Seq,
     SessionSpec, Suspension, wire,
 };
 use statite_store::BaseReader;
@@ -44,14 +44,16 @@ pub(super) struct Run {
     pub machine: Machine<Wasm>,
     pub turns: u64,
     pub divergence: Option<Divergence>,
+    /// The last effect of the entries that are known to have been committed.
+    pub committed_effects: Seq,
 }
 
 impl Archive {
     /// Replays up to the log's end, or up to the first turn that differs from it.
     pub fn replay(&self, engine: Engine) -> Result<Replayed, ArchiveError> {
-        let saved = self.summary()?;
+        let saved = self.verify()?;
         let mut failed_turns = Vec::new();
-        let Run { machine, turns, divergence } = self.run(&saved, engine, |app, mut turn| {
+        let Run { machine, turns, divergence, .. } = self.run(&saved, engine, |app, mut turn| {
             turn.here = run_again(app, &turn)?;
             failed_turns.push(turn);
             Ok(())
@@ -76,13 +78,19 @@ impl Archive {
             on_failure(&machine.app, turn)?;
         }
         let (mut log, mut turns) = (self.open(LOG)?, 0);
+        let mut committed_effects = machine.base_metadata.ledger.effects.last();
         while let Some(entries) = self.next_part(&mut log)? {
             for entry in &entries {
                 let outcome = match machine.replay(entry) {
                     Ok(outcome) => outcome,
                     Err(unable) if unable.is_hosts_fault => return Err(app_error(unable.why)),
-                    Err(divergence) => return Ok(Run { machine, turns, divergence: Some(divergence) }),
+                    Err(divergence) => {
+                        return Ok(Run { machine, turns, divergence: Some(divergence), committed_effects });
+                    }
                 };
+                if entry.position.index <= saved.committed {
+                    committed_effects = machine.base_metadata.ledger.effects.last();
+                }
                 turns += u64::from(outcome.turns);
                 failed_turn(&outcome).map_or(Ok(()), |turn| on_failure(&machine.app, turn))?;
             }
@@ -91,7 +99,7 @@ impl Archive {
         if reached != saved.through {
             return Err(self.damaged(LOG, format!("it ends at {reached}, not at {}", saved.through)));
         }
-        Ok(Run { machine, turns, divergence: None })
+        Ok(Run { machine, turns, divergence: None, committed_effects })
     }
 
     fn load(&self, saved: &Saved, engine: Engine) -> Result<Machine<Wasm>, ArchiveError> {

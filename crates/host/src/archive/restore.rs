@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, Ledger, Needs, SessionSpec, SiteId, wire};
+use statite_protocol::{Ancestor, Event, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -14,28 +14,45 @@ pub struct SavedState {
     pub saved: Saved,
     /// As the original session had it.
     pub ledger: Ledger,
+    /// The latest term that the original is known to have reached.
+    pub term: Term,
+    /// How many of the unanswered effects may never have been committed. The original may have made others under their
+    /// keys, and the service would give the answers to those.
+    pub doubtful_effects: u64,
     bundle: Bytes,
     first_base: Base,
 }
 
 impl Archive {
     pub fn final_state(&self, engine: Engine) -> Result<SavedState, ArchiveError> {
-        let saved = self.summary()?;
-        let Run { machine, divergence, .. } = self.run(&saved, engine, |_, _| Ok(()))?;
+        let saved = self.verify()?;
+        let Run { mut machine, divergence, committed_effects, .. } =
+            self.run(&saved, engine, |_, _| Ok(()))?;
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }
         let (ledger, base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
+        // Answers that came during a close were discarded, and the restored session asks for them again.
+        let effect = ledger.last_answer_told().next();
+        machine.app.undo_discard(&Event::Answer { effect, status: 0, body: Bytes::new() });
+        // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
+        let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
+        let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
         let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
-        Ok(SavedState { saved, ledger, bundle, first_base })
+        Ok(SavedState { term: saved.through.term, saved, ledger, doubtful_effects, bundle, first_base })
     }
 }
 
 impl SavedState {
+    /// How many effects the restored session sends again, because the app has not had their answers.
+    pub fn unanswered_effects(&self) -> u64 {
+        self.ledger.effects.last().beyond(self.ledger.last_answer_told())
+    }
+
     /// Founds a session with this state. The caller must have made sure that the original cannot emit.
     pub fn restore(
         &self,
@@ -44,7 +61,8 @@ impl SavedState {
         site: SiteId,
     ) -> Result<SessionSpec, OperatorError> {
         let original = &self.saved.spec;
-        let parent = Ancestor { session: original.id(), effects: self.ledger.effects.last() };
+        let parent =
+            Ancestor { session: original.id(), effects: self.ledger.effects.last(), term: self.term };
         let ancestors: Vec<_> = original.ancestors.iter().copied().chain([parent]).collect();
         let new = NewSession {
             // The original may have failed before its first turn was done.

@@ -1,9 +1,11 @@
 //! The HTTP side of an effect. `docs/operating.md` describes it from the service's end.
 
+use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use statite_protocol::{
     Ancestor, Call, Digest, Effect, EffectKey, MAX_PAYLOAD, Seq, ServiceAnswer, ServicePosition, SessionId,
@@ -21,9 +23,6 @@ const CONNECT_TIME: Duration = Duration::from_secs(2);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 // `ANSWER_TIME` covers the whole call, so it must leave time after connecting.
 const _: () = assert!(CONNECT_TIME.as_micros() < ANSWER_TIME.as_micros());
-/// An effect that was inherited from an ancestor session is sent under this term, the largest that any JSON
-/// reader holds exactly. That session's own terms may have risen by any amount after it was saved.
-const INHERITED_TERM: Term = Term((1 << 53) - 1);
 
 /// These say that the request was not handled, so it is made again and the app never sees them.
 const TRY_AGAIN: [StatusCode; 5] = [
@@ -51,6 +50,8 @@ pub(super) enum Unanswered {
 pub(super) struct ServiceClient {
     session: SessionId,
     ancestors: Vec<Ancestor>,
+    /// The term under which each ancestor's effects are sent.
+    inherited_terms: Mutex<HashMap<SessionId, Term>>,
     address: String,
     agent: Agent,
     gate: LeaseGate,
@@ -81,11 +82,13 @@ impl ServiceClient {
         }
         let gate = LeaseGate::closed();
         let agent = Agent::with_parts(config.build(), gate.connector(), RememberingResolver::new(resolver));
-        Self { session, ancestors: Vec::new(), address: address.to_owned(), agent, gate }
+        let (ancestors, inherited_terms) = Default::default();
+        Self { session, ancestors, inherited_terms, address: address.to_owned(), agent, gate }
     }
 
     pub fn restored_from(self, ancestors: &[Ancestor]) -> Self {
-        Self { ancestors: ancestors.to_vec(), ..self }
+        let inherited_terms = Mutex::new(ancestors.iter().map(|it| (it.session, it.term)).collect());
+        Self { ancestors: ancestors.to_vec(), inherited_terms, ..self }
     }
 
     pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
@@ -95,7 +98,7 @@ impl ServiceClient {
                 let (status, body) = self.post(term, *number, effect)?;
                 Ok(ServiceAnswer::Effect { number: *number, status: status.as_u16(), body })
             }
-            Call::Position => self.position(term).map(ServiceAnswer::Position),
+            Call::Position => self.position(self.session, term).map(ServiceAnswer::Position),
         }
     }
 
@@ -105,7 +108,7 @@ impl ServiceClient {
             return Ok((StatusCode::FORBIDDEN, "the path leads outside the granted service".into()));
         };
         let EffectKey { session, number } = EffectKey::of(number, self.session, &self.ancestors);
-        let term = if session == self.session { term } else { INHERITED_TERM };
+        let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let response = (self.agent.post(target))
             .header("Idempotency-Key", format!("{session}/{number}"))
             .header("Statite-Session", session.to_string())
@@ -115,6 +118,9 @@ impl ServiceClient {
             .send(&effect.body[..])?;
         match response.status() {
             StatusCode::CONFLICT if response.headers().contains_key("Statite-Stale-Term") => {
+                if session != self.session {
+                    self.follow_ancestor(session, term, &response);
+                }
                 Err(Unanswered::Stale)
             }
             status if TRY_AGAIN.contains(&status) => Err(Unanswered::Status(status)),
@@ -125,7 +131,18 @@ impl ServiceClient {
         }
     }
 
-    fn position(&self, term: Term) -> Result<Option<ServicePosition>, Unanswered> {
+    /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has
+    /// seen, or the service would reject the ancestor, which may still owe effects and may be resumed.
+    fn follow_ancestor(&self, ancestor: SessionId, rejected: Term, rejection: &Response<Body>) {
+        let stated = rejection.headers().get("Statite-Stale-Term");
+        let stated = stated.and_then(|value| value.to_str().ok()?.parse().ok()).map(Term);
+        let is_later = |seen: &Term| *seen > rejected;
+        let asked = || Some(self.position(ancestor, rejected).ok()??.term).filter(is_later);
+        let next = stated.filter(is_later).or_else(asked).unwrap_or(rejected.next());
+        self.inherited_terms.lock().insert(ancestor, next);
+    }
+
+    fn position(&self, session: SessionId, term: Term) -> Result<Option<ServicePosition>, Unanswered> {
         #[derive(Deserialize)]
         struct Stated {
             effects: Seq,
@@ -134,7 +151,7 @@ impl ServiceClient {
         }
 
         let response = (self.agent.get(format!("{}/.statite/position", self.address)))
-            .header("Statite-Session", self.session.to_string())
+            .header("Statite-Session", session.to_string())
             .header("Statite-Term", term.0)
             .call()?;
         match response.status() {

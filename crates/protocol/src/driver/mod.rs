@@ -20,7 +20,7 @@ pub use self::runner::Runner;
 use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
-use crate::wire::{HostStatus, Request, Response, Role};
+use crate::wire::{HostStatus, Request, Response};
 use crate::{Action, BundleHash, HostId, Input, Notice, SessionId, SessionSpec, Settings, Stored, Time};
 
 /// How often connections to other members' hosts are checked, and so how soon one to a restarted host is made
@@ -202,12 +202,12 @@ impl Driver {
         self.leaving = Some((latest, now));
     }
 
-    /// Once the host should stop, returns how many sessions still depend on it, as their source or as a follower.
+    /// Once the host should stop, returns how many sessions still depend on its vote or its data.
     pub fn has_left(&mut self, now: Time) -> Option<usize> {
         let (latest, _) = self.leaving.filter(|&(_, check_at)| now >= check_at)?;
         self.leaving = Some((latest, now + DRAIN_CHECK));
         let sessions = self.status(now).sessions;
-        let needed = sessions.iter().filter(|held| held.role != Role::Recovered && !held.is_closed()).count();
+        let needed = sessions.iter().filter(|held| held.needs_host()).count();
         (needed == 0 || now >= latest).then_some(needed)
     }
 }

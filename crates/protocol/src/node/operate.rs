@@ -7,7 +7,7 @@ use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{ClientId, Ending, Progress, SessionId, SessionSpec, Time, Upgrade};
+use crate::{ClientId, Ending, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -51,6 +51,7 @@ impl Node {
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::Bar { session, client } => return self.bar(now, session, client),
             Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
+            Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }
@@ -78,6 +79,14 @@ impl Node {
             source.bar(client);
         }
         Response::Pending
+    }
+
+    fn log_saving(&mut self, now: Time, session: SessionId, saving: Saving) -> Response {
+        let Some(Replica { member, source: Some(source), wake, .. }) = self.replicas.get_mut(&session) else {
+            return Response::Pending;
+        };
+        *wake = now;
+        if source.log_saving(member, saving) { Response::Done } else { Response::Pending }
     }
 
     /// Any member with a copy can give the outcome. Until then the operator must find the source, if this is not it.

@@ -15,6 +15,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         (Closure::Closed, _) => State::Closed,
         // A close waits for this too, and the operator must know whom to bar.
         _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
+        (Closure::Closing, _) if ledger.awaits_save() && !unconfirmed => State::Unsaved,
         (Closure::Closing, _) => {
             let owed = member
                 .local_clients()
@@ -34,6 +35,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         (Closure::Open, None) if ledger.ownership.tenure != Tenure::Current => State::Restoring,
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
+        (Closure::Open, None) if source.is_some_and(|it| it.is_stalled(ctx.now)) => State::Stalled,
         (Closure::Open, None) => State::Serving,
     })
 }

@@ -4,7 +4,7 @@ use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Resume, Role};
-use crate::{ClientId, Closure, HostId, Owner, SessionId, Time, Upgrade};
+use crate::{ClientId, Closure, HostId, Owner, Saving, SessionId, Time, Upgrade};
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -46,6 +46,16 @@ impl Source {
         // being released.
         let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
         if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
+    }
+
+    /// Returns whether it is committed. Does nothing while the pipeline is not open, since the operator asks until then.
+    pub fn log_saving(&mut self, member: &Member, saving: Saving) -> bool {
+        let is_logged = self.pipeline.as_mut().is_some_and(|pipeline| pipeline.log_saving(saving));
+        is_logged && member.ledger().is_some_and(|ledger| ledger.saving == saving)
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.commit_watch.is_stalled(now)
     }
 
     pub fn awaits_service(&self) -> bool {

@@ -1,7 +1,7 @@
 //! An operator's close, which deletes nothing until all that is owed has been delivered.
 
-use statite_protocol::wire::{Reason, Refusal, Response, Resume, State};
-use statite_protocol::{ClientId, Ending, Event, Seq, Start};
+use statite_protocol::wire::{Reason, Refusal, Request, Response, Resume, State};
+use statite_protocol::{ClientId, Ending, Event, Saving, Seq, Start};
 
 use crate::stage::{Pid, Stage};
 
@@ -219,5 +219,68 @@ fn a_close_does_not_wait_to_tell_one_process_of_anothers_failed_input() {
         stage.run(delay);
         stage.close(false);
         assert_eq!(stage.final_refusal(second), Refusal { reason: CLOSED, saved_through: Seq(0) });
+    }
+}
+
+#[test]
+fn a_close_waits_for_a_client_that_is_silent_for_a_moment() {
+    let mut stage = Stage::without_clients();
+    let [sender, faded] = [1, 2].map(|client| stage.join(client));
+    stage.processes[faded].cut_off = true;
+    stage.send_many(sender, "shout", 3);
+    stage.settle(sender);
+    stage.run(700);
+    stage.close(false);
+    stage.run(500);
+    assert!(stage.state().as_ref().is_some_and(is_closing));
+    stage.processes[faded].cut_off = false;
+    stage.await_state(|state| *state == State::Closed);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
+}
+
+fn log_saving(stage: &mut Stage, saving: Saving) {
+    let request = Request::LogSaving { session: stage.spec.id(), saving };
+    stage.run_until("the save is logged", |stage| {
+        stage.source().is_some_and(|source| stage.operate(source, request.clone()) == Response::Done)
+    });
+}
+
+fn save(stage: &mut Stage) {
+    let source = stage.source().unwrap();
+    let through = stage.status(source).unwrap().committed;
+    log_saving(stage, Saving::Through(through));
+}
+
+#[test]
+fn a_close_keeps_what_the_last_save_lacks_through_a_handover_and_a_power_cut() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    save(&mut stage);
+    stage.send(pid, "after the save");
+    stage.settle(pid);
+    stage.close(false);
+    assert_eq!(stage.final_refusal(pid), Refusal { reason: CLOSED, saved_through: Seq(1) });
+    stage.move_to(1);
+    stage.cut_power();
+    stage.run(15_000);
+    assert_eq!(stage.state(), Some(State::Unsaved));
+    save(&mut stage);
+    expect_deletion(&mut stage);
+}
+
+#[test]
+fn a_close_waits_for_a_save_that_is_announced_but_not_for_one_that_holds_everything() {
+    for is_announced in [false, true] {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        stage.send(pid, "before the save");
+        stage.settle(pid);
+        save(&mut stage);
+        if is_announced {
+            log_saving(&mut stage, Saving::Awaited);
+        }
+        stage.close(false);
+        stage.run(15_000);
+        assert_eq!(stage.is_deleted(), !is_announced);
     }
 }

@@ -26,6 +26,7 @@ mod repair;
 mod slow_hosts;
 mod stage;
 mod stalls;
+mod status;
 mod tokens;
 mod undo;
 mod upgrades;

@@ -1,16 +1,18 @@
 //! `statite session close`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Call, Liveness, Operator, SessionSurvey};
+use statite_admin::{Call, Discarded, Liveness, Operator, SessionSurvey};
+use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State};
-use statite_protocol::{HostId, SessionId};
+use statite_protocol::{Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
-use super::{find, within};
+use super::find;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -22,28 +24,38 @@ const SOURCE_TIME: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 #[command(
     after_help = "It stops running turns at once. It is closed when the outside service has answered every effect,
-and every connected client has its outputs. Exits with 1 if it is not closed when the wait is over.
+and every connected client has its outputs. A session that has been saved, and has taken inputs since, is kept until
+it is saved again. Exits with 1 if it is not closed when the wait is over. It is safe to repeat.
 
 Examples:
-  statite session save turbine-7 --out last && statite session close turbine-7
+  statite session close turbine-7 --save last
   statite session close turbine-7 --force"
 )]
 pub struct Args {
     session: String,
-    /// Discard pending outputs and effects. This works even if the session has no source
+    /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["force", "discard_unsaved"])]
+    save: Option<PathBuf>,
+    /// Delete it although it has taken inputs since it was last saved
+    #[arg(long)]
+    discard_unsaved: bool,
+    /// Discard pending outputs and effects, and whatever has not been saved. This works even if the session has no source
     #[arg(long)]
     force: bool,
-    /// How long to wait for it to close
+    /// How long to wait for it to close. With --save, that long again for it to stop
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let session = match find(operator, &args.session) {
+    let archive = args.save.as_deref().map(Archive::at);
+    let mut session = match find(operator, &args.session) {
         Ok(session) => session,
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
             let id = args.session.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error)?;
+            let is_saved = archive.is_none_or(|archive| last_save(&archive, id).is_some());
+            ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
             out.print(json, &format!("{id} is closed"));
             return Ok(ExitCode::SUCCESS);
@@ -52,52 +64,120 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if args.force && session.is_open() {
         return force(&args, session, operator, out);
     }
-    let (name, id) = (&args.session, session.id().to_string());
-    let open = through_source(operator, session, false, args.wait).err();
-    let text = match &open {
-        None => format!("{name} is closed"),
-        Some(session) => {
-            let next = match session.state() {
-                Some(State::Closing { unconfirmed: true, .. }) => {
-                    "If nobody is left to confirm it, `session resume --accept-loss` lets it deliver what it owes"
-                }
-                Some(State::Closing { .. }) => "It will close by itself then",
-                Some(State::Disputed(_)) => {
-                    "It can deliver what it owes once `session resume` has settled that"
-                }
-                _ => "It has not begun to close, so try again",
-            };
-            let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
-            format!(
-                "{name} is not closed: when last seen, it waited for {waiting}.\n{next}; or --force discards what it owes.\n\
-                 `statite session close {id}` tells whether it has closed since."
-            )
-        }
+    let saved =
+        archive.map(|archive| stop_and_save(operator, &mut session, &archive, args.wait)).transpose()?;
+    let saving = match &saved {
+        Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
+        None => args.discard_unsaved.then_some(Saving::Unwanted),
     };
-    let state = open.as_ref().map_or("closed", SessionSurvey::state_name);
-    let waiting = open.as_ref().and_then(waits_for);
-    out.print(json!({ "id": id, "closed": open.is_none(), "state": state, "waits_for": waiting }), &text);
-    Ok(exit::verdict(open.is_none()))
+    let may_close = match saving {
+        Some(saving) => operator.log_saving(&mut session, saving, args.wait),
+        None => saved.is_none(),
+    };
+    let is_closed = may_close && through_source(operator, &mut session, false, args.wait);
+
+    let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
+    let mut text =
+        if is_closed { format!("{name} is closed. Its id was {id}") } else { why_open(name, &session) };
+    if let Some((directory, is_saved)) = args.save.zip(is_saved) {
+        text += &match is_saved {
+            true => format!("\nAll that it acknowledged is saved in {}", directory.display()),
+            false => "\nIt has not been saved; run this command again".into(),
+        };
+    }
+    let state = if is_closed { "closed" } else { session.state_name() };
+    let waiting = waits_for(&session).filter(|_| !is_closed);
+    out.print(
+        json!({ "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved }),
+        &text,
+    );
+    Ok(exit::verdict(is_closed))
+}
+
+/// `None` if the session does not stop in time. Its hosts keep it until they are told of the save, so nothing is lost if
+/// this is cut short.
+fn stop_and_save(
+    operator: &mut Operator,
+    session: &mut SessionSurvey,
+    archive: &Archive,
+    wait: Duration,
+) -> Result<Option<Saved>> {
+    if let Some(saved) = last_save(archive, session.id()) {
+        return Ok(Some(saved));
+    }
+    archive.check_directory().into_diagnostic()?;
+    if !operator.log_saving(session, Saving::Awaited, wait) {
+        return Ok(None);
+    }
+    if !through_source(operator, session, false, wait) && session.state() != Some(&State::Unsaved) {
+        return Ok(None);
+    }
+    let saved = archive.save(operator, session).into_diagnostic()?;
+    ensure!(
+        saved.is_last,
+        "no source confirmed the save, so the session is kept; try again with another directory"
+    );
+    Ok(Some(saved))
+}
+
+fn last_save(archive: &Archive, session: SessionId) -> Option<Saved> {
+    archive.verify().ok().filter(|saved| saved.is_last && saved.spec.id() == session)
+}
+
+fn why_open(name: &str, session: &SessionSurvey) -> String {
+    let next = match session.state() {
+        Some(State::Unsaved) => {
+            return format!(
+                "{name} has stopped, and is not closed: it has taken inputs or made effects that no save holds.\n\
+                 `statite session close {name} --save DIRECTORY` saves them, and --discard-unsaved deletes them."
+            );
+        }
+        Some(State::Closing { unconfirmed: true, .. }) => {
+            "If nobody is left to confirm it, `session resume --accept-loss` lets it deliver what it owes"
+        }
+        Some(State::Closing { .. }) => "It will close by itself then",
+        Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
+        _ => "It has not begun to close, so try again",
+    };
+    let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
+    format!(
+        "{name} is not closed: when last seen, it waited for {waiting}.\n{next}; or --force discards what it owes.\n\
+         `statite session close {}` tells whether it has closed since.",
+        session.id()
+    )
 }
 
 fn force(
     args: &Args,
-    session: SessionSurvey,
+    mut session: SessionSurvey,
     operator: &mut Operator,
     out: &OperatorArgs,
 ) -> Result<ExitCode> {
     let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
-    out.say(&format!("Discarding the state of {name}, with {discarded}"));
-    let mut unreached = Vec::new();
-    if let Err(session) = through_source(operator, session, true, args.wait.min(SOURCE_TIME)) {
-        operator.discard(&session).into_diagnostic()?;
-        let crew = session.status().crew.hosts();
-        let statuses = operator.status_of(&crew);
-        unreached.extend(crew.into_iter().zip(statuses).filter(|(_, it)| it.is_err()).map(|(host, _)| host));
-    }
-    let json = json!({ "id": id, "closed": true, "state": "closed", "discarded": discarded, "unreached": unreached });
-    out.print(json, &format!("{name} is closed{}", caveat(&unreached)));
-    Ok(ExitCode::SUCCESS)
+    out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
+    let Discarded { unreached, may_serve } =
+        match through_source(operator, &mut session, true, args.wait.min(SOURCE_TIME)) {
+            true => Discarded::default(),
+            false => operator.discard(&session).into_diagnostic()?,
+        };
+    let hosts = list(&unreached);
+    let text = match () {
+        () if may_serve => format!(
+            "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer, and are a \
+             majority of its crew: if they are running, they go on serving it. Run `statite session close --force \
+             {id}` when they answer. A host that restarts deletes it once it hears from the others"
+        ),
+        () if unreached.is_empty() => format!("{name} is closed"),
+        () => {
+            format!("{name} is closed. {hosts} did not answer, and will delete it on hearing from the others")
+        }
+    };
+    let state = if may_serve { "unknown" } else { "closed" };
+    out.print(
+        json!({ "id": id, "closed": !may_serve, "state": state, "discarded": discarded, "unreached": unreached }),
+        &text,
+    );
+    Ok(exit::verdict(!may_serve))
 }
 
 fn owed(session: &SessionSurvey) -> String {
@@ -112,38 +192,23 @@ fn owed(session: &SessionSurvey) -> String {
     }
 }
 
-fn caveat(unreached: &[HostId]) -> String {
-    match unreached {
-        [] => String::new(),
-        _ => format!(
-            " on the hosts that answer. {} did not, and may still hold it, or even serve it if a majority of \
-             its crew is running out of reach. A host that restarts deletes it once it hears from the others",
-            list(unreached)
-        ),
-    }
-}
-
-/// Returns the session as last seen, if it is not closed in time. The request is lost if the source fails before
-/// committing it, so it is repeated to each new source until the close is committed.
-fn through_source(
-    operator: &mut Operator,
-    mut session: SessionSurvey,
-    force: bool,
-    wait: Duration,
-) -> Result<(), SessionSurvey> {
+/// Returns whether it closed in time, and leaves `session` as it was last seen. The request is lost if the source fails
+/// before committing it, so it is repeated to each new source until the close is committed.
+fn through_source(operator: &mut Operator, session: &mut SessionSurvey, force: bool, wait: Duration) -> bool {
     let id = session.id();
-    let closed = within(wait, || {
+    let is_closed = operator.within(wait, |operator| {
         if let Some(source) = session.source().filter(|_| session.is_open()) {
             // Ignore the reply: the next poll shows the outcome.
             let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
         }
-        match operator.follow(&session) {
-            Some(newer) => session = newer,
-            None => return is_deleted(operator, id).then_some(()),
+        match operator.follow(session) {
+            Some(newer) => *session = newer,
+            None => return is_deleted(operator, id).then_some(true),
         }
-        (!session.is_open()).then_some(())
+        let awaits_save = !force && session.state() == Some(&State::Unsaved);
+        (awaits_save || !session.is_open()).then_some(!awaits_save)
     });
-    closed.ok_or(session)
+    is_closed == Some(true)
 }
 
 /// That no host reports the session does not prove that it closed. Hosts must have left tombstones.

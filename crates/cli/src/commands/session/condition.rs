@@ -12,6 +12,12 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Serving | State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
         Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
+        Some(State::Stalled) => {
+            "a majority of its crew to answer its source, and to write to their disks".into()
+        }
+        Some(State::Unsaved) => {
+            "an operator, because it has taken inputs or made effects that no save holds".into()
+        }
         Some(State::Suspended { position, event, why }) => {
             format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
         }
@@ -61,6 +67,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
 pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
     Some(match session.state()? {
         State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
+        State::Stalled => "`statite status` shows which hosts are silent, or drain because their disks fail",
+        State::Unsaved => {
+            "`session close --save DIRECTORY` keeps all that it has, and `session close --discard-unsaved` lets that go"
+        }
         State::Suspended { .. } => {
             "`session save` and `replay` show the failing turn, and `session resume` carries on"
         }

@@ -5,13 +5,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use bytes::Bytes;
-use miette::{IntoDiagnostic, Result, bail, miette};
+use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
-use statite_admin::{Call, NewSession, Operator, Reply, Survey};
+use statite_admin::{Call, NewSession, Operator, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
-use statite_protocol::MemberId;
+use statite_protocol::{MemberId, SessionId, SiteId, SiteName};
 
-use super::within;
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::movable_bundle;
 use crate::operator_args::OperatorArgs;
@@ -45,12 +44,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // This also brings the operator's configuration up to date.
     let survey = operator.survey().into_diagnostic()?;
     let sky = operator.cluster().sky.clone();
-    let (site, _) = choose_site(&sky, args.site.as_deref())?;
+    let (site, _) = site_in_force(operator, args.site.as_deref())?;
     let cells = operator.cluster().file.book.cells();
     if args.cell.is_some_and(|cell| cell >= cells) {
         bail!("the cluster has {cells} cells, numbered from 0");
     }
-    ensure_name_is_free(&survey, &args.name)?;
+    ensure_name_is_free(&survey.sessions(), &args.name)?;
     let bundle = find_bundle(operator, &survey, &args.app)?;
 
     let new = NewSession {
@@ -61,7 +60,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let spec = operator.create(&new).into_diagnostic()?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     // Wait for a source, so that the next command finds the session served.
-    within(STARTING_TIME, || operator.source_of(id).ok());
+    operator.within(STARTING_TIME, |operator| operator.source_of(id).ok());
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
         json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
@@ -70,8 +69,18 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn ensure_name_is_free(survey: &Survey, name: &str) -> Result<()> {
-    match survey.sessions().iter().find(|held| held.is_open() && held.status().name == name) {
+/// Call it after a survey, which brings the operator's configuration up to date.
+pub fn site_in_force(operator: &Operator, name: Option<&str>) -> Result<(SiteId, SiteName)> {
+    let (cluster, version) = (operator.cluster(), operator.cluster().file.version);
+    choose_site(&cluster.sky, name).map_err(|error| match name {
+        Some(name) => miette!("version {version} of the configuration has no site {name:?}; {error}"),
+        None => error,
+    })
+}
+
+pub fn ensure_name_is_free(sessions: &[SessionSurvey], name: &str) -> Result<()> {
+    ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
+    match sessions.iter().find(|held| held.is_open() && held.status().name == name) {
         Some(taken) => {
             bail!("session {} is called `{name}` already; close it, or choose another name", taken.id())
         }

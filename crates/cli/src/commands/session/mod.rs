@@ -10,7 +10,6 @@ mod save;
 mod upgrade;
 
 use std::process::ExitCode;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail};
@@ -23,18 +22,18 @@ use crate::operator_args::{OperatorArgs, host_id};
 use crate::output;
 use crate::story;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-
 /// Create, inspect, move, upgrade, save, restore, resume and close sessions
 #[derive(clap::Args)]
-#[command(after_help = "A session is given by its name or by the start of its id.
+#[command(
+    after_help = "A session is given by its name or its id. `show` also takes the first six digits of an id, or more.
 
 Examples:
   statite session create turbine-7 --site north --app my-app
   statite session list
   statite session show turbine-7
   statite session move turbine-7 --to 4
-  statite session close turbine-7")]
+  statite session close turbine-7"
+)]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
@@ -53,7 +52,7 @@ enum Action {
     /// Show a session's crew, why each recent successor was chosen, and where the time went
     #[command(after_help = "Examples:
   statite session show turbine-7 --handovers 1
-  statite session show 3fa2 --json | jq '.handovers[].phases_ms'")]
+  statite session show 3fa2c01b --json | jq '.handovers[].phases_ms'")]
     Show {
         session: String,
         /// How many of the latest handovers to explain
@@ -109,7 +108,7 @@ fn list(operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
 
 fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -> Result<ExitCode> {
     let survey = operator.survey().into_diagnostic()?;
-    let session = survey.find(name).into_diagnostic()?;
+    let session = survey.look_up(name).into_diagnostic()?;
     let hosts = survey.answering_in(Some(session.cell));
     let mut handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
     // A restored session is founded one term later than others.
@@ -145,7 +144,8 @@ fn hand_over(
     }
     let from = operator.move_session(id, to).into_diagnostic()?;
     let has_arrived = |source: &HostId| to.map_or(*source != from, |to| *source == to);
-    let arrived = within(wait, || operator.source_of(id).ok().map(|(source, _)| source).filter(has_arrived));
+    let arrived = operator
+        .within(wait, |operator| operator.source_of(id).ok().map(|(source, _)| source).filter(has_arrived));
     let text = match arrived {
         Some(source) if source == from => format!("{name} is on {source} already"),
         Some(source) => format!("{name} moved from {from} to {source}"),
@@ -157,15 +157,4 @@ fn hand_over(
 
 fn find(operator: &mut Operator, name: &str) -> Result<SessionSurvey> {
     operator.find(name).into_diagnostic()
-}
-
-/// Polls `look` until it returns something or the time is up.
-fn within<T>(time: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
-    let give_up = Instant::now() + time;
-    loop {
-        match look() {
-            None if Instant::now() < give_up => thread::sleep(LOOK_EVERY),
-            found => return found,
-        }
-    }
 }

@@ -11,18 +11,17 @@ use serde_json::json;
 use statite_admin::{Call, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey};
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
-use statite_protocol::wire::Request;
+use statite_protocol::wire::{Request, State};
 use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 
-use super::create::ensure_name_is_free;
+use super::create::{ensure_name_is_free, site_in_force};
 use super::save::UNCONFIRMED;
-use super::within;
-use crate::cluster_files::choose_site;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
 
 const HOSTS_NAMED: usize = 8;
+const DELETING_TIME: Duration = Duration::from_secs(5);
 const FLAG: &str = "--original-will-never-run";
 
 /// Start a new session with the state of a saved one
@@ -32,7 +31,7 @@ const FLAG: &str = "--original-will-never-run";
 tokens, and they join afresh. Exits with 1 if it is not on a majority of its hosts when the wait is over.
 
 Examples:
-  statite session save turbine-7 --out saved && statite session close turbine-7
+  statite session close turbine-7 --save saved
   statite session restore turbine-7 --from saved"
 )]
 pub struct Args {
@@ -48,6 +47,10 @@ pub struct Args {
     /// serve clients and call the outside service, so first make sure that its hosts' disks never return
     #[arg(long)]
     original_will_never_run: bool,
+    /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
+    /// under their keys, these are not applied, and the app is given the answers to those
+    #[arg(long)]
+    accept_doubtful_effects: bool,
     /// The engine that replays the save here
     #[arg(long, default_value = "cranelift")]
     engine: Engine,
@@ -58,10 +61,11 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
-    let state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
-    let (original, sky) = (&state.saved.spec, operator.cluster().sky.clone());
-    let (site, site_name) = choose_site(&sky, Some(args.site.as_deref().unwrap_or(&original.site)))?;
+    let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
     let survey = operator.survey().into_diagnostic()?;
+    state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
+    let original = &state.saved.spec;
+    let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     let reached = match operator.liveness(&survey, original.id()) {
         Liveness::Alive(session) => bail!("the original, {}", still_runs(&session)),
         Liveness::Stopped(progress) => progress,
@@ -71,16 +75,34 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
     let search = Search { survey: &survey, lineage, is_vouched_for: args.original_will_never_run };
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
-    ensure_name_is_free(&survey, &args.name)?;
+    ensure!(
+        state.doubtful_effects == 0 || args.accept_doubtful_effects,
+        "this save is unconfirmed, and ends with {} that may never have been committed. If the original made others \
+         under the same keys, the service would skip these and give the app the answers to those. Save it again when \
+         more of its hosts answer; or compare with the service's records, and give --accept-doubtful-effects",
+        count(state.doubtful_effects, "unanswered effect")
+    );
+    let is_earlier_attempt = |it: &SessionSurvey| {
+        let status = it.status();
+        status.name == args.name
+            && status.restored_from == search.lineage
+            && it.state() == Some(&State::Restoring)
+    };
+    let (attempts, others): (Vec<_>, Vec<_>) = survey.sessions().into_iter().partition(is_earlier_attempt);
+    ensure_name_is_free(&others, &args.name)?;
 
     let spec = state.restore(operator, &args.name, site).into_diagnostic()?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     // Only a founder that has the base on disk takes part in a commit.
-    let has_committed =
-        || operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index);
+    let has_committed = |operator: &mut Operator| {
+        operator.source_of(id).ok().filter(|(_, it)| it.committed > Position::RESTORED.index)
+    };
     // Take ownership only once the new session is durable. An owner that never came to exist could never give the state
     // up again.
-    let durable = within(args.wait, has_committed).is_some() && take_over(operator, &search, id)?;
+    let durable = operator.within(args.wait, has_committed).is_some() && take_over(operator, &search, id)?;
+    if durable {
+        attempts.iter().for_each(|attempt| delete_if_unstarted(operator, attempt.id()));
+    }
 
     let saved = Progress::of(&state.ledger);
     let missing = reached.map(|reached| Missing::between(&saved, &reached));
@@ -96,7 +118,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
-        "unanswered_effects": state.ledger.unanswered_effects(), "after_the_save": missing,
+        "unanswered_effects": state.unanswered_effects(), "after_the_save": missing,
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
@@ -109,13 +131,23 @@ fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<
         Ok(()) => Ok(true),
         Err(OwnerError::Undecided(_)) => Ok(false),
         Err(error) => {
-            // The new session has run nothing. If this close fails it stays in `restoring`, which is equally safe.
-            if let Ok((source, _)) = operator.source_of(id) {
-                let _ = operator.call(source, &Call::Node(Request::Close { session: id, force: true }));
-            }
+            delete_if_unstarted(operator, id);
             Err(explain_refusal(error, FLAG))
         }
     }
+}
+
+/// For a restored session that has lost its state to another. If this fails it stays in `restoring`, which is equally
+/// safe.
+fn delete_if_unstarted(operator: &mut Operator, session: SessionId) {
+    operator.within(DELETING_TIME, |operator| {
+        let (source, status) = operator.source_of(session).ok()?;
+        if status.state? != State::Restoring {
+            return Some(());
+        }
+        let _ = operator.call(source, &Call::Node(Request::Close { session, force: true }));
+        None
+    });
 }
 
 /// `flag` is the option by which the operator asserts that the other session will never run.
@@ -146,11 +178,13 @@ pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: Se
 
 fn still_runs(session: &SessionSurvey) -> String {
     let (name, id, state) = (printable(&session.status().name), session.id(), session.state_name());
-    let force = if session.source().is_some() { "" } else { " --force" };
-    format!(
-        "{name} ({id}), is {state} and can still emit. Save it, and close it with `statite session close{force} \
-         {id}` first"
-    )
+    let first = match session.source() {
+        Some(_) => {
+            format!("Close it with `statite session close {id} --save DIRECTORY`, and restore that save")
+        }
+        None => format!("Save it, and close it with `statite session close --force {id}` first"),
+    };
+    format!("{name} ({id}), is {state} and can still emit. {first}")
 }
 
 /// What the original committed after it was saved.
@@ -193,7 +227,7 @@ fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>) -> S
         lines.push(format!("  client {}: inputs {first} to {last}", client.0));
     }
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
-    if let unanswered @ 1.. = state.ledger.unanswered_effects() {
+    if let unanswered @ 1.. = state.unanswered_effects() {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
             count(unanswered, "unanswered effect")

@@ -11,7 +11,6 @@ use statite_protocol::{ClientId, Dispute};
 
 use super::condition::{advice, numbers, objections, waits_for};
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
-use super::within;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -54,7 +53,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let bar = args.bar.iter().copied().map(ClientId).collect();
     let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
     // A source that has just taken over may have yet to learn why the session stopped.
-    within(args.wait, || {
+    operator.within(args.wait, |operator| {
         if session.state().is_none() {
             session = operator.follow(&session)?;
         }
@@ -92,6 +91,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                     | State::OutOfRange
                     | State::Overloaded
                     | State::Closing { .. }
+                    | State::Unsaved
                     | State::Closed
             )
         );
@@ -199,7 +199,7 @@ fn ask_until_changed(
         false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
     let (mut agreed_in, mut refusal) = (None, None);
-    let changed = within(wait, || {
+    let changed = operator.within(wait, |operator| {
         let (term, request) =
             (session.status().term, Request::Resume { session: session.id(), resume: resume.clone() });
         if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {

@@ -2,24 +2,33 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::Operator;
 use statite_host::archive::{Archive, Saved};
+use statite_protocol::{Index, Saving};
 
 use super::find;
 use crate::operator_args::OperatorArgs;
+
+/// How long a session is given to log that it has been saved, if it was just seen to commit and if not.
+const LOGGING_TIME: Duration = Duration::from_secs(10);
+const BRIEFLY: Duration = Duration::from_secs(1);
 
 pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hosts that did not answer may hold \
                                later inputs that were acknowledged. Its last entries may never have been committed.";
 
 /// Copy a session's newest base and the log after it, for `statite replay` and `session restore`
 #[derive(clap::Args)]
-#[command(after_help = "It works in any state, as long as one host that holds the session answers.
+#[command(
+    after_help = "It works in any state, as long as one host that holds the session answers. The session
+runs on, so to restore it with nothing lost, use `statite session close --save` instead.
 
 Examples:
-  statite session save turbine-7 --out saved && statite replay saved --engine pulley")]
+  statite session save turbine-7 --out saved && statite replay saved --engine pulley"
+)]
 pub struct Args {
     session: String,
     /// A directory that is new or empty. Only you will be able to read it
@@ -28,14 +37,25 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let session = find(operator, &args.session)?;
+    let mut session = find(operator, &args.session)?;
     let Saved { host, base, through, confirmed, .. } =
         Archive::at(&args.out).save(operator, &session).into_diagnostic()?;
-    let mut text = format!("Saved the base at {base} and the log through {through}, from {host}");
+    let (name, id) = (&args.session, session.id().to_string());
+    let mut text =
+        format!("Saved {name} ({id}): the base at {base} and the log through {through}, from {host}");
     if !confirmed {
         text += &format!("\n{UNCONFIRMED}");
     }
-    let id = session.id().to_string();
+    // An unconfirmed save may be of another history, so nothing counts as saved by it.
+    let (saving, time) = match confirmed {
+        true => (Saving::Through(through.index), LOGGING_TIME),
+        false => {
+            (Saving::Through(Index(0)), if session.source().is_some() { BRIEFLY } else { Duration::ZERO })
+        }
+    };
+    if !operator.log_saving(&mut session, saving, time) {
+        text += "\nThe session has not logged this save. If it runs again, close it only with `session close --save`.";
+    }
     out.print(
         json!({ "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed }),
         &text,

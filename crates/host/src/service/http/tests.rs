@@ -71,6 +71,22 @@ fn a_rejection_for_an_old_term_or_for_now_is_not_an_answer() {
 }
 
 #[test]
+fn an_inherited_effect_never_goes_beyond_the_term_that_the_service_has_seen() {
+    let (stated, vague) =
+        (("409 Conflict\r\nStatite-Stale-Term: 9", ""), ("409 Conflict\r\nStatite-Stale-Term: yes", ""));
+    let position = ("200 OK", r#"{"effects": 0, "digest": "0", "term": 40}"#);
+    let (service, requests) =
+        service_answering(&[stated, vague, position, vague, ("404 None", ""), ("200 OK", "")]);
+    let service =
+        service.restored_from(&[Ancestor { session: SessionId([1; 16]), effects: Seq(7), term: Term(5) }]);
+    (0..3).for_each(|_| assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Stale))));
+    assert_eq!(status(call(&service, &effect("/"))), 200);
+    let term =
+        |request: String| request.lines().find_map(|line| line.strip_prefix("statite-term: ")?.parse().ok());
+    assert_eq!(requests.try_iter().filter_map(term).collect::<Vec<u64>>(), [5, 9, 9, 40, 40, 41]);
+}
+
+#[test]
 fn nothing_leaves_after_the_lease_but_the_connection_is_kept() {
     let (service, requests) = service_answering(&[("200 OK", ""), ("200 OK", "")]);
     assert!(service.call(Term(3), &effect("/late"), Instant::now()).is_err());

@@ -93,7 +93,7 @@ fn only_a_restored_sessions_founder_starts_with_a_base() {
             .into_parts(&mut alone.node.host.at(ms(0), spec.id()))
             .0
     };
-    let ancestor = Ancestor { session: spec().id(), effects: Seq(0) };
+    let ancestor = Ancestor { session: spec().id(), effects: Seq(0), term: crate::Term(1) };
     assert_eq!([bases(vec![ancestor]), bases(vec![])], [vec![Position::RESTORED], vec![]]);
 }
 

@@ -1,0 +1,42 @@
+//! Asking hosts again and again, for a limited time.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use statite_protocol::Saving;
+use statite_protocol::wire::{Request, Response};
+
+use super::{Call, Operator, Reply, SessionSurvey};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long the last look may go on after the time is up.
+const LAST_LOOK: Duration = Duration::from_secs(2);
+
+impl Operator {
+    /// Polls `look`, at least once, until it returns something or the time is up. Hosts that are slow to answer cannot
+    /// make it last much longer.
+    pub fn within<T>(&mut self, time: Duration, mut look: impl FnMut(&mut Self) -> Option<T>) -> Option<T> {
+        let give_up = Instant::now() + time;
+        let outer = self.deadline.replace(give_up + LAST_LOOK);
+        let found = loop {
+            match look(self) {
+                None if Instant::now() < give_up => thread::sleep(LOOK_EVERY),
+                found => break found,
+            }
+        };
+        self.deadline = outer;
+        found
+    }
+
+    /// Has whichever host is the source log what has been saved. Returns whether that was committed in time, or the
+    /// session has closed. `session` is kept up to date.
+    pub fn log_saving(&mut self, session: &mut SessionSurvey, saving: Saving, time: Duration) -> bool {
+        let call = Call::Node(Request::LogSaving { session: session.id(), saving });
+        let is_logged = |operator: &mut Self| {
+            let reply = session.source().map(|source| operator.call(source.in_cell(session.cell), &call));
+            *session = operator.follow(session)?;
+            (matches!(reply, Some(Ok(Reply::Node(Response::Done)))) || !session.is_open()).then_some(())
+        };
+        self.within(time, is_logged).is_some()
+    }
+}

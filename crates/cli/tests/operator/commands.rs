@@ -1,0 +1,109 @@
+//! A command acts on the session that was named and on the hosts' configuration, and says what is true.
+
+use std::fs;
+
+use statite_client::{CellId, Credential};
+use statite_cluster::{ClusterFile, Signed, read_secret};
+use statite_net::HostId;
+
+use crate::fleet::{Fleet, HOSTS, eventually};
+use crate::service::Service;
+
+#[test]
+fn a_name_that_no_session_has_is_never_taken_for_the_start_of_an_id() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    for name in [&id[..1], &id[..8], &id[..31]] {
+        for command in [
+            format!("session close {name}"),
+            format!("session close {name} --force"),
+            format!("session upgrade {name} --app probe"),
+            format!("session save {name} --out saved"),
+            format!("session move {name}"),
+            format!("session resume {name}"),
+            format!("token {name}"),
+            format!("cluster revoke client {name} 0"),
+        ] {
+            fleet.failure(2, &command);
+        }
+    }
+    fleet.failure(2, &format!("session show {}", &id[..1]));
+    assert!(fleet.failure(2, &format!("session create {id} --app probe")).contains("taken for an id"));
+    assert_eq!(fleet.client(&id, 0).ask(".").count, 1);
+}
+
+#[test]
+fn a_host_is_not_drained_while_a_recovery_needs_its_log() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    let client = fleet.client(&id, 0);
+    client.ask("...");
+    let [first, second, third] = fleet.crew("job");
+    [first, second, third].into_iter().for_each(|host| fleet.kill(host));
+    [first, second].into_iter().for_each(|host| fleet.restart(host));
+    eventually("both are up", || fleet.output("status").1.contains("3 of 4 hosts answer"));
+    assert_eq!(fleet.failed_json(&format!("host drain {first} --wait 0s"))["remaining"][0], id);
+
+    fleet.restart(third);
+    fleet.json(&format!("host drain {first}"));
+    assert_eq!(client.ask(".").count, 4);
+}
+
+#[test]
+fn a_restore_with_an_older_cluster_file_lands_over_the_originals_site() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    fleet.edit_cluster("cluster.toml", |file| file.sky.sites.insert(0, "east".into()));
+    fleet.json("cluster apply");
+    fleet.json("session close job --save saved --wait 60s");
+    assert_eq!(fleet.json("session restore job --from saved --cluster installed.toml")["site"], "farm");
+    assert_eq!(fleet.show("job")["site"], "farm");
+}
+
+#[test]
+fn commands_with_an_older_cluster_file_cover_a_cell_that_has_been_added() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let added: Vec<_> = (0..HOSTS).map(|host| HostId(host).in_cell(CellId(1))).collect();
+    fleet.edit_cluster("cluster.toml", |file| {
+        file.book.hosts.extend(added.iter().map(|&it| fleet.spare_address(it)))
+    });
+    fleet.json("cluster apply");
+    added.iter().for_each(|&process| fleet.add_process(process));
+    eventually("the new cell is up", || fleet.output("status").1.contains("8 of 8"));
+    let id = fleet.json("session create apart --app probe --cell 1")["id"].as_str().unwrap().to_owned();
+
+    let [source, ..] = fleet.crew("apart");
+    fleet.json(&format!("host drain {source} --cluster installed.toml"));
+    assert_ne!(fleet.show("apart")["source"], source);
+    assert!(fleet.text("deploy probe --cluster installed.toml").contains("8 of 8 processes"));
+    // The command does not wait for hosts that are slow to answer.
+    eventually("a token names the new cell", || {
+        let token: Credential = fleet.text(&format!("token {id} --cluster installed.toml")).parse().unwrap();
+        token.grant().unwrap().cell == CellId(1)
+    });
+}
+
+#[test]
+fn a_file_whose_version_is_ahead_is_compared_with_what_the_hosts_have() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    fleet.edit_cluster("ahead.toml", |file| (file.version, file.sky.sites) = (2, vec!["annex".into()]));
+    // The same change, signed while no host answered.
+    let file = ClusterFile::load(&fleet.path("ahead.toml")).unwrap();
+    let key = read_secret(&fleet.path("cluster.key")).unwrap();
+    Signed::new(&file, &key).save(&fleet.path("signed.toml"), &file).unwrap();
+
+    for name in ["ahead.toml", "signed.toml"] {
+        assert!(
+            fleet.failure(1, &format!("cluster diff --cluster {name}")).contains("\"farm\" would be removed")
+        );
+        assert!(fleet.failure(2, &format!("cluster apply --cluster {name}")).contains("nothing was changed"));
+    }
+    // A revocation is no reason to sign the file's edits.
+    let edited = fs::read(fleet.path("ahead.toml")).unwrap();
+    fleet.json("cluster revoke client job 9 --cluster ahead.toml");
+    assert_eq!(fleet.json("cluster show")["sites"][0], "farm");
+    assert_eq!(fs::read(fleet.path("ahead.toml")).unwrap(), edited);
+    assert_eq!(client.ask(".").count, 1);
+}

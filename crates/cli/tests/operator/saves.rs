@@ -1,0 +1,224 @@
+//! A save holds all that it claims to, and closing and restoring lose nothing.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
+
+use statite_client::Seq;
+use statite_host::archive::Archive;
+
+use crate::fleet::{Fleet, HOSTS, eventually, repository};
+use crate::service::Service;
+
+/// Runs `commands` while a client sends without a break. Returns how many of its inputs were acknowledged when the session
+/// ended, and how many the session that is then called `turbine-7` has.
+fn under_load(commands: impl FnOnce(&Fleet, &dyn Fn())) -> (u64, u64) {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("turbine-7", &service), 0);
+    let session = std::sync::Arc::new(client.0);
+    let sender = thread::spawn({
+        let session = session.clone();
+        move || {
+            while session.send(".").is_ok() {
+                thread::sleep(Duration::from_millis(1));
+                while session.next_event_within(Duration::ZERO).is_some() {}
+            }
+        }
+    });
+    let await_progress = || {
+        let Ok(number) = session.send(".") else { return };
+        let has_ended = || session.refusal().is_some_and(|it| !it.can_reopen());
+        eventually("it is saved", || session.wait_until_saved(number).is_ok() || has_ended());
+    };
+    await_progress();
+    commands(&fleet, &await_progress);
+    eventually("the client is told of the close", || sender.is_finished());
+    let Seq(acknowledged) = session.refusal().unwrap().saved_through;
+    (acknowledged, fleet.client("turbine-7", 0).ask("?").count)
+}
+
+#[test]
+fn the_documented_way_to_restore_loses_nothing_under_load() {
+    let page = fs::read_to_string(repository().join("docs/operating.md")).unwrap();
+    let section = page.split_once("### Restoring\n\n").unwrap().1;
+    let (acknowledged, held) = under_load(|fleet, await_progress| {
+        for command in section.lines().map_while(|line| line.strip_prefix("    statite ")) {
+            fleet.text(command);
+            await_progress();
+        }
+    });
+    assert_eq!(held, acknowledged);
+}
+
+#[test]
+fn a_close_keeps_a_session_that_has_taken_inputs_since_its_save() {
+    let (acknowledged, held) = under_load(|fleet, await_progress| {
+        fleet.json("session save turbine-7 --out early");
+        await_progress();
+        assert!(fleet.failure(1, "session close turbine-7 --wait 60s").contains("that no save holds"));
+        assert!(fleet.failure(2, "session restore turbine-7 --from early").contains("--save DIRECTORY"));
+        assert!(fleet.failure(2, "session close turbine-7 --save early").contains("not empty"));
+        assert_eq!(fleet.show("turbine-7")["state"], "unsaved");
+
+        // As a command leaves it that is killed while it copies.
+        fs::create_dir(fleet.path("last")).unwrap();
+        ["last/unfinished", "last/state.base"]
+            .into_iter()
+            .for_each(|it| fs::write(fleet.path(it), "").unwrap());
+        let id =
+            fleet.json("session close turbine-7 --save last --wait 60s")["id"].as_str().unwrap().to_owned();
+        fleet.json(&format!("session close {id} --save last"));
+        fleet.json("session restore turbine-7 --from last");
+    });
+    assert_eq!(held, acknowledged);
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_of_a_save_is_refused_with_that_files_name() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.0.send("crack 10 mm").unwrap();
+    client.ask("..");
+    fleet.json("session save job --out saved");
+    fleet.json("session close job --force");
+    for name in ["turns.log", "state.base", "app.bundle", "session.summary"] {
+        let path = fleet.path(&format!("saved/{name}"));
+        let sound = fs::read(&path).unwrap();
+        let mut damaged = if sound.is_empty() { vec![0] } else { sound.clone() };
+        let digit = damaged.windows(5).position(|it| it == b"10 mm").unwrap_or(damaged.len() / 2);
+        damaged[digit] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        for command in ["replay saved", "session restore copy --from saved"] {
+            assert!(fleet.failure(2, command).contains(&format!("{name} is damaged")), "{command}");
+        }
+        fs::write(&path, sound).unwrap();
+    }
+    fleet.json("session restore copy --from saved");
+}
+
+/// A source that was deposed while it was frozen still calls itself the source, with all of its log committed.
+#[test]
+fn a_save_is_not_confirmed_on_the_word_of_a_source_without_its_lease() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask("..");
+    let mut operator = fleet.operator();
+    let mut stale = operator.find("job").unwrap();
+    eventually("its log is committed", || {
+        stale = operator.find("job").unwrap();
+        stale.source().is_some() && stale.status().committed == stale.status().log_end.index
+    });
+    stale.holders[0].1.has_lease = false;
+    client.ask("...");
+
+    Archive::at(&fleet.path("saved")).save(&mut operator, &stale).unwrap();
+    // The start, the client's joining, and five inputs.
+    assert_eq!(fleet.json("replay saved")["turns"], 7);
+}
+
+fn delete_bases(directory: &Path) {
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            delete_bases(&path);
+        } else if path.extension().is_some_and(|it| it == "base") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_save_joins_one_hosts_base_and_log_to_the_longer_log_of_a_newcomer() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask("...");
+    let founders = fleet.crew("job");
+    let newcomer = (0..HOSTS).find(|host| !founders.contains(host)).unwrap();
+    fleet.json(&format!("session move job --to {newcomer}"));
+    let founder = fleet.crew("job").into_iter().find(|&host| host != newcomer).unwrap();
+    eventually("the logs are level", || {
+        let shown = fleet.show("job");
+        shown["holders"].as_array().is_some_and(|all| all.iter().all(|it| it["log_end"] == all[0]["log_end"]))
+    });
+    let left = (0..HOSTS).filter(|host| !fleet.crew("job").contains(host));
+    left.collect::<Vec<_>>().into_iter().chain([founder]).for_each(|host| fleet.kill(host));
+    // The newcomer is one of the two that are left, so it has these on its disk.
+    client.ask("..");
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    delete_bases(&fleet.path(&format!("data-{newcomer}")));
+    [founder, newcomer].into_iter().for_each(|host| fleet.restart(host));
+    eventually("both are up", || fleet.show("job")["holders"].as_array().is_some_and(|it| it.len() == 2));
+    let holders = fleet.show("job")["holders"].clone();
+    assert!(holders[0]["host"] == newcomer && holders[0]["base"].is_null(), "{holders}");
+
+    let saved = fleet.json("session save job --out saved");
+    assert_eq!(saved["through"], holders[0]["log_end"]["index"]);
+    assert_eq!(fleet.json("replay saved")["through"], holders[0]["log_end"]);
+}
+
+#[test]
+fn a_restored_session_does_not_shut_its_original_out_of_the_service() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let original = fleet.create_probe("job", &service);
+    let client = fleet.client(&original, 0);
+    service.fail_with(Some(503));
+    client.ask("E");
+    fleet.json("session save job --out saved");
+    client.ask("EA");
+    fleet.await_state("job", "suspended");
+    let copy = fleet.json("session restore copy --from saved");
+    // The original's term rises after the restore has noted it.
+    fleet.json("session move job");
+    service.fail_with(None);
+    let copy = fleet.client(copy["id"].as_str().unwrap(), 0);
+    eventually("the copy has its answer", || copy.ask("?").last_answer == 1);
+    assert!(service.term(&original) <= fleet.show("job")["term"].as_u64().unwrap());
+
+    fleet.json("session close copy");
+    fleet.json("session resume job");
+    client.ask("E");
+    eventually("the original's effects are applied", || service.applied(&original) == [1, 2, 4]);
+}
+
+#[test]
+fn a_restored_app_is_given_the_answers_that_came_during_the_close() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let original = fleet.create_probe("job", &service);
+    fleet.json("session save job --out early");
+    service.fail_with(Some(503));
+    fleet.client(&original, 0).ask("EEE");
+    fleet.failure(1, "session close job");
+    fleet.await_state("job", "unsaved");
+    service.fail_with(None);
+    eventually("the answers are logged", || {
+        let shown = fleet.show("job");
+        shown["state"] == "unsaved" && shown["unanswered_effects"] == 0
+    });
+    fleet.json("session close job --save saved --wait 60s");
+
+    assert_eq!(fleet.json("session restore job --from saved")["unanswered_effects"], 3);
+    let client = fleet.client("job", 0);
+    eventually("the app has them", || client.ask("?").last_answer == 3);
+    assert_eq!(service.applied(&original), [1, 2, 3]);
+}
+
+#[test]
+fn effects_that_may_never_have_been_committed_are_not_restored_unless_that_is_accepted() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    service.fail_with(Some(503));
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    let [first, second, survivor] = fleet.crew("job");
+    let outsider = (0..HOSTS).find(|host| ![first, second, survivor].contains(host)).unwrap();
+    [outsider, second].into_iter().for_each(|host| fleet.kill(host));
+    client.ask("EE");
+    [first, survivor].into_iter().for_each(|host| fleet.kill(host));
+    fleet.restart(survivor);
+    fleet.await_state("job", "recovering");
+    fleet.json("session save job --out saved");
+    fleet.failed_json("session close job --force --wait 0s");
+    [first, second, outsider].into_iter().for_each(|host| fleet.restart(host));
+    eventually("no host holds it", || fleet.output("status").1.contains("4 of 4 hosts answer\n0 of 0 open"));
+
+    let refusal = fleet.failure(2, "session restore job --from saved");
+    assert!(refusal.contains("2 unanswered effects that may never have been committed"), "{refusal}");
+    fleet.json("session restore job --from saved --accept-doubtful-effects");
+}
