@@ -6,9 +6,18 @@ use std::{fs, thread};
 
 use statite_client::Seq;
 use statite_host::archive::Archive;
+use statite_protocol::Progress;
 
 use crate::fleet::{Fleet, HOSTS, eventually, repository};
 use crate::service::Service;
+
+impl Fleet {
+    /// A count of turns would not do, since the app's clock is advanced by a turn now and then.
+    pub fn inputs_in(&self, save: &str) -> u64 {
+        let state = Archive::at(&self.path(save)).final_state("cranelift".parse().unwrap()).unwrap();
+        Progress::of(&state.ledger).inputs
+    }
+}
 
 /// Runs `commands` while a client sends without a break. Returns how many of its inputs were acknowledged when the session
 /// ended, and how many the session that is then called `turbine-7` has.
@@ -112,8 +121,7 @@ fn a_save_is_not_confirmed_on_the_word_of_a_source_without_its_lease() {
     client.ask("...");
 
     Archive::at(&fleet.path("saved")).save(&mut operator, &stale).unwrap();
-    // The start, the client's joining, and five inputs.
-    assert_eq!(fleet.json("replay saved")["turns"], 7);
+    assert_eq!(fleet.inputs_in("saved"), 5);
 }
 
 fn delete_bases(directory: &Path) {
