@@ -1,7 +1,7 @@
 //! Hosts that run as processes with no emulation, and the commands that an operator gives them.
 
 use std::io::{self, Write};
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -54,10 +54,12 @@ impl Fleet {
     pub fn under(sky: &str, cells: u16, keys: &str) -> Self {
         let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
         fs::write(fleet.path("sky.toml"), format!("[sky]\n{sky}")).unwrap();
-        let ([low, high, ..], count) = (process::id().to_le_bytes(), HOSTS * u32::from(cells));
+        let count = HOSTS * u32::from(cells);
         static STARTED: AtomicU32 = AtomicU32::new(0);
-        let first = STARTED.fetch_add(count, Ordering::Relaxed) + 1;
-        let ip = |host| format!("127.{}.{low}.{}", high | 0x80, first + host);
+        let first = STARTED.fetch_add(count, Ordering::Relaxed);
+        // Each test process has 1,024 addresses of its own, in the upper half of the loopback range.
+        let own = 0x7f80_0000 | (process::id() % 0x1fff) << 10;
+        let ip = |host| Ipv4Addr::from(own + first + host).to_string();
         let of_host =
             |host| Vec::from_iter((host..count).step_by(HOSTS as usize).map(|it| ip(it) + ":7400")).join("+");
         let addresses: Vec<_> = (0..HOSTS).map(of_host).collect();
