@@ -6,7 +6,7 @@ import zlib
 
 import frames
 
-CONFIRM_EVERY_S, LOST_AFTER_S, RETRY_EVERY_S, INPUT_OVERHEAD = 0.3, 2, 0.05, 32
+CONFIRM_EVERY_S, LOST_AFTER_S, RETRY_EVERY_S, INPUT_OVERHEAD, MOST_IN_FLIGHT = 0.3, 2, 0.05, 32, 65535
 
 
 class Client:
@@ -73,7 +73,7 @@ class Client:
         self.connection.send(frames.TEXT, json.dumps(message).encode())
 
     def transmit(self, now):
-        while self.served and self.carried < self.offered and self.cost < self.window:
+        while self.served and self.carried < self.offered and self.cost < self.window and self.carried - self.acknowledged < MOST_IN_FLIGHT:
             self.carried += 1
             payload = self.inputs[self.carried]
             self.cost += len(payload) + INPUT_OVERHEAD
@@ -92,6 +92,8 @@ class Client:
         kind = message["type"]
         if kind == "opened":
             self.window = message["window"]
+            if self.confirmed[0]:
+                self.say(type="confirm", through=self.confirmed[0])
         elif kind == "moved":
             self.served, self.source = True, message["host"]
             self.record.add("moved", self.number, message["term"], message["host"])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The audit with the disasters of episodes.py, in which hosts, disks, clients and an operator act together.
+"""The audit with the disasters of episodes/, in which hosts, disks, clients and an operator act together.
 
 It takes audit.py's arguments, with `--plan disasters`. A session goes through one disaster after another, in an order drawn from
 the seed, until one ends it. What it leaves on the disks stays there for the next session.
@@ -17,7 +17,7 @@ import traceback
 import audit
 import episodes
 import history
-from episodes import HONEST, SERVES
+from episodes.common import HONEST, SERVES
 from faults import LARGE_MIB, REPAIR_S
 from forwarder import FIRST_HOST, FIRST_TERMINAL
 from load import Ground
@@ -102,6 +102,7 @@ class Disasters(MachineFaults):
             self.scene.record.add("will lose", self.session, False)
             self.await_whole()
             return "served"
+        self.scene.record.add("unserved", self.session)
         shown, told = self.show(), [actor.ending or actor.refusal for actor in self.clients]
         state = f"it is {shown.get('state')}, waits for {shown.get('waits_for')}, and its clients were told {told}"
         self.scene.expect("reopens", demand != SERVES, f"every host and client is back, but {state}")

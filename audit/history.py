@@ -71,7 +71,7 @@ class Session:
     def __init__(self, name, limits, original, saved_at):
         self.name, self.limits, self.original, self.saved_at = name, limits, original, saved_at
         self.actors, self.turns, self.hosts, self.outputs, self.applied = [], {}, {}, {}, []
-        self.is_closing = self.is_forced = self.will_lose = False
+        self.is_closing = self.is_forced = self.will_lose = self.was_unserved = False
         self.closed_at = self.left_as = None
 
 
@@ -81,11 +81,12 @@ class Story:
     def __init__(self, events):
         self.wrong, self.samples, self.counts = [], Counter(), Counter()
         self.sessions, self.actors, self.requests, self.applied = {}, {}, {}, defaultdict(list)
-        self.depths, self.during = {True: [], False: []}, ""
+        self.depths, self.disasters, self.during = {True: [], False: []}, [], ""
         for self.now, kind, *fields in events:
             if follow := getattr(self, "on_" + kind.replace(" ", "_"), None):
                 follow(*fields)
         self.check("record", events[-1][1] == "end", "it is cut short")
+        self.during = f"after {', '.join(self.disasters)}: " if self.disasters else ""
         for session in self.sessions.values():
             self.judge(session)
         if all(self.depths.values()):
@@ -213,8 +214,12 @@ class Story:
         self.sessions[session].will_lose = may_lose
 
     def on_disaster(self, name):
+        self.disasters.append(name)
         self.during = f"in {name}: "
         self.counts[f"disaster: {name}"] += 1
+
+    def on_unserved(self, session):
+        self.sessions[session].was_unserved = True
 
     def on_outcome(self, text):
         self.counts[f"outcome: {text}"] += 1
@@ -247,6 +252,12 @@ class Story:
         count = max((n for n, it in early if it.kind == INPUT or struct.pack("<Q", it.digest) in inherited), default=0)
         return shared + [(session.original if n < count else session, report) for n, report in enumerate(rest)]
 
+    def is_beyond_clients(self, session):
+        """A session that no client could reach may have run on for more turns than its restored copy can retell."""
+        if not (original := session.original) or not session.turns or not original.turns:
+            return False
+        return original.was_unserved and min(session.turns) > max(original.turns) + 1 or self.is_beyond_clients(original)
+
     def judge(self, session):
         history, name = self.history_of(session), session.name[:8]
         last = history[-1][1] if history else None
@@ -256,6 +267,9 @@ class Story:
             self.check("reopens", is_finished, f"{name} did not serve its last input, and is {session.left_as}")
         elif not session.is_forced:
             self.check("reopens", session.closed_at, f"{name} never closed")
+        if self.is_beyond_clients(session):
+            self.counts["restores that could not be judged"] += 1
+            return
         if not (rerun := self.rerun(session, history)):
             return
         ran, effects = rerun

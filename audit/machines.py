@@ -8,7 +8,7 @@ from pathlib import Path
 import disks
 from faults import Faults
 
-HOUR_S, YEAR_S = 3600, 365 * 86400
+HOUR_S, YEAR_S, DYING_S = 3600, 365 * 86400, 3
 # One clock may say anything. Clocks that agree are believed, so those stop short of a credential's expiry.
 ALONE_S = [3, -3, HOUR_S, -HOUR_S, 40 * YEAR_S, -40 * YEAR_S]
 TOGETHER_S = [5, -5, HOUR_S, -HOUR_S, 24 * HOUR_S, -YEAR_S]
@@ -76,6 +76,10 @@ class MachineFaults(Faults):
         spare_kib = self.draw.choice([0, 0, 512, 4096])
         self.note("single" if len(hosts) == 1 else "multiple", f"{hosts} can have only {spare_kib} KiB more memory")
         for host in hosts:
+            if self.hosts[host].process.poll() is not None:
+                # Nothing excuses this death, and `kill` counts it as a crash.
+                self.hosts[host].kill()
+                self.hosts[host].start()
             pid = self.hosts[host].process.pid
             used_kib = int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
             resource.prlimit(pid, resource.RLIMIT_DATA, ((used_kib + spare_kib) * 1024, resource.RLIM_INFINITY))
@@ -83,13 +87,16 @@ class MachineFaults(Faults):
         for host in hosts:
             if self.hosts[host].process.poll() is None:
                 resource.prlimit(self.hosts[host].process.pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
-        # One that is dying takes a moment.
-        time.sleep(0.5)
-        for host in hosts:
-            has_died = self.hosts[host].process.poll() is not None
-            self.ground.faults.add("reached", "death for lack of memory" if has_died else "life without spare memory")
-            if has_died:
+        # One that has begun to abort may take seconds to print its stack.
+        alive, until = set(hosts), time.time() + DYING_S
+        while alive and time.time() < until:
+            for host in [host for host in alive if self.hosts[host].process.poll() is not None]:
+                self.ground.faults.add("reached", "death for lack of memory")
                 self.hosts[host].start()
+                alive.remove(host)
+            time.sleep(0.05)
+        for _ in alive:
+            self.ground.faults.add("reached", "life without spare memory")
 
     def plans(self):
         return {
