@@ -499,3 +499,46 @@ only infer that queue from delays. On a busy machine it either starves its bases
 ## Checks of the list of promises
 
 [The list](../audit/promise-list.md) is checked again whenever fixes land, by someone who wrote none of them. Every check is here, failed runs included.
+
+The machine was shared, with load averages of 40 to 240 on its 32 cores. So **lateness is a hint only**, and each check says how far the audit's own network lagged.
+
+The audit's 39 runs had found none of the known losses. They never struck a host that a session had left, their clients never went away during a recovery, and an operator accepted
+every loss that was put to them. So it gained [disasters](../audit/README.md#disasters), in which nobody accepts a loss, and the plans `rot`, `mounts`, `jumps` and `memory`.
+Faults on large states no longer wait for the repair, as they had since `f93af22`. The two runs that wait are kept beside those that do not.
+
+### `171906a`, before any fix
+
+`everything.py --seed 320000`, on a release build. The audit's network was never more than 0.2 s behind.
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| The 39 old ones | 320000 to 320038 | Nothing wrong in 37. Two broke down, since the app in JavaScript could not be built without a network. 320012 was late by up to 1.2 s |
+| Ten of disasters, 61 in all | 320053 to 320062 | **All ten were wrong.** The next table says how |
+| `mounts` | 320043, 320047, 320051 | **Wrong:** every session was `lost` for good, or never served again (R3) |
+| `disks`, `crews` and `rot` with 256 MiB at the reference load, with no wait for repair | 320039 to 320041 | Nothing wrong. All three were late: refusals after single faults, and 6.4 s without an answer behind a backlog (T4) |
+| `rot`, `jumps`, `memory`, and new keys in two cells | The other eight | Nothing wrong in seven. 320052 broke down: a host took longer to die for lack of memory than the audit allowed. 320049 was late by 0.05 s |
+
+| Disaster | Wrong, of those run | What the clients saw | Bug | A seed |
+|---|---|---|---|---|
+| `former_crew`, `hidden_crew` | 6 of 8 | Turns and effects with two values; or `suspended`, with less saved than was acknowledged | R1, R13 | 320057 |
+| `closed_crew` | 1 of 3 | A closed session served again, and used effects' numbers twice | R1 | 320060 |
+| `rotten_log` | 2 of 7 | The session carried on without acknowledged inputs | R2 | 320056 |
+| `unmounted` | 1 of 1 | Nothing was left to save | R3 | 320054 |
+| `long_turn` | 4 of 4 | `lost`, or `suspended` by a stale log | R4 | 320060 |
+| `thin_repair` | 4 of 4 | Inputs were acknowledged, and then nothing was left to save | R5 | 320055 |
+| `only_newcomers` | 3 of 3 | A new client was refused although nothing was lost | R17 | 320061 |
+| `careless_operator` | 3 of 3 | Another session was closed | O1 | 320057 |
+| `documented_restore` | 2 of 2 | The new session lacked acknowledged inputs | O2 | 320061 |
+| `drain_in_recovery` | 3 of 3 | `lost`, after the drain had succeeded | O8 | 320055 |
+| The other eight | 0 of 23 | | | |
+
+While the disasters were written, each ran alone on the same build (seeds 321001 to 321020, 321101 to 321120, and 321201 to 321204). Those runs showed the same bugs, and `unseen_rollback`
+showed R19: the session carried on from older state. Two broke down in the audit's own code. `deposed_save` and `new_key` never showed O4 or S2, which have [cases](../audit/cases) of their own.
+
+Two things had not been attacked before. Cells had their key replaced 12 times amid faults, and hosts were refused memory by the kernel (`RLIMIT_DATA`), of which some died. Neither gave a wrong answer.
+The kernel's own killer of processes was not used.
+
+### `491f410`, after the first fixes of keys and terminals
+
+Seeds 322001 to 322008: `new_key`, `interrupted_close`, the disasters at random, `changes` with one cell and two, `memory`, `roaming`, `hostile` and `links`. Nothing was wrong.
+In 322003 a restarted terminal with a wrong clock refused its clients (T7). The audit's client now repeats its last `confirm` after `opened`, as the protocol has come to ask.
