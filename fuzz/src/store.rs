@@ -7,32 +7,36 @@ use bytes::Bytes;
 use statite_protocol::{
     Driver, Entry, EntryKind, HostId, Index, Position, SessionId, Stored, Term, Time, Write,
 };
-use statite_store::{BaseReader, BaseWriter, Disk, MemoryDisk, PAGE, Preamble, Settings, Store};
+use statite_store::{BaseReader, BaseWriter, Disk, LOG_VERSION, MemoryDisk, PAGE, Preamble, Settings, Store};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{SEPARATOR, pieces};
 
 const SECTOR: usize = 512;
+/// What lies between a frame's length and its records. Only a frame that does not verify needs it.
+const PARITY_AND_LABEL: usize = 76;
 const SESSION: SessionId = SessionId([1; 16]);
 
 /// The first piece flips bits of a sound header, and each other is a frame's body. The
 /// store opens it, reads it back, writes after it, and a node starts from what it found.
 pub fn segment(data: &[u8]) {
     let mut pieces = pieces(data);
-    let words = [u64::from_le_bytes(*b"STATLOG\n"), 1, 1, 0, SECTOR as u64, 0, 0];
+    let words = [u64::from_le_bytes(*b"STATLOG\n"), LOG_VERSION, 1, 0, SECTOR as u64, 0, 0];
     let mut file = words.map(u64::to_le_bytes).concat();
     file.iter_mut().zip(pieces.next().unwrap_or_default()).for_each(|(byte, flip)| *byte ^= flip);
     file.extend(xxh3_64(&file).to_le_bytes());
+    file.extend(0_u64.to_le_bytes());
+    file.extend(xxh3_64(&file).to_le_bytes());
     for body in pieces {
         file.resize(file.len().next_multiple_of(SECTOR), 0);
-        let frame = [&(body.len() as u32).to_le_bytes(), body].concat();
-        file.extend(xxh3_64_with_seed(&frame, file.len() as u64).to_le_bytes());
-        file.extend(frame);
+        file.extend(xxh3_64_with_seed(body, file.len() as u64).to_le_bytes());
+        file.extend(((PARITY_AND_LABEL + body.len()) as u32).to_le_bytes());
+        file.extend([&[0; PARITY_AND_LABEL], body].concat());
     }
     file.resize(file.len().next_multiple_of(SECTOR), 0);
 
     let (disk, directory) = (MemoryDisk::default(), Path::new("data"));
-    let written = disk.create(&directory.join("fuzzed.log"));
+    let written = disk.create(&directory.join("0000000000000001.log"));
     written.and_then(|to| to.write_at(0, &file).and_then(|()| to.sync())).expect("the disk is sound");
     let settings = Settings { segment_bytes: 8192, ..Settings::default() };
     let Ok((store, stored)) = Store::open(Arc::new(disk), directory, directory, settings, drop) else {
@@ -73,11 +77,15 @@ pub fn segments() -> Vec<Vec<u8>> {
     let frames = |path: std::path::PathBuf| {
         let mut file = vec![0; 8 * SECTOR];
         disk.open(&path).and_then(|from| from.read_at(0, &mut file)).expect("the disk is sound");
-        let bodies = file.chunks(SECTOR).skip(1).map(|frame| &frame[12..][..usize::from(frame[8])]);
-        let bodies: Vec<_> = bodies.filter(|body| !body.is_empty()).collect();
+        let bodies = file
+            .chunks(SECTOR)
+            .skip(1)
+            .filter_map(|frame| frame[12..].get(PARITY_AND_LABEL..usize::from(frame[8])));
+        let bodies: Vec<_> = bodies.collect();
         [&[0; 56], SEPARATOR, &bodies.join(SEPARATOR)].concat()
     };
-    disk.list(directory).expect("the disk is sound").into_iter().map(frames).collect()
+    let paths = disk.list(directory).expect("the disk is sound").into_iter();
+    paths.filter(|path| path.extension().is_some_and(|it| it == "log")).map(frames).collect()
 }
 
 /// The input is a base with its first hash left out. The last one is checked only after all is read.

@@ -146,7 +146,7 @@ impl ClusterFile {
     }
 
     /// The current authorities and the retired ones.
-    pub(crate) fn every_authority(&self) -> BTreeSet<Fingerprint> {
+    pub fn every_authority(&self) -> BTreeSet<Fingerprint> {
         self.authorities()
             .map(Authority::fingerprint)
             .chain(self.revoked.authorities.iter().copied())

@@ -1,65 +1,141 @@
-//! Locks a process's data directories, and ties them permanently to one cell.
+//! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fmt, fs, io};
 
-use statite_sky::CellId;
-use statite_store::{Disk, RealDisk};
+use statite_cluster::ClusterFile;
+use statite_net::Fingerprint;
+use statite_sky::{CellId, HostId, ProcessId};
+use statite_store::{Disk, RealDisk, StoreError, with_retries};
 
 use crate::{HostConfig, HostError};
 
-/// An empty file, named with this prefix and a cell's number, marks the directory. Unlike contents, a name
-/// cannot be half written.
-const MARK: &str = "cell-";
+/// What the two directories hold, in the order in which they are listed here.
+const USES: [&str; 2] = ["log", "bases"];
 
-/// Two processes writing one log would destroy it. The locks end with the process, however it ends. Also
-/// returns the canonical paths, so that the store can tell whether the two directories are the same.
-pub(crate) fn claim(config: &HostConfig) -> Result<([PathBuf; 2], Vec<fs::File>), HostError> {
-    let failed = |path: &Path, cause| HostError::Lock { path: path.to_owned(), cause };
-    let make = |path: &Path| {
-        RealDisk
-            .create_directory(path)
-            .and_then(|()| path.canonicalize())
-            .map_err(|cause| failed(path, cause))
-    };
-    let directories = [make(&config.log_directory)?, make(&config.base_directory)?];
-    let distinct = if directories[0] == directories[1] { &directories[..1] } else { &directories[..] };
-
-    let (cell, mut locks) = (CellId(config.cell), Vec::new());
-    for path in distinct {
-        locks.push(lock(path).map_err(|cause| failed(path, cause))?);
-        if let Some(found) = cell_of(path).map_err(|cause| failed(path, cause))?.filter(|&it| it != cell) {
-            return Err(HostError::OtherCell { path: path.clone(), found, cell });
-        }
-    }
-    for path in distinct.iter().filter(|_| !cell.is_first()) {
-        mark(path, cell).map_err(|cause| failed(path, cause))?;
-    }
-    Ok((directories, locks))
+/// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.
+#[derive(Clone, Copy, PartialEq)]
+struct Mark {
+    used_for: &'static str,
+    process: ProcessId,
+    /// The cluster's authority when the directories were first used. Later cluster files still name it, as retired.
+    authority: Fingerprint,
+    /// Drawn at random, and the same in a log directory and the base directory that goes with it.
+    pair: u64,
 }
 
-fn lock(path: &Path) -> io::Result<fs::File> {
-    let directory = fs::File::open(path)?;
-    directory.try_lock()?;
+pub(crate) struct Directories {
+    /// Canonical, so that the store can tell whether the two are the same.
+    pub paths: [PathBuf; 2],
+    process: ProcessId,
+    marks: [Option<Mark>; 2],
+    /// Two processes writing one log would destroy it. The locks end with the process, however it ends.
+    _locks: Vec<fs::File>,
+}
+
+impl Directories {
+    /// Puts nothing in them. A directory that is there and empty is taken for a disk that an operator has replaced.
+    pub fn claim(config: &HostConfig) -> Result<Self, HostError> {
+        let (given, process) = ([&config.log_directory, &config.base_directory], config.process());
+        for (path, other) in [(given[0], given[1]), (given[1], given[0])] {
+            if matches!(path.try_exists(), Ok(false)) && other.exists() && !marks_in(other)?.is_empty() {
+                return Err(HostError::MissingDirectory { path: path.clone(), other: other.clone() });
+            }
+        }
+        let make = |path: &Path| {
+            on_disk(path, || RealDisk.create_directory(path).and_then(|()| path.canonicalize()))
+        };
+        let paths = [make(given[0])?, make(given[1])?];
+        let distinct = if paths[0] == paths[1] { &paths[..1] } else { &paths[..] };
+        let locks = distinct.iter().map(|path| lock(path)).collect::<Result<_, _>>()?;
+
+        let marks = [own_mark(&paths, 0, process)?, own_mark(&paths, 1, process)?];
+        if let [Some(log), Some(bases)] = marks
+            && log.pair != bases.pair
+        {
+            let [log, bases] = paths;
+            return Err(HostError::UnpairedDirectories { log, bases });
+        }
+        Ok(Self { paths, process, marks, _locks: locks })
+    }
+
+    pub fn check_cluster(&self, file: &ClusterFile) -> Result<(), HostError> {
+        let is_foreign = |mark: &Mark| !file.every_authority().contains(&mark.authority);
+        match self
+            .paths
+            .iter()
+            .zip(self.marks)
+            .find_map(|(path, mark)| Some((path, mark.filter(is_foreign)?)))
+        {
+            Some((path, mark)) => Err(HostError::OtherCluster { path: path.clone(), mark: mark.to_string() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Marks those that are new, before the store makes its first file. A new one joins its partner's pair, so the
+    /// disk that it stands in for may still come back.
+    pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
+        let (authority, process) = (file.authority.fingerprint(), self.process);
+        let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
+        let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
+        for (n, path) in self.paths.iter().enumerate().filter(|&(n, _)| self.marks[n].is_none()) {
+            let name = Mark { used_for: USES[n], ..model }.to_string();
+            on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
+        }
+        Ok(())
+    }
+}
+
+/// The mark of the `n`th directory, unless it has not been used for that purpose yet.
+fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option<Mark>, HostError> {
+    let (path, marks) = (paths[n].clone(), marks_in(&paths[n])?);
+    if let Some(Mark { process: found, .. }) = marks.iter().find(|mark| mark.process != process) {
+        return Err(if found.host == process.host {
+            HostError::OtherCell { path, found: found.cell, cell: process.cell }
+        } else {
+            HostError::OtherHost { path, found: found.host.0, id: process.host.0 }
+        });
+    }
+    let own = marks.iter().copied().find(|mark| mark.used_for == USES[n]);
+    match marks.first() {
+        Some(other) if own.is_none() && paths[0] != paths[1] => {
+            Err(HostError::OtherUse { path, found: other.used_for, wanted: USES[n] })
+        }
+        _ => Ok(own),
+    }
+}
+
+fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
+    let paths = on_disk(directory, || RealDisk.list(directory))?;
+    Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
+}
+
+fn lock(path: &Path) -> Result<fs::File, HostError> {
+    let directory = on_disk(path, || fs::File::open(path))?;
+    directory.try_lock().map_err(|cause| HostError::Lock { path: path.to_owned(), cause: cause.into() })?;
     Ok(directory)
 }
 
-/// `None` if it has no files. Cell 0 leaves no mark, so a directory with files and no mark is cell 0's.
-fn cell_of(directory: &Path) -> io::Result<Option<CellId>> {
-    let mut found = None;
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        match entry.file_name().to_str().and_then(|name| name.strip_prefix(MARK)?.parse().ok()) {
-            _ if entry.file_type()?.is_dir() => {}
-            Some(cell) => return Ok(Some(CellId(cell))),
-            None => found = Some(CellId::FIRST),
-        }
-    }
-    Ok(found)
+fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreError> {
+    with_retries(|| step().map_err(|source| StoreError::Disk { path: path.to_owned(), source }))
 }
 
-/// The mark is durable before the store makes its first file.
-fn mark(directory: &Path, cell: CellId) -> io::Result<()> {
-    fs::File::create(directory.join(format!("{MARK}{cell}")))?;
-    RealDisk.sync_directory(directory)
+impl Mark {
+    fn parse(name: &str) -> Option<Self> {
+        let fields: Vec<_> = name.strip_suffix(".owner")?.split('-').collect();
+        let [used_for, host, cell, authority, pair] = fields[..] else { return None };
+        Some(Self {
+            used_for: USES.into_iter().find(|&it| it == used_for)?,
+            process: HostId(host.parse().ok()?).in_cell(CellId(cell.parse().ok()?)),
+            authority: authority.parse().ok()?,
+            pair: u64::from_str_radix(pair, 16).ok()?,
+        })
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { used_for, process, authority, pair } = self;
+        write!(f, "{used_for}-{}-{}-{authority}-{pair:016x}.owner", process.host.0, process.cell.0)
+    }
 }

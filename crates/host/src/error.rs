@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use statite_cluster::{FileError, Unusable};
 use statite_net::{BindError, Identity, Invalid};
+use statite_protocol::SessionId;
 use statite_sky::{CellId, ProcessId};
 use statite_store::StoreError;
 
@@ -25,12 +26,22 @@ pub enum HostError {
     NoSuchCell { cell: CellId, count: u16 },
     #[error("{} holds files of cell {found}, and this is cell {cell}; give each cell directories of its own", path.display())]
     OtherCell { path: PathBuf, found: CellId, cell: CellId },
+    #[error("{} holds files of host {found}, and this is host {id}; give each host directories of its own", path.display())]
+    OtherHost { path: PathBuf, found: u32, id: u32 },
+    #[error("{} holds files of a cluster whose authority the cluster file does not name; correct the directory or the cluster file. If this is the same cluster with new keys, delete {mark} there, and the like of it in the other directory", path.display())]
+    OtherCluster { path: PathBuf, mark: String },
+    #[error("{} is given for the {wanted}, but was used for the {found}; correct `log_directory` and `base_directory`", path.display())]
+    OtherUse { path: PathBuf, found: &'static str, wanted: &'static str },
+    #[error("{} is missing, although {} has been used with it; mount its disk or correct the path. If it is lost for good, make an empty directory there", path.display(), other.display())]
+    MissingDirectory { path: PathBuf, other: PathBuf },
+    #[error("{} and {} were not used together; bring back the directory that goes with one of them, or give an empty one in its place", log.display(), bases.display())]
+    UnpairedDirectories { log: PathBuf, bases: PathBuf },
     #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
     NotInSky { id: u32, count: u32 },
     #[error("cannot lock {}: {cause}; is another host using it?", path.display())]
     Lock { path: PathBuf, cause: io::Error },
-    #[error("{} holds sessions in format {found}, which this build cannot read; drain this host with the build that wrote them, and then empty the directory", path.display())]
-    Version { path: PathBuf, found: u8 },
+    #[error("{} holds a record of session {session} {problem}; start the host and the build that wrote it, or drain that host and then empty its directories", path.display())]
+    Record { path: PathBuf, session: SessionId, problem: String },
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot serve metrics at {address}: {cause}")]

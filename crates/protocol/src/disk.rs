@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, Position, SessionId, wire};
+use crate::member::ReplicaMetadata;
+use crate::wire::Tombstone;
+use crate::{HostId, Index, Position, SessionId, wire};
 
 /// One entry of a session's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,11 +61,34 @@ pub enum Stored {
 }
 
 impl Stored {
-    /// The version of the format that it was written in, if this build cannot read that. A host must not start then,
-    /// or it would take the session for one that its disk has lost.
-    pub fn foreign_version(&self) -> Option<u8> {
-        let (Self::Member { metadata: record, .. } | Self::Retired { tombstone: record, .. }) = self;
-        record.first().copied().filter(|&version| version != wire::VERSION)
+    pub fn session(&self) -> SessionId {
+        let (Self::Member { session, .. } | Self::Retired { session, .. }) = self;
+        *session
+    }
+
+    /// Says why this host cannot use the record, if it cannot. It must not start then, or it would take the session
+    /// for one that its disk has lost.
+    pub fn check(&self, host: HostId) -> Result<(), String> {
+        let unreadable = |problem: wire::Malformed| format!("that this build cannot read ({problem})");
+        match self {
+            Self::Retired { tombstone, .. } => {
+                wire::decode::<Tombstone>(tombstone).map(drop).map_err(unreadable)
+            }
+            Self::Member { session, metadata, .. } => match wire::decode::<ReplicaMetadata>(metadata)
+                .map_err(unreadable)?
+            {
+                metadata if metadata.is_of(*session, host) => Ok(()),
+                metadata if metadata.member.host() == host => Err("that makes no sense to this build".into()),
+                metadata => Err(format!("that host {} wrote", metadata.member.host().0)),
+            },
+        }
+    }
+
+    /// Whether this is a tombstone that makes a base needless. One that is older than the base does not: the host may
+    /// have joined again since.
+    pub fn has_released(&self, base: Position) -> bool {
+        let Self::Retired { tombstone, .. } = self else { return false };
+        wire::decode(tombstone).is_ok_and(|it: Tombstone| it.ending.is_some() || base <= it.crew.since)
     }
 }
 

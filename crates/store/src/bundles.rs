@@ -20,11 +20,25 @@ pub struct Bundles {
     pacer: WritePacer,
     /// Held throughout a sweep, so a bundle that has just been stored or read is never the one being deleted.
     unused_since: Arc<Mutex<BTreeMap<[u8; 32], Instant>>>,
+    /// Bundles that a session which the log does not know of may need. No sweep deletes them.
+    unexplained: Arc<BTreeSet<[u8; 32]>>,
 }
 
 impl Bundles {
     pub(crate) fn new(disk: Arc<dyn Disk>, directory: &Path, pacer: WritePacer) -> Self {
-        Self { disk, directory: directory.to_owned(), pacer, unused_since: Arc::default() }
+        Self {
+            disk,
+            directory: directory.to_owned(),
+            pacer,
+            unused_since: Arc::default(),
+            unexplained: Arc::default(),
+        }
+    }
+
+    /// Exempts the bundles that are there now from sweeping, and returns their files.
+    pub(crate) fn keep_all(&mut self) -> io::Result<Vec<PathBuf>> {
+        self.unexplained = Arc::new(self.list()?.into_iter().collect());
+        Ok(self.unexplained.iter().map(|hash| self.path(hash)).collect())
     }
 
     /// Stores a bundle durably, replacing a damaged copy if there is one, and returns its hash.
@@ -62,11 +76,7 @@ impl Bundles {
 
     /// The hashes of the bundles on disk, damaged or not.
     fn list(&self) -> io::Result<Vec<[u8; 32]>> {
-        let hash = |path: &PathBuf| {
-            let name = path.file_name()?.to_str()?.strip_suffix(".bundle")?;
-            blake3::Hash::from_hex(name).ok().map(Into::into)
-        };
-        Ok(self.disk.list(&self.directory)?.iter().filter_map(hash).collect())
+        Ok(self.disk.list(&self.directory)?.iter().filter_map(|path| parse_name(path)).collect())
     }
 
     /// Deletes the bundles that have been out of `in_use`, and neither read nor stored, for `kept_for`. That
@@ -79,7 +89,10 @@ impl Bundles {
         kept_for: Duration,
     ) -> io::Result<Vec<[u8; 32]>> {
         let mut unused_since = self.unused_since.lock();
-        let unused = self.list()?.into_iter().filter(|hash| !in_use.contains(hash));
+        let unused = self
+            .list()?
+            .into_iter()
+            .filter(|hash| !in_use.contains(hash) && !self.unexplained.contains(hash));
         *unused_since = unused.map(|hash| (hash, unused_since.get(&hash).copied().unwrap_or(now))).collect();
         let expired = unused_since.extract_if(.., |_, since| now.duration_since(*since) > kept_for);
         expired.map(|(hash, _)| self.disk.remove(&self.path(&hash)).map(|()| hash)).collect()
@@ -88,4 +101,9 @@ impl Bundles {
     fn path(&self, hash: &[u8; 32]) -> PathBuf {
         self.directory.join(format!("{}.bundle", blake3::Hash::from_bytes(*hash)))
     }
+}
+
+pub(crate) fn parse_name(path: &Path) -> Option<[u8; 32]> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".bundle")?;
+    blake3::Hash::from_hex(name).ok().filter(|hash| hash.to_hex().as_str() == name).map(Into::into)
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -12,6 +13,20 @@ pub enum StoreError {
         path.display()
     )]
     Version { path: PathBuf, version: u64 },
+    #[error("{} holds a record that this build cannot read; run the build that wrote it", path.display())]
+    Record { path: PathBuf },
+}
+
+/// Repeats a step of starting while the disk fails it, a few times. One failed call does not make a disk useless.
+pub fn with_retries<T>(mut step: impl FnMut() -> Result<T, StoreError>) -> Result<T, StoreError> {
+    for pause_ms in [10, 50, 200, 500] {
+        match step() {
+            Err(error @ StoreError::Disk { .. }) => tracing::warn!(%error, "trying again"),
+            outcome => return outcome,
+        }
+        std::thread::sleep(Duration::from_millis(pause_ms));
+    }
+    step()
 }
 
 /// Names the file that an error is about.

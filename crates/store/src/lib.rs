@@ -16,19 +16,31 @@ use std::sync::Arc;
 
 use statite_protocol::Stored;
 
-pub use base::{BaseReader, BaseWriter, Bases, CHUNK, IncomingBase, PAGE, Preamble, Verified};
+pub use base::{BASE_VERSION, BaseReader, BaseWriter, Bases, CHUNK, IncomingBase, PAGE, Preamble, Verified};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
-use disk::WritePacer;
 pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, RealDisk, Urgency};
+use disk::{Draft, WritePacer};
 use error::At;
-pub use error::StoreError;
-pub use log::{Damage, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
+pub use error::{StoreError, with_retries};
+use log::Recovered;
+pub use log::{Damage, LOG_VERSION, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
 pub use settings::Settings;
 
 pub struct Store {
     pub log: Log,
     pub bases: Bases,
     pub bundles: Bundles,
+    /// Describes what was found and belongs to no session that the log knows of. It is kept.
+    pub unexplained: Vec<String>,
+}
+
+/// A store whose log has been read. Nothing in its directories has been changed yet.
+pub struct Unopened {
+    disk: Arc<dyn Disk>,
+    log_directory: PathBuf,
+    log: Recovered,
+    /// What survives of each session, with no bases filled in.
+    pub stored: Vec<Stored>,
 }
 
 impl Store {
@@ -43,37 +55,73 @@ impl Store {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        let pool_for = |home: &Path| FilePool::open(disk.clone(), home, settings).at(home);
-        let log_pool = pool_for(log_directory)?;
-        let base_pool =
-            if base_directory == log_directory { log_pool.clone() } else { pool_for(base_directory)? };
-        for directory in [log_directory, base_directory] {
-            make_files_private(&*disk, directory).at(directory)?;
-        }
-        let (log, mut stored) = Log::open(disk.clone(), log_directory, settings, log_pool, Box::new(report))?;
-        let pacer = WritePacer::new(settings.base_bytes_per_second);
-        let bases = Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool).at(base_directory)?;
-        let bundles = Bundles::new(disk, base_directory, pacer);
+        Self::read(disk, log_directory)?.open(base_directory, settings, report)
+    }
 
-        for (of, position) in bases.list().at(base_directory)? {
-            let owner = stored.iter_mut().find_map(|stored| match stored {
-                Stored::Member { session, bases, .. } if *session == of => Some(bases),
-                _ => None,
-            });
-            match owner {
-                Some(positions) => positions.push(position),
-                // Its session retired or left no metadata, so nothing would ever delete it.
-                None => bases.remove(of, position).at(base_directory)?,
+    /// The first half of [`open`](Self::open), for a caller that may refuse what it finds.
+    pub fn read(disk: Arc<dyn Disk>, log_directory: &Path) -> Result<Unopened, StoreError> {
+        let log = with_retries(|| {
+            disk.create_directory(log_directory).at(log_directory)?;
+            Recovered::read(&*disk, log_directory)
+        })?;
+        Ok(Unopened { disk, log_directory: log_directory.to_owned(), stored: log.stored(), log })
+    }
+}
+
+impl Unopened {
+    pub fn open(
+        self,
+        base_directory: &Path,
+        settings: Settings,
+        report: impl Fn(LogEvent) + Send + Sync + 'static,
+    ) -> Result<(Store, Vec<Stored>), StoreError> {
+        let Self { disk, log_directory, log, mut stored } = self;
+        let pool_for = |home: &Path| {
+            with_retries(|| {
+                disk.create_directory(home).and_then(|()| make_files_private(&*disk, home)).at(home)?;
+                FilePool::open(disk.clone(), home, settings).at(home)
+            })
+        };
+        let base_pool = pool_for(base_directory)?;
+        let log_pool =
+            if base_directory == log_directory { base_pool.clone() } else { pool_for(&log_directory)? };
+        let pacer = WritePacer::new(settings.base_bytes_per_second);
+        let open_bases = || Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool.clone());
+        let bases = with_retries(|| open_bases().at(base_directory))?;
+        let mut bundles = Bundles::new(disk.clone(), base_directory, pacer);
+
+        let mut unexplained = log.unexplained();
+        for (of, position) in with_retries(|| bases.list().at(base_directory))? {
+            let path = bases.path(of, position);
+            match stored.iter_mut().find(|stored| stored.session() == of) {
+                Some(Stored::Member { bases, .. }) => bases.push(position),
+                Some(retired) if retired.has_released(position) => {
+                    with_retries(|| bases.remove(of, position).at(&path))?;
+                }
+                // The log may be on a disk that is not mounted, or be older than the base.
+                _ => unexplained.push(path.display().to_string()),
             }
         }
-        Ok((Self { log, bases, bundles }, stored))
+        // A log that is empty, or that has been seen to lack something, cannot show that a bundle is unused.
+        if stored.is_empty()
+            || !unexplained.is_empty()
+            || stored.iter().any(|it| matches!(it, Stored::Member { incomplete: true, .. }))
+        {
+            let kept = with_retries(|| bundles.keep_all().at(base_directory))?;
+            unexplained.extend(kept.iter().filter(|_| stored.is_empty()).map(|it| it.display().to_string()));
+        }
+        let log = Log::open(disk, &log_directory, log, settings, log_pool, Box::new(report))?;
+        Ok((Store { log, bases, bundles, unexplained }, stored))
     }
 }
 
 /// Opening a file makes it private. The log opens its own files, and files that are not the store's are left alone.
 fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     let is_ours = |path: &PathBuf| {
-        path.extension().is_some_and(|it| ["base", "bundle", "draft", "scrap"].iter().any(|ours| it == *ours))
+        base::parse_name(path).is_some()
+            || bundles::parse_name(path).is_some()
+            || disk::has_random_name(path, Draft::EXTENSION)
+            || disk::is_pooled(path)
     };
     // Pooled files may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
     disk.list(directory)?.into_iter().filter(is_ours).for_each(|path| drop(disk.open(&path)));

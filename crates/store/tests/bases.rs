@@ -3,12 +3,13 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
-use statite_protocol::{Index, Position, SessionId, Stored, Term, Ticket, Write};
+use statite_protocol::wire::{self, Tombstone};
+use statite_protocol::{Crew, Index, Position, SessionId, Stored, Term, Ticket, Write};
 use statite_store::{
     BaseReader, BaseWriter, CHUNK, Disk, FilePool, LogEvent, MemoryDisk, PAGE, Preamble, RealDisk, Settings,
     Store,
@@ -129,11 +130,46 @@ fn pages_that_are_mostly_noise_are_still_packed() {
 }
 
 #[test]
-fn a_base_whose_session_has_no_metadata_is_cleared_away() {
-    let disk = MemoryDisk::default();
-    let ((preamble, memory), (store, _)) = (state(1, 4), open(disk.clone(), Path::new("d")));
-    store.bases.save(&Preamble { session: SessionId([2; 16]), ..preamble }, &memory).unwrap();
-    assert_eq!(open(disk.after_power_loss(0), Path::new("d")).0.bases.list().unwrap(), []);
+fn bases_and_bundles_that_the_log_does_not_explain_are_kept_and_reported() {
+    let (disk, (preamble, memory), here) = (MemoryDisk::default(), state(1, 4), Path::new("d"));
+    let (store, _) = open(disk.clone(), here);
+    store.bases.save(&preamble, &memory).unwrap();
+    let hash = store.bundles.put(b"a bundle").unwrap();
+
+    let (disk, now) = (disk.after_power_loss(0), Instant::now());
+    let opened = Store::open(Arc::new(disk.clone()), Path::new("other"), here, Settings::default(), drop);
+    let (store, _) = opened.unwrap();
+    assert_eq!(store.bases.list().unwrap(), [(SESSION, POSITION)]);
+    assert_eq!(store.unexplained.len(), 2);
+    for now in [now, now + Duration::from_secs(1)] {
+        store.bundles.sweep(now, &Default::default(), Duration::ZERO).unwrap();
+    }
+    assert!(store.bundles.get(&hash).unwrap().is_some());
+
+    let (store, found) = open(disk.after_power_loss(0), here);
+    assert!(matches!(&found[..], [Stored::Member { bases, .. }] if *bases == [POSITION]));
+    assert!(store.unexplained.is_empty());
+}
+
+#[test]
+fn a_tombstone_clears_away_only_the_bases_from_before_it() {
+    let (disk, (preamble, memory), here) = (MemoryDisk::default(), state(1, 4), Path::new("d"));
+    let (synced, syncs) = crossbeam_channel::unbounded();
+    let report = move |event| drop(synced.send(event));
+    let (store, _) = Store::open(Arc::new(disk.clone()), here, here, Settings::default(), report).unwrap();
+    let later = Position { index: POSITION.index.next(), ..POSITION };
+    for position in [POSITION, later] {
+        store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
+    }
+    let (voters, outgoing, learners, reformed, gaps) = Default::default();
+    let crew = Crew { since: POSITION, voters, outgoing, learners, reformed, gaps };
+    let tombstone = wire::encode(&Tombstone { crew, ending: None, progress: None, owner: None });
+    store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();
+    assert!(matches!(syncs.recv(), Ok(LogEvent::Synced(_))));
+
+    let (store, _) = open(disk.after_power_loss(0), here);
+    assert_eq!(store.bases.list().unwrap(), [(SESSION, later)]);
+    assert_eq!(store.unexplained.len(), 1);
 }
 
 #[test]
@@ -238,7 +274,8 @@ fn neighbours_overwrite_each_others_pooled_files_and_inherit_nothing() {
         }
         file_pool.put(path).unwrap();
     }
-    eventually(|| disk.list(Path::new("all/first")).unwrap().is_empty());
+    let left = || disk.list(Path::new("all/first")).unwrap();
+    eventually(|| left().iter().all(|path| path.ends_with("statite.bounds")));
     let pooled = files(&disk, pool, "scrap").len();
 
     let (new, (second, _, enrol)) = (state(2, 300), start(&disk, "all/second"));

@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     pub unsent: Counter,
     pub forwarded: Counter,
     pub sibling_reports: Counter,
+    pub unexplained: Gauge,
     pub round_seconds: Histogram,
     pub cut_stop_seconds: Histogram,
     takeovers: Labelled<Counter>,
@@ -51,6 +52,7 @@ impl Metrics {
             unsent: Counter::default(),
             forwarded: Counter::default(),
             sibling_reports: Counter::default(),
+            unexplained: Gauge::default(),
             round_seconds: from(1e-3 / 64.0),
             cut_stop_seconds: from(1e-3 / 64.0),
             takeovers: counters("by", &["founding", "fence", "election"]),
@@ -131,6 +133,8 @@ impl Metrics {
         ] {
             registry.register(name, help, histogram.clone());
         }
+        let help = "Bases, bundles and parts of the log, found at start, that belong to no known session";
+        registry.register("unexplained_data", help, self.unexplained.clone());
         registry.register("app_seconds", "Time that copies spent in turns", self.app_seconds.clone());
         registry.register("takeovers", "Times this host became a source", self.takeovers.clone());
         registry.register("troubles", "Events that deserve a look at the logs", self.troubles.clone());
@@ -179,7 +183,7 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
         ("disk_failing", "Whether the log's disk refuses writes", f64::from(live_stats.disk_failing)),
         (
             "log_damaged_sessions",
-            "Sessions with entries that cannot be read",
+            "Sessions with entries that cannot be read, or may have been lost",
             live_stats.damage.sessions as f64,
         ),
     ] {

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 
 use super::stream::{lock_draft, shorten};
-use super::{Disk, Draft, File};
+use super::{Disk, Draft, File, has_random_name};
 use crate::Settings;
 
 const EXTENSION: &str = "scrap";
@@ -36,6 +36,7 @@ const YIELD_ABOVE_ROOM: u64 = 8 << 30;
 const _: () = assert!(YIELD_ABOVE_ROOM < KEEP_ABOVE_ROOM);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
+const LEAST_RANDOM: u64 = 1 << 32;
 
 /// Takes one directory's unwanted files, and supplies it with files to overwrite.
 #[derive(Clone)]
@@ -66,7 +67,7 @@ impl FilePool {
         disk.create_directory(home)?;
         disk.create_directory(&directory)?;
         let (arrivals, arrived) = bounded(MAX_WAITING);
-        for draft in disk.list(home)?.into_iter().filter(|path| has_extension(path, Draft::EXTENSION)) {
+        for draft in disk.list(home)?.into_iter().filter(|path| has_random_name(path, Draft::EXTENSION)) {
             arrivals.try_send(draft).ok();
         }
         let pool =
@@ -128,14 +129,8 @@ impl Pool {
     }
 
     fn list(&self) -> impl Iterator<Item = PooledFile> {
-        let parse = |path: PathBuf| {
-            let mut numbers = path.file_stem()?.to_str()?.split('-').map(|number| number.parse().ok());
-            let (millis, bytes) = (numbers.next()??, numbers.next()??);
-            let since = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(millis))?;
-            Some(PooledFile { path, since, bytes })
-        };
         let paths = self.disk.list(&self.directory).unwrap_or_default();
-        paths.into_iter().filter(|path| has_extension(path, EXTENSION)).filter_map(parse)
+        paths.into_iter().filter_map(PooledFile::parse)
     }
 
     fn admit(&self, draft: &Path) -> io::Result<()> {
@@ -143,7 +138,7 @@ impl Pool {
         self.disk.sync_directory(&self.home)?;
         let bytes = self.disk.open(draft)?.size()?;
         let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let name = format!("{millis}-{bytes}-{}.{EXTENSION}", rand::random::<u64>());
+        let name = format!("{millis}-{bytes}-{}.{EXTENSION}", rand::random_range(LEAST_RANDOM..=u64::MAX));
         self.disk.rename(draft, &self.directory.join(name))?;
         self.disk.sync_directory(&self.home)
     }
@@ -179,6 +174,17 @@ impl Pool {
     }
 }
 
-fn has_extension(path: &Path, extension: &str) -> bool {
-    path.extension().is_some_and(|own| own == extension)
+impl PooledFile {
+    fn parse(path: PathBuf) -> Option<Self> {
+        let stem = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?.strip_suffix('.')?;
+        let numbers: Vec<u64> = stem.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        // The last is random, and so long: a date is not such a name.
+        let [millis, bytes, LEAST_RANDOM..=u64::MAX] = numbers[..] else { return None };
+        let since = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(millis))?;
+        Some(Self { path, since, bytes })
+    }
+}
+
+pub(crate) fn is_pooled(path: &Path) -> bool {
+    PooledFile::parse(path.to_owned()).is_some()
 }

@@ -24,6 +24,7 @@ struct State {
     synced_names: BTreeMap<PathBuf, usize>,
     files: Vec<Contents>,
     changes_until_failure: Option<u64>,
+    calls_until_error: Option<u64>,
     room: Option<u64>,
     capacity: Option<usize>,
     /// Something else takes all the space there is, and any that comes free.
@@ -70,6 +71,20 @@ impl MemoryDisk {
     /// Allows this many more changes, then fails every one until [`heal`](Self::heal).
     pub fn fail_after(&self, changes: u64) {
         self.0.lock().changes_until_failure = Some(changes);
+    }
+
+    /// Whether [`fail_after`](Self::fail_after) allows no more changes.
+    pub fn has_stopped(&self) -> bool {
+        self.0.lock().changes_until_failure == Some(0)
+    }
+
+    /// Allows this many more calls, reads included, and fails the next one alone.
+    pub fn fail_once_after(&self, calls: u64) {
+        self.0.lock().calls_until_error = Some(calls);
+    }
+
+    pub fn has_failed_once(&self) -> bool {
+        self.0.lock().calls_until_error.is_none()
     }
 
     pub fn heal(&self) {
@@ -154,8 +169,16 @@ impl MemoryDisk {
         }
     }
 
-    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+    fn call(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.0.lock();
+        if let Some(left) = state.calls_until_error.take() {
+            state.calls_until_error = Some(left.checked_sub(1).ok_or_else(|| io::Error::other("I/O error"))?);
+        }
+        Ok(state)
+    }
+
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.call()?;
         match &mut state.changes_until_failure {
             Some(0) => return Err(ErrorKind::StorageFull.into()),
             Some(left) => *left -= 1,
@@ -185,7 +208,7 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
-        let state = self.0.lock();
+        let state = self.call()?;
         let inside = |path: &&PathBuf| path.parent() == Some(directory);
         Ok(state.names.keys().filter(inside).cloned().collect())
     }
@@ -199,7 +222,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        let number = self.0.lock().names.get(path).copied();
+        let number = self.call()?.names.get(path).copied();
         Ok(self.file(number.ok_or(ErrorKind::NotFound)?))
     }
 
@@ -246,7 +269,7 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let state = self.disk.0.lock();
+        let state = self.disk.call()?;
         let rest = state.files[self.number].synced.get(offset as usize..);
         io::Read::read(&mut rest.unwrap_or_default(), buffer)
     }

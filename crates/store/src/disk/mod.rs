@@ -13,10 +13,21 @@ use std::path::{Path, PathBuf};
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use file_pool::FilePool;
+pub(crate) use file_pool::is_pooled;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
 pub use stream::{FileReader, Urgency};
+
+pub(crate) fn random_name(extension: &str) -> String {
+    format!("{:016x}.{extension}", rand::random::<u64>())
+}
+
+/// Whether [`random_name`] could have made it. An extension alone does not show that a file is the store's.
+pub(crate) fn has_random_name(path: &Path, extension: &str) -> bool {
+    let stem = || path.file_name()?.to_str()?.strip_suffix(extension)?.strip_suffix('.');
+    stem().is_some_and(|stem| u64::from_str_radix(stem, 16).is_ok_and(|it| format!("{it:016x}") == stem))
+}
 
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).
@@ -73,7 +84,7 @@ pub trait File: Send + Sync {
     }
 
     /// Waits until no write through another handle's descriptor is under way. Such a write can outlive its
-    /// process. If its frame landed after recovery, the next recovery would drop everything written since.
+    /// process. If its frame landed after recovery, it could overwrite one that was written since.
     fn wait_for_writes(&self) -> io::Result<()> {
         Ok(())
     }

@@ -126,7 +126,7 @@ impl Draft {
     pub const EXTENSION: &str = "draft";
 
     pub fn fresh_name() -> String {
-        format!("{:016x}.{}", rand::random::<u64>(), Self::EXTENSION)
+        super::random_name(Self::EXTENSION)
     }
 
     pub fn create(

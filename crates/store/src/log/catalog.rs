@@ -6,35 +6,44 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use statite_protocol::{Index, Position, SessionId, Stored};
+use statite_protocol::{Index, Position, SessionId, Stored, StoredLog};
 
 use super::extents::Extents;
+use super::gaps::Doubts;
 use super::record::{self, OVERHEAD, Record};
-use super::segment::{self, Segment, SegmentNumber, Span};
+use super::segment::{self, Header, Segment, SegmentNumber, Span};
 
 #[derive(Default)]
 pub(super) struct Catalog {
     pub sessions: BTreeMap<SessionId, SessionState>,
     /// Oldest first. Only the last can still grow.
     pub segments: VecDeque<Segment>,
+    /// The next segment's number is at least this.
+    pub least_number: SegmentNumber,
+    /// The doubts of a session that reopening has not met yet.
+    doubts: Doubts,
 }
 
 /// What the log holds for one session. Each fact is stored with the segment that its record is in, and so pins.
 #[derive(Default)]
 pub(super) struct SessionState {
-    metadata: Option<(Bytes, SegmentNumber)>,
+    pub metadata: Option<(Bytes, SegmentNumber)>,
+    /// It may have lost records to damage. This is stored with the metadata.
+    pub is_incomplete: bool,
     tombstone: Option<(Bytes, SegmentNumber)>,
     start: Option<(Position, SegmentNumber)>,
     pub extents: Extents,
+    /// See [`Record::Break`].
+    pub breaks: BTreeMap<Index, SegmentNumber>,
+    pub doubts: Doubts,
 }
 
 impl Catalog {
     pub fn apply(&mut self, span: &Span, records: Vec<(SessionId, Record)>) {
         for (session, record) in records {
-            match record {
-                Record::Erase => drop(self.sessions.remove(&session)),
-                Record::Nothing => {}
-                _ => self.sessions.entry(session).or_default().apply(record, span),
+            if !matches!(record, Record::Nothing) {
+                let new = || SessionState { doubts: self.doubts, ..SessionState::default() };
+                self.sessions.entry(session).or_insert_with(new).apply(record, span);
             }
         }
         let segment = self.segments.back_mut();
@@ -47,16 +56,46 @@ impl Catalog {
     }
 
     pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
-        let oldest = self.segments.front()?.header.number;
-        self.segments.get(number.checked_sub(oldest)? as usize)
+        self.segments.get(self.segments.binary_search_by_key(&number, |it| it.header.number).ok()?)
+    }
+
+    pub fn next_header(&self, sector: usize, allocated: u64) -> Header {
+        let last = self.segments.back();
+        Header {
+            number: last.map_or(1, |it| it.header.number.wrapping_add(1)).max(self.least_number),
+            salt: rand::random(),
+            sector: sector as u64,
+            previous: last.map_or((0, 0), |it| (it.header.salt, it.end)),
+            allocated,
+        }
+    }
+
+    /// Notes that frames are missing at this point.
+    pub fn pass_gap(&mut self) {
+        self.doubts.end = true;
+        self.sessions.values_mut().for_each(SessionState::pass_gap);
+    }
+
+    /// Ends reopening.
+    pub fn settle(&mut self) {
+        self.doubts = Doubts::default();
+        let oldest = self.segments.front().map_or(0, |oldest| oldest.header.number);
+        self.sessions.values_mut().for_each(|state| state.settle(oldest));
     }
 }
 
 impl SessionState {
     fn apply(&mut self, record: Record, span: &Span) {
         let fact = |bytes| Some((Bytes::copy_from_slice(bytes), span.segment));
+        if self.doubts.metadata && matches!(record, Record::Append(_) | Record::Carried(_)) {
+            // Only a member has entries, so the metadata that replaced any tombstone was lost.
+            self.tombstone = None;
+        }
         match record {
-            Record::Metadata(metadata) => (self.metadata, self.tombstone) = (fact(metadata), None),
+            Record::Metadata(metadata) | Record::Incomplete(metadata) => {
+                (self.metadata, self.tombstone) = (fact(metadata), None);
+                (self.is_incomplete, self.doubts.metadata) = (matches!(record, Record::Incomplete(_)), false);
+            }
             Record::Retire(tombstone) => {
                 *self = Self { tombstone: fact(tombstone), ..Self::default() };
             }
@@ -64,34 +103,52 @@ impl SessionState {
             Record::Append(run) => {
                 self.extents.remove(run.first.index..Index(u64::MAX));
                 self.extents.insert(&run, span);
+                self.breaks.retain(|&index, _| index < run.first.index);
+                self.doubts.end = false;
             }
             Record::Carried(run) => self.extents.insert(&run, span),
             Record::Unreadable { first, count } if count > 0 => {
                 self.extents.insert_unreadable(first.index..first.index + count, first.term, span);
             }
+            Record::Break(index) => _ = self.breaks.insert(index, span.segment),
             Record::Restart(position) => {
-                self.extents = Extents::default();
-                self.start = Some((position, span.segment));
+                (self.extents, self.breaks) = Default::default();
+                self.doubts.end = false;
+                self.start_after(position, span);
             }
             Record::Trim(position) if position.index >= self.start().index => {
                 self.extents.remove(Index(0)..position.index.next());
-                self.start = Some((position, span.segment));
+                self.breaks.retain(|&index, _| index > position.index);
+                self.start_after(position, span);
             }
-            Record::Trim(_) | Record::Unreadable { .. } | Record::Erase | Record::Nothing => {}
+            Record::Trim(_) | Record::Unreadable { .. } | Record::Nothing => {}
         }
+    }
+
+    fn start_after(&mut self, position: Position, span: &Span) {
+        (self.start, self.doubts.gaps_since_start) = (Some((position, span.segment)), 0);
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.metadata.is_some() && (self.is_incomplete || self.extents.last_unreadable().is_some())
     }
 
     pub fn is_retired(&self) -> bool {
         self.tombstone.is_some()
     }
 
-    fn start(&self) -> Position {
+    pub fn start(&self) -> Position {
         self.start.map_or(Position::GENESIS, |(start, _)| start)
+    }
+
+    pub fn outline(&self) -> StoredLog {
+        self.extents.outline(self.start(), self.breaks.keys().next().copied().unwrap_or(Index(u64::MAX)))
     }
 
     /// Records that restate everything but the entries, each with the segment it is in now.
     pub fn facts(&self) -> impl Iterator<Item = (Record<'_>, SegmentNumber)> {
-        let metadata = self.metadata.iter().map(|(bytes, at)| (Record::Metadata(bytes), *at));
+        let record = if self.is_incomplete { Record::Incomplete } else { Record::Metadata };
+        let metadata = self.metadata.iter().map(move |(bytes, at)| (record(bytes), *at));
         let tombstone = self.tombstone.iter().map(|(bytes, at)| (Record::Retire(bytes), *at));
         let start = self.start.map(|(position, at)| (Record::Trim(position), at));
         let unreadable = self.extents.iter().filter(|extent| extent.unreadable).map(|extent| {
@@ -101,13 +158,16 @@ impl SessionState {
                 extent.span.segment,
             )
         });
-        metadata.chain(tombstone).chain(start).chain(unreadable)
+        let breaks = self.breaks.iter().map(|(&index, &at)| (Record::Break(index), at));
+        metadata.chain(tombstone).chain(start).chain(unreadable).chain(breaks)
     }
 
     /// Everything that pins a segment, and about how many bytes it takes.
     pub fn pins(&self) -> impl Iterator<Item = (SegmentNumber, u64)> {
         let facts = self.facts().map(|(record, at)| match record {
-            Record::Metadata(bytes) | Record::Retire(bytes) => (at, (OVERHEAD + bytes.len()) as u64),
+            Record::Metadata(bytes) | Record::Incomplete(bytes) | Record::Retire(bytes) => {
+                (at, (OVERHEAD + bytes.len()) as u64)
+            }
             _ => (at, OVERHEAD as u64),
         });
         facts.chain(self.extents.iter().map(|e| (e.span.segment, e.bytes)))
@@ -118,7 +178,7 @@ impl SessionState {
             return Some(Stored::Retired { session, tombstone });
         }
         let (metadata, _) = self.metadata.clone()?;
-        let log = self.extents.outline(self.start());
-        Some(Stored::Member { session, metadata, log, bases: Vec::new(), incomplete: false })
+        let (log, incomplete) = (self.outline(), self.is_incomplete);
+        Some(Stored::Member { session, metadata, log, bases: Vec::new(), incomplete })
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError};
+use crossbeam_channel::Receiver;
 use statite_protocol::{Entry, SessionId};
 
+use super::bounds::{self, BoundsFile};
 use super::catalog::SessionState;
 use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
 use super::extract::extract;
@@ -20,31 +21,41 @@ const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' metadata and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
 
-pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>) {
-    let mut failing = false;
+pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>, mut bounds: BoundsFile) {
+    let (mut failing, mut follow_at) = (false, Instant::now());
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
-        let outcome = run_pass(shared, in_use);
+        bounds.create_if_missing(shared);
+        let outcome = run_pass(shared, in_use, &mut bounds);
         if let (Err(error), false) = (&outcome, failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
         failing = outcome.is_err();
         let nearly_full = room::review(shared);
+        let next_pass = Instant::now() + if failing || nearly_full { RETRY } else { spares::KEEP_FOR };
         let has_no_files = shared.spares.is_empty() && shared.reserve.len() == 0;
-        let _: Result<(), RecvTimeoutError> = match (failing || nearly_full, has_no_files) {
-            (true, _) => wake_ups.recv_timeout(RETRY),
-            (false, false) => wake_ups.recv_timeout(spares::KEEP_FOR),
-            (false, true) => wake_ups.recv().map_err(Into::into),
-        };
+        if has_no_files && !(failing || nearly_full) && shared.catalog.lock().segments.is_empty() {
+            wake_ups.recv().ok();
+            continue;
+        }
+        loop {
+            if Instant::now() >= follow_at {
+                bounds.follow(shared);
+                follow_at = Instant::now() + bounds::INTERVAL;
+            }
+            if wake_ups.recv_deadline(next_pass.min(follow_at)).is_ok() || Instant::now() >= next_pass {
+                break;
+            }
+        }
     }
 }
 
-fn run_pass(shared: &Shared, in_use: bool) -> io::Result<()> {
+fn run_pass(shared: &Shared, in_use: bool, bounds: &mut BoundsFile) -> io::Result<()> {
     let reserved = maintain_reserve(shared, in_use);
     // Segments that are recycled can refill the reserve even on a disk that has no room at all.
     let is_full = reserved.is_err()
         || shared.disk.room(&shared.directory).is_some_and(|room| room < shared.settings.segment_bytes);
-    let reclaimed = reclaim(shared, is_full);
+    let reclaimed = reclaim(shared, is_full, bounds);
     let wants_spare = in_use && reserved.is_ok() && shared.spares.is_empty();
     let prepared = if wants_spare { spares::make(shared) } else { Ok(()) };
     spares::expire(shared, usize::from(in_use)).and(reclaimed).and(reserved).and(prepared)
@@ -67,7 +78,7 @@ fn maintain_reserve(shared: &Shared, in_use: bool) -> io::Result<()> {
 }
 
 /// Frees segments from the old end, as far as that is worth while or a damaged one remains.
-fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
+fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Result<()> {
     let last = shared.catalog.lock().segments.back().map(|segment| segment.header.number);
     if let Some(last) = last.filter(|&last| shared.damage.reaches(last)) {
         carry(shared, last, Payload::Nothing)?;
@@ -104,6 +115,9 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
             // Another process may have the directory by now.
             break;
         }
+        // One write of the bounds serves for all the empty segments that follow.
+        let next_pinned = pinned.range(number + 1..).next().map_or(numbers[count], |(&next, _)| next);
+        bounds.give_up_below(shared, next_pinned.min(numbers[count]))?;
         if shared.damage.is_in(number) {
             spares::discard(shared, &oldest.path)?;
         } else {
@@ -117,13 +131,19 @@ fn reclaim(shared: &Shared, is_full: bool) -> io::Result<()> {
 /// Has everything that lives in `segment` written again at the log's end.
 fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<()> {
     let from = segment.header.number;
+    // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
+    carry_facts(shared, from)?;
     if !carry_entries(shared, segment, frame_bytes, || read_whole(shared, segment))?
         && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment))?
     {
         let what = format!("{} reads differently each time", segment.path.display());
         return Err(io::Error::new(ErrorKind::InvalidData, what));
     }
-    // Facts come last, because entries that were found to be unreadable are now among them.
+    // Entries that were found to be unreadable have become facts.
+    carry_facts(shared, from)
+}
+
+fn carry_facts(shared: &Shared, from: SegmentNumber) -> io::Result<()> {
     let mut with_facts = Vec::new();
     visit(shared, |session, state| {
         with_facts.extend(state.facts().any(|(_, at)| at == from).then_some(session));

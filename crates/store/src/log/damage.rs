@@ -1,7 +1,7 @@
 //! Frames that stop verifying while the log is open.
 //!
 //! The entries in them are marked as unreadable and reported, and everything else is kept. The cleaner then
-//! clears the segment out, because reopening would stop at the damage and drop all that follows. The marks are
+//! clears the segment out, because reopening could not tell whose entries the frames held. The marks are
 //! carried like any other fact, until their session trims or replaces those entries.
 
 use std::io;
@@ -23,7 +23,7 @@ pub struct Damage {
     pub found: u64,
     /// Whether one is still in the log.
     pub segment_remains: bool,
-    /// How many sessions have entries that cannot be read.
+    /// How many sessions have entries that cannot be read, or are incomplete.
     pub sessions: usize,
 }
 
@@ -40,8 +40,9 @@ pub(super) struct Tracker {
 }
 
 impl Tracker {
-    pub fn new(found: u64) -> Self {
-        Self { found: found.into(), newest: 0.into() }
+    /// `found_until` is the newest segment, if reopening found damage. All of such a log is written again.
+    pub fn new(found_until: Option<SegmentNumber>) -> Self {
+        Self { found: u64::from(found_until.is_some()).into(), newest: found_until.unwrap_or(0).into() }
     }
 
     pub fn is_in(&self, segment: SegmentNumber) -> bool {
@@ -59,7 +60,7 @@ pub(super) fn summary(shared: &Shared) -> Damage {
     Damage {
         found: shared.damage.found.load(SeqCst),
         segment_remains: catalog.segments.front().is_some_and(|s| shared.damage.reaches(s.header.number)),
-        sessions: catalog.sessions.values().filter(|held| held.extents.last_unreadable().is_some()).count(),
+        sessions: catalog.sessions.values().filter(|held| held.is_damaged()).count(),
     }
 }
 
@@ -74,7 +75,8 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
         }
         catalog.segment(header.number).map_or(0, |segment| segment.end)
     };
-    let contents = read_what_is_readable(&*shared.disk.open(&segment.path)?, end)?;
+    let mut contents = Aligned::default();
+    read_what_is_readable(&*shared.disk.open(&segment.path)?, end, &mut contents)?;
     let frames = header.frames(header.sector, contents.get(header.sector as usize..).unwrap_or_default());
     if frames.last().map_or(header.sector, |(span, _)| span.bytes.end) >= end {
         return Ok(contents);
@@ -117,13 +119,19 @@ pub(super) fn report(shared: &Shared, session: SessionId) {
     }
 }
 
-/// Leaves zeros for the sectors that the disk refuses. If it refuses them all, the fault is probably not in the
-/// medium, so it returns the error and no entry is marked as lost.
-fn read_what_is_readable(file: &dyn File, end: u64) -> io::Result<Aligned> {
-    let mut contents = Aligned::default();
-    let Err(error) = segment::read(file, 0..end, &mut contents) else { return Ok(contents) };
-    let mut contents = Aligned::zeroed(end as usize);
-    let blocks = contents.chunks_mut(ALIGNMENT).zip((0..end).step_by(ALIGNMENT));
-    let read = blocks.filter_map(|(block, offset)| file.read_at(offset, block).ok()).count();
-    if read > 0 { Ok(contents) } else { Err(error) }
+/// Leaves zeros for the blocks that the disk keeps refusing, and returns where the last of them ends. If it refuses
+/// them all, the fault is probably not in the medium, so it returns the error and no entry is marked as lost.
+pub(super) fn read_what_is_readable(file: &dyn File, end: u64, contents: &mut Aligned) -> io::Result<u64> {
+    const ATTEMPTS: usize = 3;
+    let Err(error) = segment::read(file, 0..end, contents) else { return Ok(0) };
+    *contents = Aligned::zeroed(end as usize);
+    let (mut is_any_read, mut refused_until) = (false, 0);
+    for (block, offset) in contents.chunks_mut(ALIGNMENT).zip((0..end).step_by(ALIGNMENT)) {
+        if (0..ATTEMPTS).any(|_| file.read_at(offset, block).is_ok()) {
+            is_any_read = true;
+        } else {
+            refused_until = offset + block.len() as u64;
+        }
+    }
+    if is_any_read { Ok(refused_until) } else { Err(error) }
 }

@@ -23,6 +23,8 @@ pub(super) struct Extent {
     pub bytes: u64,
     /// The entries are part of the log, but their bytes were lost to damage.
     pub unreadable: bool,
+    /// How many [gaps](super::gaps) follow its records. It is zero once the log is open.
+    pub gaps_since: u32,
 }
 
 impl Extent {
@@ -30,6 +32,10 @@ impl Extent {
     pub fn bytes_in<'a>(&self, contents: &'a [u8]) -> &'a [u8] {
         let end = contents.len().min(self.span.bytes.end as usize);
         contents.get(self.span.bytes.start as usize..end).unwrap_or_default()
+    }
+
+    pub fn last(&self) -> Position {
+        Position { term: self.term, index: self.indexes.end - 1 }
     }
 
     fn part(&self, indexes: Range<Index>) -> Option<Self> {
@@ -58,8 +64,11 @@ impl Extents {
     }
 
     pub fn last_unreadable(&self) -> Option<Position> {
-        let extent = self.0.values().rfind(|extent| extent.unreadable)?;
-        Some(Position { term: extent.term, index: extent.indexes.end - 1 })
+        self.0.values().rfind(|extent| extent.unreadable).map(Extent::last)
+    }
+
+    pub fn change_gaps_since(&mut self, change: impl Fn(u32) -> u32) {
+        self.0.values_mut().for_each(|extent| extent.gaps_since = change(extent.gaps_since));
     }
 
     /// Marks those of `indexes` that still live in `segment`. Returns whether there were any.
@@ -74,8 +83,8 @@ impl Extents {
 
     pub fn insert_unreadable(&mut self, indexes: Range<Index>, term: Term, span: &Span) {
         self.remove(indexes.clone());
-        self.0
-            .insert(indexes.start, Extent { indexes, term, span: span.clone(), bytes: 0, unreadable: true });
+        let extent = Extent { indexes, term, span: span.clone(), bytes: 0, unreadable: true, gaps_since: 0 };
+        self.0.insert(extent.indexes.start, extent);
     }
 
     pub fn insert(&mut self, run: &Run, span: &Span) {
@@ -88,6 +97,7 @@ impl Extents {
             Some((_, before))
                 if (before.indexes.end, before.term) == (indexes.start, term)
                     && !before.unreadable
+                    && before.gaps_since == 0
                     && before.span.segment == span.segment
                     && span.bytes.end - before.span.bytes.start <= LONGEST_SPAN =>
             {
@@ -96,8 +106,14 @@ impl Extents {
                 before.bytes += run.bytes();
             }
             _ => {
-                let extent =
-                    Extent { indexes, term, span: span.clone(), bytes: run.bytes(), unreadable: false };
+                let extent = Extent {
+                    indexes,
+                    term,
+                    span: span.clone(),
+                    bytes: run.bytes(),
+                    unreadable: false,
+                    gaps_since: 0,
+                };
                 self.0.insert(run.first.index, extent);
             }
         }
@@ -115,14 +131,14 @@ impl Extents {
         }
     }
 
-    /// The log that follows `start`, up to the first hole.
-    pub fn outline(&self, start: Position) -> StoredLog {
+    /// The log that follows `start`, up to the first hole or break.
+    pub fn outline(&self, start: Position, first_break: Index) -> StoredLog {
         let mut log = StoredLog { start, term_starts: Vec::new(), last: start.index };
-        while let Some(extent) = self.find(log.last.next()) {
+        while let Some(extent) = self.find(log.last.next()).filter(|_| log.last.next() < first_break) {
             if log.term_starts.last().is_none_or(|p| p.term != extent.term) {
                 log.term_starts.push(Position { term: extent.term, index: log.last.next() });
             }
-            log.last = extent.indexes.end - 1;
+            log.last = extent.indexes.end.min(first_break) - 1;
         }
         log
     }

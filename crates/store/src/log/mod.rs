@@ -18,6 +18,7 @@
 //! | carry | To write a pin again at the head, as compaction does in any log-structured store |
 
 mod batch;
+mod bounds;
 mod cache;
 mod catalog;
 mod cleaner;
@@ -25,7 +26,10 @@ mod compaction;
 mod damage;
 mod extents;
 mod extract;
+mod files;
+mod gaps;
 mod head;
+mod parity;
 mod queue;
 mod reader;
 mod record;
@@ -46,16 +50,18 @@ use std::time::Duration;
 
 use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
-use statite_protocol::{Entry, Index, Position, SessionId, Stored, Ticket, Write};
+use statite_protocol::{Entry, Index, Position, SessionId, Ticket, Write};
 
 use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
-use crate::error::At;
+use crate::error::{At, with_retries};
 use crate::{Settings, StoreError};
+use bounds::BoundsFile;
 use catalog::Catalog;
 pub use damage::Damage;
 use queue::Queue;
-use recovery::Recovered;
+pub(crate) use recovery::Recovered;
 use reserve::Reserve;
+pub use segment::VERSION as LOG_VERSION;
 use spares::Spares;
 pub use submitter::Submitter;
 use writer::Writer;
@@ -138,26 +144,21 @@ impl Shared {
 }
 
 impl Log {
-    /// Returns the log and what it holds, with no bases filled in.
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         directory: &Path,
+        recovered: Recovered,
         mut settings: Settings,
         file_pool: FilePool,
         report: Box<dyn Fn(LogEvent) + Send + Sync>,
-    ) -> Result<(Self, Vec<Stored>), StoreError> {
+    ) -> Result<Self, StoreError> {
         let size = settings.segment_bytes.clamp(2 * ALIGNMENT as u64, MAX_SEGMENT_SETTING);
         settings.segment_bytes = size.next_multiple_of(ALIGNMENT as u64);
 
-        let Recovered { catalog, reserve, damaged } =
-            recovery::recover(&*disk, directory, settings.segment_bytes)?;
-        let (mut stored, mut orphans) = (Vec::new(), Vec::new());
-        for (&session, state) in &catalog.sessions {
-            match state.stored(session) {
-                Some(found) => stored.push(found),
-                None => orphans.push(session),
-            }
-        }
+        let reserve = with_retries(|| recovered.prepare(&*disk, directory, settings.segment_bytes))?;
+        let Recovered { catalog, bounds, damaged, .. } = recovered;
+        let newest = catalog.segments.back().map_or(0, |newest| newest.header.number);
+        let sessions: Vec<_> = catalog.sessions.keys().copied().collect();
 
         let (cleaner, wake_ups) = bounded(1);
         let (reads, requests) = bounded(MAX_WAITING_READS);
@@ -170,21 +171,17 @@ impl Log {
             spares: Spares::default(),
             reserve: Reserve::new(reserve),
             warning: room::Warning::default(),
-            damage: damage::Tracker::new(damaged.into()),
+            damage: damage::Tracker::new(damaged.then_some(newest)),
             file_pool,
             cleaner,
             report,
         });
-        for found in &stored {
-            if let Stored::Member { session, .. } = found {
-                damage::report(&shared, *session);
-            }
-        }
+        sessions.into_iter().for_each(|session| damage::report(&shared, session));
         let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
-        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run(&orphans))?;
-        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &wake_ups))?;
+        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run())?;
+        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &wake_ups, BoundsFile::new(bounds)))?;
         log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
-        Ok((log, stored))
+        Ok(log)
     }
 
     /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception

@@ -19,8 +19,8 @@ pub(super) enum Record<'a> {
     Retire(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A copy of entries that were pinning an old segment. It replaces nothing else.
     Carried(#[serde(borrow)] Run<'a>),
-    /// Drops the remains of a session whose metadata was lost to damage.
-    Erase,
+    /// Metadata, of a session that may have lost records to damage.
+    Incomplete(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Entries of one term that belong to the log, and were lost to damage.
     Unreadable {
         first: Position,
@@ -28,6 +28,8 @@ pub(super) enum Record<'a> {
     },
     /// Begins a new segment when there is nothing else to write.
     Nothing,
+    /// Because of damage, the entries from this index on are not known to continue those before it.
+    Break(Index),
 }
 
 /// Consecutive entries of one term.

@@ -1,117 +1,214 @@
-//! Reopening: follows the chain of segments from the oldest, and stops at the first frame that is
-//! missing or does not verify. Whatever lies beyond is removed, since it would leave a hole.
+//! Reopening: applies every frame that can be read, oldest first, and tells damage from a torn write.
+//!
+//! Each frame is synced before the next is begun, so only the log's very last write can be torn. A frame that does
+//! not verify is damaged if anything shows that the log went on: a later frame, the next segment's header, or the
+//! [`bounds`](super::bounds). A few wrong bytes are [put right](super::parity). Any other loss is a
+//! [gap](super::gaps).
 
 use std::path::{Path, PathBuf};
 use std::{io, iter, thread};
 
 use crossbeam_channel::bounded;
+use statite_protocol::Stored;
 
+use super::bounds::Bounds;
 use super::catalog::Catalog;
-use super::reserve;
-use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
+use super::files::Files;
+use super::segment::{self, Segment, Span};
+use super::{damage, record, reserve};
 use crate::StoreError;
-use crate::disk::{Aligned, Disk, File};
+use crate::disk::{ALIGNMENT, Aligned, Disk, File};
 use crate::error::At;
 
 /// One read at a time leaves most of a disk's speed unused, and a host serves nobody until recovery is done.
 const READERS: usize = 4;
 
-pub(super) struct Recovered {
-    pub catalog: Catalog,
-    pub reserve: Vec<PathBuf>,
-    /// Whether anything was dropped because of corruption, as opposed to an ordinary crash.
-    pub damaged: bool,
-}
-
+/// What a log's directory holds. Reading it changes nothing.
 #[derive(Default)]
-struct Files {
-    segments: Vec<Segment>,
-    blank: Vec<PathBuf>,
-    damaged: Vec<PathBuf>,
+pub(crate) struct Recovered {
+    pub(super) catalog: Catalog,
+    pub(super) bounds: Bounds,
+    /// Whether anything was corrupt or missing, beyond what an ordinary crash leaves.
+    pub(super) damaged: bool,
+    files: Files,
+    corrections: Vec<Correction>,
 }
 
-pub(super) fn recover(
-    disk: &dyn Disk,
-    directory: &Path,
-    segment_bytes: u64,
-) -> Result<Recovered, StoreError> {
-    let Files { segments: mut found, blank, damaged: mut unwanted } = classify_files(disk, directory)?;
-    found.sort_by_key(|segment| segment.header.number);
-
-    let mut catalog = Catalog::default();
-    read_ahead(disk, &found, |segment, contents| {
-        let Header { number, previous, sector, .. } = segment.header;
-        let follows = |last: &Segment| {
-            let expected = Header::after(Some(last), 0);
-            (expected.number, expected.previous) == (number, previous)
-        };
-        if catalog.segments.back().is_none_or(follows) {
-            let frames = segment.header.frames(sector, contents.at(&segment.path)?);
-            catalog.segments.push_back(segment.clone());
-            frames.for_each(|(span, records)| catalog.apply(&span, records));
-        } else {
-            tracing::warn!(path = %segment.path.display(), "dropping a log segment beyond damage");
-            unwanted.push(segment.path.clone());
-        }
-        Ok(())
-    })?;
-
-    let (damaged, mut reserve) = (!unwanted.is_empty(), Vec::new());
-    for path in blank {
-        // It is synced because a killed process may have left its blank header in a cache.
-        let is_usable =
-            |file: Box<dyn File>| file.size().is_ok_and(|size| size == segment_bytes) && file.sync().is_ok();
-        let is_kept = reserve.len() < reserve::SEGMENTS && disk.open(&path).is_ok_and(is_usable);
-        if is_kept { &mut reserve } else { &mut unwanted }.push(path);
-    }
-    for path in &unwanted {
-        disk.remove(path).at(path)?;
-    }
-    disk.sync_directory(directory).at(directory)?;
-    if let Some(Segment { path, .. }) = catalog.segments.back() {
-        // A killed process leaves frames that can be read but were never synced.
-        disk.open(path).and_then(|file| file.sync()).at(path)?;
-    }
-    Ok(Recovered { catalog, reserve, damaged })
+/// Whole blocks of a segment, as they should be.
+struct Correction {
+    path: PathBuf,
+    offset: u64,
+    blocks: Aligned,
 }
 
-fn classify_files(disk: &dyn Disk, directory: &Path) -> Result<Files, StoreError> {
-    let mut files = Files::default();
-    for path in disk.list(directory).at(directory)? {
-        if path.extension().is_none_or(|e| e != segment::EXTENSION) {
-            continue;
+/// A segment's file.
+#[derive(Default)]
+struct Contents {
+    bytes: Aligned,
+    /// Where the last block ends that the disk refused to read.
+    refused_until: u64,
+}
+
+impl Recovered {
+    pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
+        let mut files = Files::list(disk, directory)?;
+        let (segments, bounds) =
+            (std::mem::take(&mut files.segments), Bounds::read(disk, directory).at(directory)?);
+        let mut log = Self { bounds: bounds.unwrap_or_default(), files, ..Self::default() };
+
+        if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
+            log.lose(directory, "its oldest segment is missing");
         }
-        let mut bytes = [0; HEADER_BYTES];
-        let file = disk.open(&path).at(&path)?;
-        file.wait_for_writes().and_then(|()| file.read_at(0, &mut bytes)).at(&path)?;
-        match Header::decode(&bytes) {
-            Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
-            Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
-            Err(NoHeader::Blank) => files.blank.push(path),
-            Err(NoHeader::Damaged) => {
-                tracing::warn!(path = %path.display(), "dropping a log segment with a damaged header");
-                files.damaged.push(path);
+        let (mut later, mut is_cut) = (segments.iter().skip(1), false);
+        read_ahead(disk, &segments, |segment, contents| {
+            let next = later.next().map(|next| next.header);
+            let stated_end = next.and_then(|next| next.end_of(&segment.header));
+            let end = log.replay(segment, &mut contents.bytes, stated_end)?;
+            is_cut = (contents.bytes.len() as u64) < segment.header.allocated || contents.refused_until > end;
+            if next.is_some() && stated_end != Some(end) {
+                log.lose(&segment.path, "its end or the next segment is missing");
+            }
+            Ok(())
+        })?;
+
+        let end = log.catalog.segments.back().map_or((0, 0), |last| (last.header.number, last.end));
+        // Only the bounds can say that a file without a header was not the newest segment.
+        let may_lack_a_segment = bounds.is_none() && !log.files.unknown.is_empty() && !segments.is_empty();
+        if is_cut || end < log.bounds.end || may_lack_a_segment {
+            log.lose(directory, "its end is missing");
+            // A number that is left out keeps the gap in sight, should the host stop again at once.
+            log.catalog.least_number = end.0.max(log.bounds.end.0).saturating_add(2);
+        }
+        log.catalog.settle();
+        Ok(log)
+    }
+
+    /// The sessions that it holds, with no bases filled in.
+    pub fn stored(&self) -> Vec<Stored> {
+        self.catalog.sessions.iter().filter_map(|(&session, state)| state.stored(session)).collect()
+    }
+
+    /// Describes what it holds that belongs to no known session.
+    pub fn unexplained(&self) -> Vec<String> {
+        let orphans =
+            self.catalog.sessions.iter().filter(|(session, state)| state.stored(**session).is_none());
+        let orphans = orphans.filter(|(_, state)| state.extents.iter().next().is_some());
+        let files =
+            self.files.unknown.iter().chain(&self.files.duplicates).map(|it| it.display().to_string());
+        files.chain(orphans.map(|(session, _)| format!("entries of session {session}"))).collect()
+    }
+
+    /// Applies a segment's frames, and returns where the last one ends.
+    fn replay(
+        &mut self,
+        segment: &Segment,
+        bytes: &mut [u8],
+        stated_end: Option<u64>,
+    ) -> Result<u64, StoreError> {
+        let Segment { header, path, .. } = segment;
+        self.catalog.segments.push_back(segment.clone());
+        self.damaged |= !header.is_whole_in(bytes);
+        let limit = stated_end.map_or(bytes.len(), |end| bytes.len().min(end as usize));
+        let (mut at, mut end, mut may_be_torn) = (header.sector, header.sector, false);
+        while (at as usize) < limit {
+            // A torn write can be put right too, if it lacks only a few bytes. That is no sign of a bad disk.
+            let mut is_torn = false;
+            if at == end && header.verify(at, &bytes[at as usize..]).is_none() {
+                let wrong_bits = self.correct(segment, bytes, at);
+                is_torn = wrong_bits > 1 && stated_end.is_none() && (header.number, at) >= self.bounds.end;
+                self.damaged |= wrong_bits > 0 && !is_torn;
+            }
+            let Some((len, body)) = header.verify(at, &bytes[at as usize..]) else {
+                at += header.sector;
+                continue;
+            };
+            if at != end {
+                self.lose(path, "frames in the middle of it cannot be read");
+            }
+            self.damaged |= std::mem::replace(&mut may_be_torn, is_torn);
+            let records = record::decode(body).ok_or_else(|| StoreError::Record { path: path.clone() })?;
+            self.catalog.apply(&Span { segment: header.number, bytes: at..at + len }, records);
+            (at, end) = (at + len, at + len);
+        }
+        Ok(end)
+    }
+
+    /// Puts the frame at `at` right, if it can. Returns how many of its bits were wrong.
+    fn correct(&mut self, Segment { header, path, .. }: &Segment, bytes: &mut [u8], at: u64) -> u32 {
+        let Some(frame) = header.correct(at, &bytes[at as usize..]) else { return 0 };
+        let place = at as usize..at as usize + frame.len();
+        let wrong_bits = iter::zip(&bytes[place.clone()], &frame).map(|(a, b)| (a ^ b).count_ones()).sum();
+        tracing::warn!(path = %path.display(), at, wrong_bits, "corrected a damaged frame of the log");
+        bytes[place.clone()].copy_from_slice(&frame);
+
+        let (offset, mut blocks) = (place.start / ALIGNMENT * ALIGNMENT, Aligned::default());
+        blocks.extend(&bytes[offset..bytes.len().min(place.end.next_multiple_of(ALIGNMENT))]);
+        self.corrections.push(Correction { path: path.clone(), offset: offset as u64, blocks });
+        wrong_bits
+    }
+
+    fn lose(&mut self, path: &Path, what: &str) {
+        tracing::error!(path = %path.display(), "the log is damaged: {what}; all that can be read is kept");
+        self.damaged = true;
+        self.catalog.pass_gap();
+    }
+
+    /// Makes what was read durable, and returns the files for the reserve. It may be repeated after a failure.
+    pub fn prepare(
+        &self,
+        disk: &dyn Disk,
+        directory: &Path,
+        segment_bytes: u64,
+    ) -> Result<Vec<PathBuf>, StoreError> {
+        for Correction { path, offset, blocks } in &self.corrections {
+            let file = disk.open(path).at(path)?;
+            let whole_sectors = &blocks[..blocks.len() / file.sector() * file.sector()];
+            file.write_at(*offset, whole_sectors).and_then(|()| file.sync()).at(path)?;
+        }
+        // Once the log has moved on, a duplicate would pass for its oldest segment.
+        for path in &self.files.duplicates {
+            unless_done(disk.rename(path, &path.with_extension("duplicate"))).at(path)?;
+        }
+        let mut reserve = Vec::new();
+        for path in &self.files.blank {
+            // It is synced because a killed process may have left its blank header in a cache.
+            let is_usable = |file: Box<dyn File>| {
+                file.size().is_ok_and(|size| size == segment_bytes) && file.sync().is_ok()
+            };
+            if reserve.len() < reserve::SEGMENTS && disk.open(path).is_ok_and(is_usable) {
+                reserve.push(path.clone());
+            } else {
+                unless_done(disk.remove(path)).at(path)?;
             }
         }
+        disk.sync_directory(directory).at(directory)?;
+        if let Some(Segment { path, .. }) = self.catalog.segments.back() {
+            // A killed process leaves frames that can be read but were never synced.
+            disk.open(path).and_then(|file| file.sync()).at(path)?;
+        }
+        Ok(reserve)
     }
-    Ok(files)
 }
 
-/// Shows `visit` each segment's frames, in order, while other threads read the next few.
+fn unless_done(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Shows `visit` each segment's file, in order, while other threads read the next few.
 fn read_ahead(
     disk: &dyn Disk,
     segments: &[Segment],
-    mut visit: impl FnMut(&Segment, io::Result<&[u8]>) -> Result<(), StoreError>,
+    mut visit: impl FnMut(&Segment, &mut Contents) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     thread::scope(|scope| {
         // Each reader has one buffer, which goes back and forth.
         let reader = |(first, segment): (usize, &Segment)| {
             let ((give_back, given_back), (deliver, delivered)) = (bounded(1), bounded(1));
-            let buffers = iter::once(Aligned::default()).chain(given_back);
+            let buffers = iter::once(Contents::default()).chain(given_back);
             let mut reads = segments[first..].iter().step_by(READERS).zip(buffers);
             let work = move || {
                 reads.try_for_each(|(segment, mut buffer)| {
-                    deliver.send(read_frames(disk, segment, &mut buffer).map(|()| buffer))
+                    deliver.send(read_file(disk, segment, &mut buffer).map(|()| buffer))
                 })
             };
             thread::Builder::new().name("log-opener".into()).spawn_scoped(scope, work).at(&segment.path)?;
@@ -120,16 +217,18 @@ fn read_ahead(
         let readers = segments.iter().take(READERS).enumerate().map(reader);
         let readers = readers.collect::<Result<Vec<_>, StoreError>>()?;
         for (segment, (give_back, delivered)) in segments.iter().zip(readers.iter().cycle()) {
-            let mut buffer = Aligned::default();
             let read = delivered.recv().expect("a reader delivers each of its segments");
-            visit(segment, read.map(|filled| buffer = filled).map(|()| &buffer[..]))?;
+            let mut buffer = read.at(&segment.path)?;
+            visit(segment, &mut buffer)?;
             give_back.send(buffer).ok();
         }
         Ok(())
     })
 }
 
-fn read_frames(disk: &dyn Disk, segment: &Segment, buffer: &mut Aligned) -> io::Result<()> {
+fn read_file(disk: &dyn Disk, segment: &Segment, contents: &mut Contents) -> io::Result<()> {
     let file = disk.open(&segment.path)?;
-    segment::read(&*file, segment.header.sector..file.size()?.min(segment::MAX_BYTES), buffer)
+    let size = file.size()?.min(segment::MAX_BYTES);
+    contents.refused_until = damage::read_what_is_readable(&*file, size, &mut contents.bytes)?;
+    Ok(())
 }

@@ -10,15 +10,21 @@ use std::path::PathBuf;
 use statite_protocol::SessionId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::parity;
 use super::record::{self, Record};
-use crate::disk::{ALIGNMENT, Aligned, File, PIECE};
+use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
 
 pub(super) const EXTENSION: &str = "log";
 const MAGIC: u64 = u64::from_le_bytes(*b"STATLOG\n");
-const VERSION: u64 = 1;
-pub(super) const HEADER_BYTES: usize = 64;
-/// A frame's checksum and the length of its body.
-const FRAME_PREFIX: usize = 12;
+/// It covers the records' contents too: metadata, tombstones and entries.
+pub const VERSION: u64 = 2;
+/// The header is there twice, so that damage to one copy costs nothing.
+const HEADER_COPY: usize = 256;
+pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
+/// A frame's checksum, and the length of what follows that.
+const LABEL: usize = 12;
+/// The label, the records' parity, and the label again.
+const FRAME_PREFIX: usize = LABEL + parity::BYTES + LABEL;
 /// No segment is longer: the largest allowed size, overrun by the largest batch.
 pub(super) const MAX_BYTES: u64 = 256 << 20;
 
@@ -40,6 +46,8 @@ pub(super) struct Header {
     pub sector: u64,
     /// The salt and the end of the segment before. They expose a missing frame or file.
     pub previous: (u64, u64),
+    /// The size of the file when the segment was begun. It exposes a file that has been cut short.
+    pub allocated: u64,
 }
 
 #[derive(Debug, PartialEq)]
@@ -58,53 +66,98 @@ pub(super) struct Span {
 }
 
 pub(super) fn fresh_name() -> String {
-    format!("{:016x}.{EXTENSION}", rand::random::<u64>())
+    random_name(EXTENSION)
 }
 
 impl Header {
-    pub fn after(previous: Option<&Segment>, sector: usize) -> Self {
-        Self {
-            number: previous.map_or(1, |s| s.header.number.wrapping_add(1)),
-            salt: rand::random(),
-            sector: sector as u64,
-            previous: previous.map_or((0, 0), |s| (s.header.salt, s.end)),
-        }
+    /// Where `earlier` ends, if it is the segment before this one.
+    pub fn end_of(&self, earlier: &Self) -> Option<u64> {
+        let follows = earlier.number.wrapping_add(1) == self.number && earlier.salt == self.previous.0;
+        follows.then_some(self.previous.1)
     }
 
     pub fn encode(&self) -> Aligned {
         let (salt, end) = self.previous;
-        let mut sector = Aligned::default();
-        for word in [MAGIC, VERSION, self.number, self.salt, self.sector, salt, end] {
-            sector.extend(&word.to_le_bytes());
+        let mut copy = Vec::new();
+        // The first eight words are laid out alike in every version, so that any build can tell which it has met.
+        for words in
+            [&[MAGIC, VERSION, self.number, self.salt, self.sector, salt, end][..], &[self.allocated]]
+        {
+            copy.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+            copy.extend(xxh3_64(&copy).to_le_bytes());
         }
-        sector.extend(&xxh3_64(&sector).to_le_bytes());
-        sector.resize(self.sector as usize);
+        let mut sector = Aligned::zeroed(self.sector as usize);
+        [0, HEADER_COPY].into_iter().for_each(|at| sector[at..][..copy.len()].copy_from_slice(&copy));
         sector
     }
 
+    pub fn is_whole_in(&self, file: &[u8]) -> bool {
+        file.starts_with(&self.encode()[..HEADER_BYTES])
+    }
+
     pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Self, NoHeader> {
-        let words: [u64; 8] = std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n]));
-        let [magic, version, number, salt, sector, previous_salt, previous_end, checksum] = words;
-        if words == [0; 8] {
+        match (Self::decode_copy(bytes), Self::decode_copy(&bytes[HEADER_COPY..])) {
+            (Ok(header), _) | (_, Ok(header)) => Ok(header),
+            (Err(NoHeader::Blank), Err(why)) | (Err(why), _) => Err(why),
+        }
+    }
+
+    fn decode_copy(bytes: &[u8]) -> Result<Self, NoHeader> {
+        let words: [u64; 10] = std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n]));
+        let [magic, version, number, salt, sector, previous_salt, previous_end, _, allocated, _] = words;
+        let is_checksum = |n: usize| words[n] == xxh3_64(&bytes[..8 * n]);
+        if words == [0; 10] {
             Err(NoHeader::Blank)
-        } else if magic != MAGIC || checksum != xxh3_64(&bytes[..HEADER_BYTES - 8]) {
+        } else if magic != MAGIC || !is_checksum(7) {
             Err(NoHeader::Damaged)
         } else if version != VERSION {
             Err(NoHeader::Version(version))
-        } else if !sector.is_power_of_two() || !(512..=ALIGNMENT as u64).contains(&sector) {
+        } else if !is_checksum(9) || !sector.is_power_of_two() || !(512..=ALIGNMENT as u64).contains(&sector)
+        {
             Err(NoHeader::Damaged)
         } else {
-            Ok(Self { number, salt, sector, previous: (previous_salt, previous_end) })
+            Ok(Self { number, salt, sector, previous: (previous_salt, previous_end), allocated })
         }
     }
 
     /// Fills in the prefix of a frame that will be written at `offset`, and pads it.
     pub fn seal(&self, frame: &mut Aligned, offset: u64) {
-        let len = (frame.len() - FRAME_PREFIX) as u32;
-        frame[8..FRAME_PREFIX].copy_from_slice(&len.to_le_bytes());
-        let checksum = xxh3_64_with_seed(&frame[8..], self.salt ^ offset);
-        frame[..8].copy_from_slice(&checksum.to_le_bytes());
+        let (prefix, body) = frame.split_at_mut(FRAME_PREFIX);
+        prefix.copy_from_slice(&self.prefix(offset, body));
         frame.resize(frame.len().next_multiple_of(self.sector as usize));
+    }
+
+    fn prefix(&self, offset: u64, body: &[u8]) -> Vec<u8> {
+        let label = self.label(offset, body);
+        [&label[..], &parity::of(body), &label].concat()
+    }
+
+    fn label(&self, offset: u64, body: &[u8]) -> [u8; LABEL] {
+        let mut label = [0; LABEL];
+        label[..8].copy_from_slice(&xxh3_64_with_seed(body, self.salt ^ offset).to_le_bytes());
+        label[8..].copy_from_slice(&((FRAME_PREFIX - LABEL + body.len()) as u32).to_le_bytes());
+        label
+    }
+
+    /// The padded length and the records of the frame that `bytes` begin with, if it verifies at `offset`.
+    pub fn verify<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<(u64, &'a [u8])> {
+        let body = body(bytes)?;
+        let padded = (FRAME_PREFIX + body.len()).next_multiple_of(self.sector as usize);
+        (padded <= bytes.len() && bytes[..LABEL] == self.label(offset, body)).then_some((padded as u64, body))
+    }
+
+    /// The frame that `bytes` began with before a few of them went wrong, without its padding.
+    pub fn correct(&self, offset: u64, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (first, rest) = bytes.split_first_chunk()?;
+        let (sums, rest) = rest.split_first_chunk()?;
+        [first, rest.first_chunk()?].into_iter().find_map(|label: &[u8; LABEL]| {
+            let found = labelled(label, bytes)?;
+            let is_right = |body: &Vec<u8>| self.label(offset, body) == *label;
+            let body = Some(found.to_vec())
+                .filter(is_right)
+                .or_else(|| parity::correct(found, sums).filter(is_right))?;
+            Some([self.prefix(offset, &body), body].concat()).filter(|frame| !bytes.starts_with(frame))
+        })
     }
 
     /// Every frame in `bytes` that verifies, even beyond one that does not.
@@ -124,15 +177,9 @@ impl Header {
         mut bytes: &[u8],
     ) -> impl Iterator<Item = (Span, Vec<(SessionId, Record<'_>)>)> {
         std::iter::from_fn(move || {
-            let body = body(bytes)?;
-            let len = FRAME_PREFIX + body.len();
-            let checksum = xxh3_64_with_seed(&bytes[8..len], self.salt ^ offset);
-            if bytes[..8] != checksum.to_le_bytes() {
-                return None;
-            }
-            let padded = len.next_multiple_of(self.sector as usize);
-            let span = Span { segment: self.number, bytes: offset..offset + padded as u64 };
-            (offset, bytes) = (span.bytes.end, bytes.get(padded..)?);
+            let (len, body) = self.verify(offset, bytes)?;
+            let span = Span { segment: self.number, bytes: offset..offset + len };
+            (offset, bytes) = (span.bytes.end, &bytes[len as usize..]);
             Some((span, record::decode(body)?))
         })
     }
@@ -149,8 +196,11 @@ pub(super) fn is_empty(frame: &Aligned) -> bool {
 
 /// The records of a sealed frame, unverified.
 pub(super) fn body(frame: &[u8]) -> Option<&[u8]> {
-    let len = u32::from_le_bytes(*frame.get(8..)?.first_chunk()?);
-    frame[FRAME_PREFIX..].get(..len as usize)
+    labelled(frame.first_chunk()?, frame)
+}
+
+fn labelled<'a>(label: &[u8; LABEL], frame: &'a [u8]) -> Option<&'a [u8]> {
+    frame.get(FRAME_PREFIX..LABEL + u32::from_le_bytes(*label.last_chunk()?) as usize)
 }
 
 /// Reads `range` into `buffer`, which comes out shorter if the file is.

@@ -3,42 +3,10 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use statite_protocol::Position;
 use statite_store::MemoryDisk;
 
-use crate::Host;
-use crate::model::{Batch, Kept, Model, batches};
-
-/// Submits batches until the log stalls, waiting after every `stride`. Returns the model after
-/// each, so that a ticket is an index into it.
-fn play(host: &mut Host, batches: &[Batch], stride: usize, stamp: &mut u64) -> Vec<Model> {
-    let mut history = vec![Model::found_by(host)];
-    for burst in batches.chunks(stride) {
-        for batch in burst {
-            let mut model = history.last().unwrap().clone();
-            host.submit(model.apply(batch, stamp), Duration::ZERO);
-            history.push(model);
-        }
-        if !host.settle() {
-            break;
-        }
-    }
-    history
-}
-
-/// Whether `found` claims nothing that was not so in `truth`.
-fn is_part_of(found: &Model, truth: &Model) -> bool {
-    found.0.iter().all(|(session, found)| match (found, truth.0.get(session)) {
-        (
-            Kept::Member { metadata, start, entries },
-            Some(Kept::Member { metadata: p, start: s, entries: e }),
-        ) => {
-            let whole_or_cut_short = start == s && e.starts_with(entries);
-            metadata == p && (whole_or_cut_short || (*start == Position::GENESIS && entries.is_empty()))
-        }
-        (found, truth) => Some(found) == truth,
-    })
-}
+use crate::model::{Kept, Model, batches};
+use crate::{Host, play};
 
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 64, ..Default::default() })]
@@ -107,7 +75,7 @@ proptest! {
     }
 
     #[test]
-    fn rot_leaves_part_of_an_earlier_state_and_a_log_that_works(
+    fn a_flipped_bit_leaves_the_last_state_and_a_log_that_works(
         before in batches(100),
         after in batches(40),
         // Headers are a small target, so half of the flips aim at the start of a sector.
@@ -119,8 +87,7 @@ proptest! {
         disk.corrupt(offset);
 
         let mut host = Host::start(disk);
-        let found = Model::found_by(&host);
-        prop_assert!(history.iter().any(|truth| is_part_of(&found, truth)));
+        prop_assert_eq!(&Model::found_by(&host), history.last().unwrap());
         let history = play(&mut host, &after, 1, &mut stamp);
         prop_assert_eq!(&Model::found_by(&host.lose_power(0)), history.last().unwrap());
     }

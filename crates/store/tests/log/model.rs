@@ -97,7 +97,8 @@ impl Model {
     pub fn found_by(host: &Host) -> Self {
         let read = |stored: &Stored| match stored.clone() {
             Stored::Retired { session, tombstone } => (session, Kept::Retired(tombstone)),
-            Stored::Member { session, metadata, log, .. } => {
+            Stored::Member { session, metadata, log, incomplete, .. } => {
+                assert!(!incomplete, "a torn write or a flipped bit was taken for lost frames");
                 let entries = host.entries(session, log.start.index.0 + 1);
                 assert_eq!(log.last, log.start.index + entries.len() as u64);
                 let terms = entries.chunk_by(|a, b| a.position.term == b.position.term);

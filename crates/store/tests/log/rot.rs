@@ -52,7 +52,7 @@ fn a_rotten_entry_does_not_stop_reclaiming() {
     assert_eq!((damage.found, damage.sessions), (1, 1));
 }
 
-/// Reopening stops at a damaged frame, so one that is known of must not be left in an idle log.
+/// Reopening cannot tell whose entries a lost frame held, so one that is known of must not be left in an idle log.
 #[test]
 fn damage_that_a_read_finds_is_cleared_out_and_remembered_until_it_is_trimmed() {
     let host = rotten_host();

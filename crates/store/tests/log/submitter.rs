@@ -145,7 +145,7 @@ fn frames_from_the_submitter_and_the_writer_make_one_log_though_some_writes_fail
 #[test]
 fn recovery_waits_for_a_write_that_is_still_under_way() {
     let directory = tempfile::tempdir().unwrap();
-    let segment = RealDisk.create(&directory.path().join("0.log")).unwrap();
+    let segment = RealDisk.create(&directory.path().join("0000000000000000.log")).unwrap();
     segment.descriptor().unwrap();
     let (opened, recovered) = crossbeam_channel::bounded(1);
     thread::scope(|scope| {

@@ -1,0 +1,47 @@
+//! Sorts the files in the log's directory, and changes none.
+
+use std::path::{Path, PathBuf};
+
+use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
+use crate::StoreError;
+use crate::disk::{Disk, has_random_name};
+use crate::error::At;
+
+#[derive(Default)]
+pub(super) struct Files {
+    /// Oldest first, and one for each number.
+    pub segments: Vec<Segment>,
+    /// Segments that have another's number, and fit the chain less well.
+    pub duplicates: Vec<PathBuf>,
+    pub blank: Vec<PathBuf>,
+    /// Named as segments are, but without a header. They may be damaged, or somebody else's.
+    pub unknown: Vec<PathBuf>,
+}
+
+impl Files {
+    pub fn list(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
+        let (mut files, mut paths) = (Self::default(), disk.list(directory).at(directory)?);
+        paths.retain(|path| has_random_name(path, segment::EXTENSION));
+        for path in paths {
+            let mut bytes = [0; HEADER_BYTES];
+            let file = disk.open(&path).at(&path)?;
+            file.wait_for_writes().and_then(|()| file.read_at(0, &mut bytes)).at(&path)?;
+            match Header::decode(&bytes) {
+                Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
+                Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
+                Err(NoHeader::Blank) => files.blank.push(path),
+                Err(NoHeader::Damaged) => files.unknown.push(path),
+            }
+        }
+        files.order_segments();
+        Ok(files)
+    }
+
+    fn order_segments(&mut self) {
+        let named: Vec<_> = self.segments.iter().map(|segment| segment.header.previous.0).collect();
+        self.segments.sort_by_cached_key(|it| (it.header.number, !named.contains(&it.header.salt)));
+        let mut last = None;
+        let repeats = |it: &mut Segment| last.replace(it.header.number) == Some(it.header.number);
+        self.duplicates = self.segments.extract_if(.., repeats).map(|segment| segment.path).collect();
+    }
+}
