@@ -34,7 +34,7 @@ pub(super) fn without_room(sealed: &[Pins], size: u64) -> usize {
 }
 
 /// Whether the pins can be carried into `available` empty segments. At most half of that space may be used,
-/// because a restart abandons the rest of the segment that was being written.
+/// which leaves room for padding, and for the trims that may make the rest needless.
 pub(super) fn is_affordable(pins: Pins, available: usize, size: u64) -> bool {
     cost(pins, size) <= available.max(1) as u64 * size / 2
 }
